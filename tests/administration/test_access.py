@@ -14,7 +14,7 @@ from coframe.aggregation.payload import get_payload_size
 from coframe.node.api.application import ROUTES
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import load_settings
-from coframe.protocol.api import RequestClaim, build_authorization
+from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
 from coframe.protocol.read_tokens import create_read_token
 from coframe.protocol.rounds import Commitment, hash_round_secret

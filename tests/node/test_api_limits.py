@@ -7,7 +7,7 @@ from yarl import URL
 from coframe.node.api.application import ROUTES
 from coframe.node.api.connections import MAX_ANONYMOUS_CONNECTIONS
 from coframe.node.rate_limits import CONCURRENT_REQUESTS
-from coframe.protocol.api import RequestClaim, build_authorization
+from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role

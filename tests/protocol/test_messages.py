@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from coframe.protocol.api import RequestClaim, build_authorization, verify_authorization
+from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError

@@ -7,7 +7,8 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from coframe.protocol.api import JoinRequest, RoundStatus, verify_authorization
+from coframe.protocol.api import JoinRequest, RoundStatus
+from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member

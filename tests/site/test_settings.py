@@ -9,7 +9,8 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import PoolIdentity
 from coframe.site.logs import LogOptions
-from coframe.site.settings import NetworkSettings, build_client_options, format_initial_settings, load_settings
+from coframe.site.network_settings import NetworkSettings, build_client_options
+from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteState, SiteStore, read_history, read_state
 
 FORMAT_PAGE = Path(__file__).parents[2] / "docs" / "formats" / "site-state.md"
@@ -75,7 +76,7 @@ def test_state_matches_the_specified_vector():
 @pytest.mark.parametrize("content", ['{"version": 2}', '{"head": '])
 def test_unreadable_state_is_never_replaced_by_an_empty_one(tmp_path, content):
     (tmp_path / "state.json").write_text(content)
-    with pytest.raises(IntegrityError, match=r"state\.json is corrupt"):
+    with pytest.raises(IntegrityError, match=r"state\.json is unreadable"):
         read_state(tmp_path)
 
 

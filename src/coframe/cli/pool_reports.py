@@ -32,7 +32,7 @@ MAX_TOKEN_HOURS = 10 * 366 * 24
 
 def show_status(credentials: CredentialsOption, as_json: JsonOption = False) -> None:
     """Show the head, the live round, the sites and the health of each node."""
-    from coframe.node.dashboard.status import STATUS_PATH, PoolStatus
+    from coframe.protocol.status import STATUS_PATH, PoolStatus
 
     status = run_with_client(credentials, lambda client: client.request("GET", STATUS_PATH, PoolStatus))
     if as_json:
@@ -68,7 +68,7 @@ def list_members(
     as_json: JsonOption = False,
 ) -> None:
     """List the members, and whether each is active, invited, suspended or revoked."""
-    from coframe.node.dashboard.status import MEMBER_STATUS_PATH, MemberStatus
+    from coframe.protocol.status import MEMBER_STATUS_PATH, MemberStatus
 
     members = run_with_client(credentials, lambda client: client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus]))
     if csv_path is not None:

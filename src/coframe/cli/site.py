@@ -57,7 +57,7 @@ def _configure_logging(is_json: bool = False) -> None:
 
 def _query_pool(directory: Path, settings: "SiteSettings", query: Callable[["PoolClient"], Awaitable[T]]) -> T:
     from coframe.site.credentials import load_credentials
-    from coframe.site.settings import build_client_options
+    from coframe.site.network_settings import build_client_options
     from coframe.site.transport import PoolClient
 
     async def run_query() -> T:
@@ -92,13 +92,9 @@ def redeem_invitation(
     from coframe.site.enrollment import join_pool
     from coframe.site.invitations import load_invitation
     from coframe.site.logs import LogOptions, open_logs
+    from coframe.site.network_settings import SETTINGS_FILE_NAME, build_client_options
     from coframe.site.pool_cache import PoolCache
-    from coframe.site.settings import (
-        INITIAL_MIN_LOCAL_STEPS,
-        SETTINGS_FILE_NAME,
-        build_client_options,
-        format_initial_settings,
-    )
+    from coframe.site.settings import INITIAL_MIN_LOCAL_STEPS, format_initial_settings
     from coframe.storage.files import write_file_atomically
 
     invitation, settings_path = load_invitation(invitation_path), directory / SETTINGS_FILE_NAME
@@ -254,7 +250,7 @@ def replace_key(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOpt
     """Replace this member's key. A running site switches to the new key by itself."""
     from coframe.site.credentials import load_credentials
     from coframe.site.enrollment import rotate_key
-    from coframe.site.settings import build_client_options
+    from coframe.site.network_settings import build_client_options
 
     network, identity = _load_settings(directory).network, load_credentials(directory).identity
     member = asyncio.run(rotate_key(directory, build_client_options(network, identity, COMMAND_RETRY_TIMEOUT_S)))

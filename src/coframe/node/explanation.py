@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from coframe.model.formats import MASTER_BITS
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, Submission
+from coframe.protocol.status import RoundSummary
 
 # journal/explain.md compares these thresholds.
 TRIM_DEVIATIONS = 3.0  # In median absolute deviations of all deltas.
@@ -41,32 +42,6 @@ class Cause(Struct, frozen=True):
     site: str | None
     effect: float | None
     description: str
-
-
-class RoundSummary(Struct, frozen=True):
-    round: int
-    revision: int | None  # None if the round was skipped.
-    base_revision: int
-    skip_reason: str | None
-    skip_message: str | None
-    accepted_count: int
-    refusals: dict[str, int]
-    median_rotation_degrees: float | None
-    median_residual: float | None
-    max_residual: float | None
-    # Ratios on the round's sample of held-out public episodes. None if nothing was combined.
-    one_step_before: float | None = None
-    one_step_after: float | None = None
-    five_step_before: float | None = None
-    five_step_after: float | None = None
-    drift_degrees: float | None = None  # From the frame of the genesis.
-    latent_rms: float | None = None
-
-    @property
-    def is_regression(self) -> bool:
-        """Whether the round published nothing, or raised either error."""
-        pairs = (self.one_step_before, self.one_step_after), (self.five_step_before, self.five_step_after)
-        return self.revision is None or any((after or 0) > (before or 0) for before, after in pairs)
 
 
 class Explanation(Struct, frozen=True):

@@ -9,7 +9,7 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from coframe.protocol.api import PoolSettings
+from coframe.protocol.api import Phase, PoolSettings
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
@@ -28,7 +28,6 @@ REVISION_PREFIX = "revisions/"
 RESULT_PREFIX = "results/"
 MEMBERS_PER_TRANSACTION = 500  # Two operations each.
 
-Phase = Literal["open", "closed", "ended"]
 PHASES: tuple[Phase, ...] = ("open", "closed", "ended")
 MessageT = TypeVar("MessageT", bound=Message)
 

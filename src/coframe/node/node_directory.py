@@ -6,14 +6,13 @@ Everything outside ``data/`` is small, changes only on an operator's command and
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal
 
-from coframe.protocol.encoding import Count, Digest, Message, decode_message
-from coframe.protocol.errors import CoframeError, RefusalError
+from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.rounds import Revision
-
-MessageT = TypeVar("MessageT", bound=Message)
+from coframe.storage.files import read_message_file
 
 
 class PoolRecord(Message, frozen=True):
@@ -37,15 +36,6 @@ class NodeSecrets(Message, frozen=True):
 
 def get_node_directory(pool_directory: Path, node_index: int) -> Path:
     return pool_directory / f"node-{node_index}"
-
-
-def read_message_file(path: Path, message_type: type[MessageT]) -> MessageT:
-    try:
-        return decode_message(path.read_bytes(), message_type)
-    except OSError as error:
-        raise CoframeError(f"cannot read {path}: {error.strerror}") from error
-    except RefusalError as error:
-        raise CoframeError(f"{path} is damaged: {error.message}") from error
 
 
 @dataclass(frozen=True)

@@ -14,14 +14,14 @@ import structlog
 from coframe.node.etcd.member import EtcdMember
 from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.initial_records import InitialRecords, import_records
-from coframe.node.node_directory import NodeDirectory, read_message_file
+from coframe.node.node_directory import NodeDirectory
 from coframe.node.processes import build_parent_death_hook, stop_process
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeSettings, load_settings
 from coframe.node.tasks import run_until_first
 from coframe.node.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
 from coframe.protocol.errors import CoframeError
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, read_message_file
 
 WORKER_STOP_GRACE_PERIOD_S = 3.0
 MIN_RESTART_DELAY_S = 0.1

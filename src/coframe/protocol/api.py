@@ -1,49 +1,17 @@
-"""Bodies of the public HTTP API, and request authentication. ``docs/api.md`` lists the endpoints."""
+"""Bodies of the public HTTP API. ``docs/api.md`` lists the endpoints."""
 
-import re
 from typing import Literal
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message
-from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import MemberName
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundResult, Verdict
-from coframe.protocol.signatures import Signed, SigningKey, verify_message
+from coframe.protocol.signatures import Signed
 
-AUTHORIZATION_SCHEME = "Coframe"
 MAX_WAIT_MS = 25_000  # Below the idle timeout of common proxies.
 MAX_PAGE_SIZE = 1000
-_AUTHORIZATION_PATTERN = re.compile(AUTHORIZATION_SCHEME + r" ([0-9a-f]{64}) ([0-9a-f]{128}) (?:([0-9a-f]{64})|-)")
 
-
-class RequestClaim(Message, frozen=True):
-    """What a member signs to authenticate one request."""
-
-    pool: Digest
-    method: str
-    target: str  # The path and the query string, as sent.
-    body_hash: Digest | None  # None if there is no body, and for a payload, whose hash the commitment binds.
-    version: Literal[1] = 1
-
-
-def build_authorization(key: SigningKey, claim: RequestClaim) -> str:
-    """Return the Authorization header. It carries the body's hash, so a node can check it before the body arrives."""
-    return f"{AUTHORIZATION_SCHEME} {key.public_key} {key.sign_message(claim).signature} {claim.body_hash or '-'}"
-
-
-def verify_authorization(header: str, pool: str, method: str, target: str) -> tuple[str, str | None]:
-    """Return the public key that signed the request, and the body hash that it claims."""
-    match = _AUTHORIZATION_PATTERN.fullmatch(header)
-    if match is None:
-        expected = f"{AUTHORIZATION_SCHEME} PUBLIC_KEY SIGNATURE BODY_HASH"
-        raise RefusalError(Reason.UNAUTHENTICATED, f"the Authorization header is missing or is not '{expected}'")
-    public_key, signature, body_hash = match.groups()
-    try:
-        verify_message(Signed(RequestClaim(pool, method, target, body_hash), signature), public_key)
-    except (RefusalError, UnicodeEncodeError) as error:
-        message = f"key {public_key} did not sign {method} {target[:200]!a} for pool {pool}"
-        raise RefusalError(Reason.UNAUTHENTICATED, message) from error
-    return public_key, body_hash
+Phase = Literal["open", "closed", "ended"]
 
 
 def format_blob_target(blob: BlobRef) -> str:
@@ -69,7 +37,7 @@ class RoundStatus(Message, frozen=True):
     """The newest round that the node knows."""
 
     record: Signed[RoundRecord] | None  # None before the first round.
-    phase: Literal["open", "closed", "ended"]
+    phase: Phase
     remaining_ms: Count  # Until the deadline, as this node estimates it.
 
 

@@ -1,21 +1,22 @@
 """The one loader for TOML files that people write: workloads, and node, pool and site settings."""
 
 import difflib
+import os
 import re
 import tomllib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 from msgspec import inspect
 
+from coframe.protocol.encoding import describe_unknown_version
 from coframe.protocol.errors import CoframeError
 
 MAX_CONFIG_BYTES = 1 << 20
 
 T = TypeVar("T")
-DecodeHook = Callable[[type, Any], Any]
 
 
 class ConfigError(CoframeError):
@@ -43,34 +44,32 @@ def read_toml(path: Path) -> dict[str, Any]:
         return tomllib.loads(text)
     except (ValueError, RecursionError) as error:
         # Quoting the line shows what an editor hides, such as a no-break space.
-        position = re.search(r"at line (\d+)", str(error))
+        position = re.search(r"at line (\d+), column \d+\)$", str(error))
         line = text.split("\n")[int(position[1]) - 1].strip() if position else ""
         raise ConfigError(f"{path}: invalid TOML: {error}" + (f": {line[:120]!a}" if line else "")) from error
 
 
-def load_config(path: Path, config_type: type[T], dec_hook: DecodeHook | None = None) -> T:
+def load_config(path: Path, config_type: type[T]) -> T:
     """Read ``path`` into a msgspec Struct or a dataclass. Raises ``ConfigError`` with the path and the cause."""
-    return convert_config(read_toml(path), config_type, str(path), dec_hook)
+    return convert_config(read_toml(path), config_type, str(path))
 
 
-def convert_config(table: dict[str, Any], config_type: type[T], source: str, dec_hook: DecodeHook | None = None) -> T:
+def convert_config(table: dict[str, Any], config_type: type[T], source: str) -> T:
     """Validate ``table`` as ``load_config`` does. ``source`` starts each error message."""
-    problems = list(_find_unknown_keys(table, inspect.type_info(config_type), ""))
-    if problems:
-        raise ConfigError(f"{source}: {'; '.join(problems)}")
-
-    def decode_custom_type(custom_type: type, value: Any) -> Any:
-        if custom_type is Path:
-            return Path(value).expanduser()
-        if dec_hook is None:
-            raise TypeError(f"cannot convert {value!r} to {custom_type.__name__}")
-        return dec_hook(custom_type, value)
-
+    if problems := list(_find_unknown_keys(table, inspect.type_info(config_type), "")):
+        raise ConfigError(f"{source}: {describe_unknown_version(table) or '; '.join(problems)}")
     try:
         # strict=False accepts a quoted number and a whole number that is written as 10.0.
-        return msgspec.convert(table, config_type, strict=False, dec_hook=decode_custom_type)
+        return msgspec.convert(table, config_type, strict=False, dec_hook=_decode_path)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"{source}: {str(error).replace('`$.', '`')}") from error
+        raise ConfigError(f"{source}: {describe_unknown_version(table) or str(error).replace('`$.', '`')}") from error
+
+
+def _decode_path(_: type[Path], value: Any) -> Path:
+    """``Path`` is the only type in a configuration that msgspec does not know."""
+    if not isinstance(value, str) or "\0" in value:
+        raise ValueError(f"Expected a path, got {value!r}")
+    return Path(os.path.expanduser(value))  # Path.expanduser raises RuntimeError for an unknown user.
 
 
 def suggest_nearest(name: str, known_names: Iterable[str]) -> str:

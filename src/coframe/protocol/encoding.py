@@ -3,6 +3,7 @@
 A message is JSON with sorted keys, no white space and no floating-point numbers.
 """
 
+from contextlib import suppress
 from functools import cache
 from typing import Annotated, TypeVar
 
@@ -11,6 +12,7 @@ from blake3 import blake3
 
 from coframe.protocol.errors import Reason, RefusalError
 
+FORMAT_VERSION = 1
 MAX_INTEGER = (1 << 53) - 1
 
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
@@ -27,6 +29,7 @@ class Message(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 _ENCODER = msgspec.json.Encoder(order="sorted")
+_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _get_decoder = cache(msgspec.json.Decoder)
 
 
@@ -38,9 +41,33 @@ def decode_message(data: Bytes, message_type: type[T]) -> T:
     """Decode and validate ``data``. Raises ``RefusalError`` with ``MALFORMED_REQUEST`` if it is invalid."""
     try:
         message: T = _get_decoder(message_type).decode(data)  # type: ignore[arg-type]
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid {message_type.__name__}: {error}") from error
+    except _DECODE_ERRORS as error:
+        cause = describe_decode_error(data, error)
+        raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid {message_type.__name__}: {cause}") from error
     return message
+
+
+def describe_decode_error(data: Bytes, error: Exception) -> str:
+    """Name an unknown version before any other cause: a decoder stops at the first field that the version added."""
+    with suppress(*_DECODE_ERRORS):
+        return describe_unknown_version(msgspec.json.decode(data)) or str(error)
+    return str(error)
+
+
+def describe_unknown_version(value: object) -> str | None:
+    """Return an error message if ``value``, or a record inside it, has a ``version`` other than ``FORMAT_VERSION``."""
+    pending = [value]
+    while pending:
+        item = pending.pop()
+        if isinstance(item, list):
+            pending += item
+        elif isinstance(item, dict):
+            if isinstance(version := item.get("version"), int) and version != FORMAT_VERSION:
+                return (
+                    f"the format version is {version}, expected {FORMAT_VERSION}; use the Coframe release that wrote it"
+                )
+            pending += item.values()
+    return None
 
 
 def hash_bytes(data: Bytes) -> str:

@@ -9,11 +9,12 @@ from msgspec import Struct
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import compute_held_out_ratios
 from coframe.node.bundle import Bundle
-from coframe.node.explanation import RoundSummary, list_contributions, summarize_round
+from coframe.node.explanation import list_contributions, summarize_round
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.status import RoundSummary
 from coframe.simulation.contributors import create_contributor, generate_site_episodes
 from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
 from coframe.simulation.population import draw_population

@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from coframe.protocol.encoding import describe_decode_error
 from coframe.protocol.errors import IntegrityError
 from coframe.simulation.workload import Action, Workload
 from coframe.site.transport import Exchange
@@ -148,4 +149,5 @@ def read_history(path: Path) -> Iterator[Event]:
             try:
                 yield _DECODER.decode(line)
             except msgspec.DecodeError as error:
-                raise IntegrityError(f"{path}: line {line_number} is not a history event: {error}") from error
+                cause = describe_decode_error(line, error)
+                raise IntegrityError(f"{path}: line {line_number} is not a history event: {cause}") from error

@@ -22,9 +22,10 @@ from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.evidence import ForkError
 from coframe.site.local_gates import predict_refusal
 from coframe.site.logs import Logs, LogSource, open_logs
+from coframe.site.network_settings import SETTINGS_FILE_NAME, build_client_options
 from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import run_restore_reporter
-from coframe.site.settings import SETTINGS_FILE_NAME, SiteSettings, build_client_options
+from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.state import HistoryEntry
 from coframe.site.transport import ClientOptions

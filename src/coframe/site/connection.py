@@ -12,7 +12,7 @@ import aiohttp
 import structlog
 from yarl import URL
 
-from coframe.protocol.api import RequestClaim, build_authorization
+from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import Refusal

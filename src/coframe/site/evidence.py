@@ -4,11 +4,11 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Literal
 
-from coframe.protocol.encoding import Message, decode_message, encode_message, hash_message
+from coframe.protocol.encoding import Message, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed
-from coframe.storage.files import create_directory, write_file_atomically
+from coframe.storage.files import create_directory, read_message_file, write_file_atomically
 
 EVIDENCE_DIRECTORY_NAME = "evidence"
 MAX_FILES_PER_VIOLATION = 100
@@ -50,4 +50,4 @@ def save_evidence(site_directory: Path, evidence: Evidence) -> Path:
 
 def load_evidence(site_directory: Path) -> dict[Path, Evidence]:
     paths = sorted((site_directory / EVIDENCE_DIRECTORY_NAME).glob("*.json"))
-    return {path: decode_message(path.read_bytes(), Evidence) for path in paths}
+    return {path: read_message_file(path, Evidence) for path in paths}

@@ -1,32 +1,19 @@
 """``site.toml``: what an operator chooses for one site. ``docs/site.md`` describes each key."""
 
 import json
-import urllib.request
 from pathlib import Path
-from typing import Annotated
-from urllib.parse import urlsplit
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureLimits
-from coframe.protocol.config_files import ConfigError, load_config
+from coframe.protocol.config_files import load_config
 from coframe.protocol.encoding import PositiveCount
-from coframe.protocol.members import PoolIdentity
-from coframe.site.connection import ClientOptions
-from coframe.site.link import Link
 from coframe.site.logs import LogOptions
+from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
 
-SETTINGS_FILE_NAME = "site.toml"
 INITIAL_MIN_LOCAL_STEPS = 100  # After very few steps, a delta is nearly the gradient of one batch.
-
-PositiveNumber = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
-
-
-class NetworkSettings(msgspec.Struct, frozen=True):
-    proxy: str | None = None  # None follows HTTPS_PROXY, HTTP_PROXY and NO_PROXY; "" connects directly.
-    upload_mbit_s: PositiveNumber | None = None
-    download_mbit_s: PositiveNumber | None = None
 
 
 class SiteSettings(msgspec.Struct, frozen=True):
@@ -40,6 +27,7 @@ class SiteSettings(msgspec.Struct, frozen=True):
     logs: LogOptions = msgspec.field(default_factory=LogOptions)
     network: NetworkSettings = NetworkSettings()
     disclosure: DisclosureLimits = msgspec.field(default_factory=DisclosureLimits)
+    version: Literal[1] = 1
 
 
 def load_settings(directory: Path) -> SiteSettings:
@@ -68,6 +56,7 @@ def format_initial_settings(
     }
     lines = [
         "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change.",
+        format_key("version", defaults.version, None),
         format_key("data", data and data.absolute(), "/srv/robot-logs"),
         *(format_key(key, None, getattr(defaults, key)) for key in ("thread_count", "max_disk_gb", "fixed_frame")),
         format_key("export_path", None, "model.safetensors"),
@@ -81,25 +70,3 @@ def format_initial_settings(
         format_key("min_local_steps", min(pool_local_steps, INITIAL_MIN_LOCAL_STEPS), None),
     ]
     return "\n".join(lines) + "\n"
-
-
-def build_client_options(
-    network: NetworkSettings, identity: PoolIdentity, retry_timeout_s: float | None
-) -> ClientOptions:
-    link = Link(network.upload_mbit_s, network.download_mbit_s)
-    return ClientOptions(retry_timeout_s, _select_proxy(network.proxy, identity), link)
-
-
-def _select_proxy(configured: str | None, identity: PoolIdentity) -> str | None:
-    proxy = configured
-    if proxy is None:
-        node = urlsplit(identity.node_urls[0])
-        if node.hostname in ("localhost", "127.0.0.1", "::1") or urllib.request.proxy_bypass(node.netloc):
-            return None
-        proxy = urllib.request.getproxies().get(node.scheme)
-    if not proxy:
-        return None
-    proxy = proxy if "://" in proxy else f"http://{proxy}"
-    if (scheme := urlsplit(proxy).scheme) not in ("http", "https"):
-        raise ConfigError(f"the proxy URL has scheme {scheme!r}, expected 'http' or 'https'")
-    return proxy

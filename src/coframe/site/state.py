@@ -12,12 +12,18 @@ from typing import Any, Literal, TypeVar
 
 from msgspec.structs import replace
 
-from coframe.protocol.encoding import Count, Message, PositiveCount, decode_message, encode_message
-from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
+from coframe.protocol.encoding import Count, Message, PositiveCount, encode_message
+from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
 from coframe.protocol.signatures import Signed
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
+from coframe.storage.files import (
+    PRIVATE_DIRECTORY_MODE,
+    PRIVATE_FILE_MODE,
+    create_directory,
+    read_message_file,
+    write_file_atomically,
+)
 
 STATE_FILE_NAME = "state.json"
 HISTORY_FILE_NAME = "history.json"
@@ -78,11 +84,9 @@ def read_history(directory: Path) -> History:
 
 def _read_file(path: Path, message_type: type[T]) -> T:
     try:
-        return decode_message(path.read_bytes(), message_type)
+        return read_message_file(path, message_type)
     except FileNotFoundError:
         return message_type()
-    except RefusalError as error:
-        raise IntegrityError(f"{path} is corrupt: {error.message}") from error
 
 
 class DirectoryLockedError(CoframeError):

@@ -3,11 +3,15 @@
 import os
 import secrets
 from pathlib import Path
+from typing import TypeVar
 
-from coframe.protocol.encoding import Bytes
+from coframe.protocol.encoding import Bytes, decode_message
+from coframe.protocol.errors import IntegrityError, RefusalError
 
 PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
+
+T = TypeVar("T")
 
 
 def fsync_directory(directory: Path) -> None:
@@ -44,3 +48,11 @@ def write_file_atomically(path: Path, data: Bytes, mode: int = 0o666) -> None:
         temporary_path.unlink(missing_ok=True)
         raise
     fsync_directory(path.parent)
+
+
+def read_message_file(path: Path, message_type: type[T]) -> T:
+    """Raises ``IntegrityError`` with ``path`` if the content is corrupt or has an unknown version."""
+    try:
+        return decode_message(path.read_bytes(), message_type)
+    except RefusalError as error:
+        raise IntegrityError(f"{path} is unreadable: {error.message}") from error

@@ -3,7 +3,7 @@
 import asyncio
 
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.storage.blobs import MaintenanceStatus
+from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress
 from tests.storage.blobs.store_cluster import StoreCluster, create_blob, stream_bytes
 

@@ -14,7 +14,7 @@ from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.http_buffers import build_reply
 from coframe.node.rate_limits import MemberLimits
-from coframe.protocol.api import verify_authorization
+from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS

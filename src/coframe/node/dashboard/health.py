@@ -11,31 +11,12 @@ from coframe.node.control import ControlClient
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.rounds.peers import HEARTBEAT_TIMEOUT_S, Heartbeat
 from coframe.node.runtime import NodeRuntime
-from coframe.protocol.encoding import Message
 from coframe.protocol.errors import CoframeError
-from coframe.storage.blobs import MaintenanceStatus, read_maintenance_status
+from coframe.protocol.status import NodeHealth
+from coframe.storage.blobs import read_maintenance_status
 
 HEALTH_PATH = "/health"
 HEALTH_TIMEOUT_S = 2 * HEARTBEAT_TIMEOUT_S  # A busy node that its peers still count must not be shown as down.
-
-
-class NodeHealth(Message, frozen=True):
-    is_available: bool
-    has_capacity: bool
-    disk_free_bytes: int
-    disk_total_bytes: int
-    resident_bytes: int  # Of the supervisor and all of its children.
-    certificate_expires_at_s: int
-    maintenance: MaintenanceStatus | None  # None until the maintenance worker has made its first pass.
-
-    @property
-    def storage_problems(self) -> list[str]:
-        if (status := self.maintenance) is None:
-            return ["not checked yet"]
-        problems = [] if self.has_capacity else ["no capacity for a round"]
-        counts = {"lost blobs": status.lost_count, "blobs await repair": status.missing_blob_count}
-        problems += [f"{count} {description}" for description, count in counts.items() if count]
-        return [*problems, status.last_error] if status.last_error else problems
 
 
 def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat) -> NodeHealth:

@@ -6,11 +6,8 @@ from typing import get_args
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from coframe.node.dashboard.health import NodeHealth
-from coframe.node.dashboard.status import LiveRound, MemberState, PoolStatus
-from coframe.node.explanation import RoundSummary
 from coframe.node.ledger import PHASES
-from coframe.storage.blobs import MaintenanceStatus
+from coframe.protocol.status import LiveRound, MaintenanceStatus, MemberState, NodeHealth, PoolStatus, RoundSummary
 
 
 class _Snapshot:

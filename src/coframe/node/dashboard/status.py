@@ -4,76 +4,25 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from typing import Literal
-
-from msgspec import Struct
 
 from coframe.node.api.context import ApiContext
 from coframe.node.control import ControlClient
-from coframe.node.dashboard.health import NodeHealth, fetch_health
-from coframe.node.explanation import RoundSummary, list_contributions, summarize_round
-from coframe.node.ledger import Phase, RoundState
+from coframe.node.dashboard.health import fetch_health
+from coframe.node.explanation import list_contributions, summarize_round
+from coframe.node.ledger import RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.rounds import RoundRecord
 from coframe.protocol.standings import is_suspended
-
-STATUS_PATH = "/v1/status"
-MEMBER_STATUS_PATH = "/v1/status/members"
-
-MemberState = Literal["active", "invited", "suspended", "revoked"]
-
-
-class MemberStatus(Struct, frozen=True):
-    name: str
-    role: Role
-    state: MemberState  # In the next round.
-    public_key: str | None
-    suspended_until_round: int | None
-
-    @property
-    def description(self) -> str:
-        return f"suspended through round {self.suspended_until_round}" if self.state == "suspended" else self.state
-
-
-class NodeStatus(Struct, frozen=True):
-    index: int
-    url: str
-    state: Literal["leader", "follower", "no quorum", "unreachable"]
-    health: NodeHealth | None
-
-    @property
-    def is_available(self) -> bool:
-        return self.state in ("leader", "follower")
-
-
-class LiveRound(Struct, frozen=True):
-    """The newest round. After its end the counts are those of its report."""
-
-    number: int
-    phase: Phase
-    age_s: float
-    deadline_s: float
-    quorum: int
-    roster_size: int
-    uploading_count: int
-    auditing_count: int
-    accepted_count: int
-    refusals: dict[str, int]
-
-
-class PoolStatus(Struct, frozen=True):
-    pool: str
-    head_revision: int
-    head_hash: str
-    round: LiveRound | None  # None before the first round.
-    last_ended_round: RoundSummary | None
-    interval_s: float
-    is_paused: bool
-    site_counts: dict[MemberState, int]
-    nodes: list[NodeStatus]
-    notices: list[str]  # What keeps the next round from opening, or sets it apart.
+from coframe.protocol.status import (
+    LiveRound,
+    MemberState,
+    MemberStatus,
+    NodeStatus,
+    PoolStatus,
+    RoundSummary,
+)
 
 
 async def read_members(context: ApiContext) -> list[MemberStatus]:

@@ -15,7 +15,6 @@ from coframe.node.bundle import (
     map_concurrently,
 )
 from coframe.node.history_checks import check_chain, locate_errors
-from coframe.node.node_directory import read_message_file
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
@@ -28,6 +27,7 @@ from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
     create_directory,
+    read_message_file,
     write_file_atomically,
 )
 

@@ -2,12 +2,11 @@
 
 from coframe.storage.blobs.directory import get_submission_directory
 from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOptions
-from coframe.storage.blobs.status import MaintenanceStatus, read_maintenance_status
+from coframe.storage.blobs.status import read_maintenance_status
 from coframe.storage.blobs.store import BlobStore, store_local_blob
 
 __all__ = [
     "BlobStore",
-    "MaintenanceStatus",
     "PeerNetwork",
     "Redundancy",
     "StorageOptions",

@@ -11,12 +11,13 @@ import structlog
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError
+from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.archiving import Archiver
 from coframe.storage.blobs.file_io import list_names, run_disk_task
 from coframe.storage.blobs.layout import count_tolerated_losses
 from coframe.storage.blobs.repair import Inventory, Repairer, RoundCheck
 from coframe.storage.blobs.scheduling import run_tasks
-from coframe.storage.blobs.status import MaintenanceStatus, write_maintenance_status
+from coframe.storage.blobs.status import write_maintenance_status
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 from coframe.storage.clock import get_unix_time_ms

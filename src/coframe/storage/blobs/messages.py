@@ -7,8 +7,8 @@ import msgspec
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.rounds import Refusal
+from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.layout import Piece
-from coframe.storage.blobs.status import MaintenanceStatus
 
 TransferId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 

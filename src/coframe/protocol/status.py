@@ -1,0 +1,126 @@
+"""The replies of the status endpoints. They are not signed, and hold real units."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from coframe.protocol.api import Phase
+from coframe.protocol.encoding import Count, Message
+from coframe.protocol.members import Role
+
+STATUS_PATH = "/v1/status"
+MEMBER_STATUS_PATH = "/v1/status/members"
+
+MemberState = Literal["active", "invited", "suspended", "revoked"]
+
+
+class MaintenanceStatus(Message, frozen=True):
+    """The counts of repaired and corrupt pieces start from zero when the process starts."""
+
+    checked_at_ms: Count  # Unix time. The file survives a restart, so compare this with the time of the fault.
+    is_repair_complete: bool  # Every round was checked since the node started, and satisfies the storage invariant.
+    pending_round_count: Count  # Rounds with any work left: checking, repair, recoding, archiving or eviction.
+    missing_blob_count: Count  # Blobs that the reachable nodes hold with too little redundancy.
+    lost_count: Count  # Blobs that a report names, and that neither the nodes nor the archive can rebuild.
+    repaired_count: Count
+    corrupt_count: Count
+    stored_bytes: Count  # This node's pieces, as of each round's last check.
+    unarchived_bytes: Count
+    last_error: str | None  # Of a round that is still pending.
+    version: Literal[1] = 1
+
+
+class NodeHealth(Message, frozen=True):
+    is_available: bool
+    has_capacity: bool
+    disk_free_bytes: int
+    disk_total_bytes: int
+    resident_bytes: int  # Of the supervisor and all of its children.
+    certificate_expires_at_s: int
+    maintenance: MaintenanceStatus | None  # None until the maintenance worker has made its first pass.
+
+    @property
+    def storage_problems(self) -> list[str]:
+        if (status := self.maintenance) is None:
+            return ["not checked yet"]
+        problems = [] if self.has_capacity else ["no capacity for a round"]
+        counts = {"lost blobs": status.lost_count, "blobs await repair": status.missing_blob_count}
+        problems += [f"{count} {description}" for description, count in counts.items() if count]
+        return [*problems, status.last_error] if status.last_error else problems
+
+
+class NodeStatus(Struct, frozen=True):
+    index: int
+    url: str
+    state: Literal["leader", "follower", "no quorum", "unreachable"]
+    health: NodeHealth | None
+
+    @property
+    def is_available(self) -> bool:
+        return self.state in ("leader", "follower")
+
+
+class MemberStatus(Struct, frozen=True):
+    name: str
+    role: Role
+    state: MemberState  # In the next round.
+    public_key: str | None
+    suspended_until_round: int | None
+
+    @property
+    def description(self) -> str:
+        return f"suspended through round {self.suspended_until_round}" if self.state == "suspended" else self.state
+
+
+class LiveRound(Struct, frozen=True):
+    """The newest round. After its end the counts are those of its report."""
+
+    number: int
+    phase: Phase
+    age_s: float
+    deadline_s: float
+    quorum: int
+    roster_size: int
+    uploading_count: int
+    auditing_count: int
+    accepted_count: int
+    refusals: dict[str, int]
+
+
+class RoundSummary(Struct, frozen=True):
+    round: int
+    revision: int | None  # None if the round was skipped.
+    base_revision: int
+    skip_reason: str | None
+    skip_message: str | None
+    accepted_count: int
+    refusals: dict[str, int]
+    median_rotation_degrees: float | None
+    median_residual: float | None
+    max_residual: float | None
+    # Ratios on the round's sample of held-out public episodes. None if nothing was combined.
+    one_step_before: float | None = None
+    one_step_after: float | None = None
+    five_step_before: float | None = None
+    five_step_after: float | None = None
+    drift_degrees: float | None = None  # From the frame of the genesis.
+    latent_rms: float | None = None
+
+    @property
+    def is_regression(self) -> bool:
+        """Whether the round published nothing, or raised either error."""
+        pairs = (self.one_step_before, self.one_step_after), (self.five_step_before, self.five_step_after)
+        return self.revision is None or any((after or 0) > (before or 0) for before, after in pairs)
+
+
+class PoolStatus(Struct, frozen=True):
+    pool: str
+    head_revision: int
+    head_hash: str
+    round: LiveRound | None  # None before the first round.
+    last_ended_round: RoundSummary | None
+    interval_s: float
+    is_paused: bool
+    site_counts: dict[MemberState, int]
+    nodes: list[NodeStatus]
+    notices: list[str]  # What keeps the next round from opening, or sets it apart.

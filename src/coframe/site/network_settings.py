@@ -1,0 +1,52 @@
+"""The ``[network]`` table of ``site.toml``, which applies to every command that uses the directory's credentials."""
+
+import urllib.request
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import urlsplit
+
+import msgspec
+
+from coframe.protocol.config_files import ConfigError, convert_config, read_toml
+from coframe.protocol.members import PoolIdentity
+from coframe.site.connection import ClientOptions
+from coframe.site.link import Link
+
+SETTINGS_FILE_NAME = "site.toml"
+
+PositiveNumber = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
+
+
+class NetworkSettings(msgspec.Struct, frozen=True):
+    proxy: str | None = None  # None follows HTTPS_PROXY, HTTP_PROXY and NO_PROXY; "" connects directly.
+    upload_mbit_s: PositiveNumber | None = None
+    download_mbit_s: PositiveNumber | None = None
+
+
+def load_network_settings(directory: Path) -> NetworkSettings:
+    """Return the defaults if there is no file. The file's other tables are not validated."""
+    path = directory / SETTINGS_FILE_NAME
+    table = read_toml(path).get("network", {}) if path.exists() else {}
+    return convert_config(table, NetworkSettings, f"{path}, table [network]")
+
+
+def build_client_options(
+    network: NetworkSettings, identity: PoolIdentity, retry_timeout_s: float | None
+) -> ClientOptions:
+    link = Link(network.upload_mbit_s, network.download_mbit_s)
+    return ClientOptions(retry_timeout_s, _select_proxy(network.proxy, identity), link)
+
+
+def _select_proxy(configured: str | None, identity: PoolIdentity) -> str | None:
+    proxy = configured
+    if proxy is None:
+        node = urlsplit(identity.node_urls[0])
+        if node.hostname in ("localhost", "127.0.0.1", "::1") or urllib.request.proxy_bypass(node.netloc):
+            return None
+        proxy = urllib.request.getproxies().get(node.scheme)
+    if not proxy:
+        return None
+    proxy = proxy if "://" in proxy else f"http://{proxy}"
+    if (scheme := urlsplit(proxy).scheme) not in ("http", "https"):
+        raise ConfigError(f"the proxy URL has scheme {scheme!r}, expected 'http' or 'https'")
+    return proxy
