@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 
-from coframe.cli.main import COMMANDS
+from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.world_model import WorldModel
 from coframe.node.local_cluster import LocalCluster
 from tests.logs import writers
@@ -74,7 +74,7 @@ def join_site(label: str) -> None:
 
 
 def measure_help(_: Path, is_large: bool) -> None:
-    for name in COMMANDS if is_large else 10 * [""]:
+    for name in (*ROOT_GROUP.commands, "pool init", "site run") if is_large else 10 * [""]:
         time_command("", f"{name} --help")
 
 

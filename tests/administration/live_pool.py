@@ -10,12 +10,12 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
+from click.testing import CliRunner
 from msgspec.structs import replace
-from typer.testing import CliRunner
 
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.definition import PoolDefinition
-from coframe.cli.main import build_app
+from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.data import EpisodeSource
 from coframe.node.local_cluster import LocalCluster
 from coframe.node.pool_directory import create_pool
@@ -59,8 +59,7 @@ def create_definition(local_steps: int, quorum: int) -> PoolDefinition:
 
 def invoke_command(*arguments: object) -> str:
     """Run ``coframe`` in this process and return its standard output. A ``CoframeError`` propagates."""
-    words = list(map(str, arguments))
-    result = CliRunner().invoke(build_app(words[0]), words, catch_exceptions=False)
+    result = CliRunner().invoke(ROOT_GROUP, list(map(str, arguments)), catch_exceptions=False)
     assert result.exit_code == 0, result.output
     return result.stdout
 

@@ -6,17 +6,21 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.members import Roster
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.gate_attacks import PoisonedSource
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials, load_credentials
+from coframe.site.transport import PoolClient
 from tests.administration.live_pool import (
     OPEN_GATES,
     LivePool,
@@ -102,6 +106,31 @@ def test_roster_enrollment_can_be_repeated(pool: LivePool, tmp_path: Path) -> No
     assert "New" not in get_states(pool)
 
 
+def test_reissue_keeps_the_role_unless_one_is_given(pool: LivePool, tmp_path: Path) -> None:
+    def enroll_auditor(*options: str) -> str:
+        return pool.run_json_command("enroll", "Audit Partners", "--output-directory", tmp_path, *options)[0]["role"]
+
+    assert enroll_auditor("--role", "Auditor") == enroll_auditor() == enroll_auditor("--reissue") == "auditor"
+    assert enroll_auditor("--reissue", "--role", "site") == "site"
+
+
+def test_concurrent_configuration_change_is_kept(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
+    put_config = PoolClient.put_config
+
+    async def put_after_another_change(client: PoolClient, config: PoolConfig) -> BlobRef:
+        monkeypatch.undo()
+        settings = await client.get_settings()
+        other = await client.download_message(settings.config, PoolConfig)
+        other = replace(other, rounds=replace(other.rounds, extension_ms=7000))
+        await client.put_settings(replace(settings, config=await put_config(client, other)))
+        return await put_config(client, config)
+
+    monkeypatch.setattr(PoolClient, "put_config", put_after_another_change)
+    pool.run_command("configure", "--set", "rounds.quorum=9")
+    rounds = pool.run_json_command("configure")["rounds"]
+    assert (rounds["quorum"], rounds["extension_s"]) == (9, 7)
+
+
 def test_changes_take_effect_at_the_next_round(pool: LivePool) -> None:
     pool.add_site("first")
     pool.open_round()
@@ -161,7 +190,7 @@ def test_mistakes_name_the_cause(pool: LivePool) -> None:
         (("revoke", "Nordlagre"), r"no member is named 'Nordlagre', did you mean 'Nordlager'\?"),
         (("revoke", "admin"), "another administrator must revoke it"),
         (("enroll", "admin", "--reissue"), "use `coframe pool rotate-key`"),
-        (("revert", 1), "revision 1 does not exist; the newest is 0"),
+        (("revert", 1), "revision 1 does not exist; the newest is revision 0"),
         (("explain",), "the pool has published no revision"),
         (("explain", 2), "revision 2 does not exist"),
         (("explain", "--round", 2), "round 2 has not ended"),

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from coframe.cli.pool_config_file import apply_changes, format_config, list_changes
+from coframe.cli.pool.config_file import apply_changes, format_config, list_changes
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import ConfigError
@@ -28,7 +28,9 @@ LIMITS = st.integers(1, 1 << 40) | st.just(MAX_INTEGER)
 @settings(derandomize=True, max_examples=100, deadline=None)
 @given(LIMITS, LIMITS, st.integers(-(1 << 20), 1 << 20), st.integers(1, 10**7))
 def test_printed_file_restores_the_configuration(residual: int, clip: int, increase: int, deadline_ms: int) -> None:
-    gates = GateConfig(residual_limit=residual, clip_norm=clip, one_step=IncreaseGate(increase))
+    gates = GateConfig(
+        residual_limit=residual, clip_norm=clip, one_step=IncreaseGate(increase), shrinkage=IncreaseGate(limit=increase)
+    )
     config = replace(CONFIG, gates=gates, rounds=RoundPolicy(7, deadline_ms=deadline_ms))
     assert apply_changes(CONFIG, tomllib.loads(format_config(config)), "file") == config
 
@@ -45,7 +47,10 @@ def test_values_are_in_seconds_and_real_units() -> None:
         ({"rounds": {"deadline": 5}}, r"unknown key 'rounds.deadline', did you mean 'deadline_s'\?"),
         ({"round": {}}, r"did you mean 'rounds'\?"),
         ({"quorum": 5}, r"in the table \[rounds\]"),
-        ({"rounds": {"quorum": 0}}, "out of range.*rounds.quorum"),
+        ({"rounds": {"quorum": 0}}, "rounds.quorum = 0 is out of range: Expected `int` >= 1$"),
+        ({"rounds": {"quorum": 10**400}}, "expected a finite number"),
+        ({"rounds": {"deadline_s": 1e30}}, "expected a finite number"),
+        ({"recipe": {"step_size": 1}}, "recipe.step_size = 1.0 is out of range: in units of 1/16777216, .* to 131072"),
         ({"rounds": {"quorum": 2.5}}, "Expected `int`.*rounds.quorum"),
         ({"rounds": {"deadline_s": "12 min"}}, "Expected `float`.*rounds.deadline_s"),
         ({"rounds": {"deadline_s": float("inf")}}, "expected a finite number"),

@@ -2,12 +2,16 @@ from pathlib import Path
 
 import pytest
 
-from coframe.cli.roster import MAX_ROSTER_ENTRIES, RosterEntry, load_roster
+from coframe.cli.pool.roster import MAX_ROSTER_ENTRIES, RosterEntry, load_roster
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.members import Role
 
 KEY = "ab" * 32
-EXPECTED = [RosterEntry("Müller, Söhne"), RosterEntry("Audit Partners", Role.AUDITOR, KEY), RosterEntry("007")]
+EXPECTED = [
+    RosterEntry("Müller, Söhne", Role.SITE),
+    RosterEntry("Audit Partners", Role.AUDITOR, KEY),
+    RosterEntry("007", Role.SITE),
+]
 CLEAN = f'name,role,public_key\n"Müller, Söhne",site,\nAudit Partners,auditor,{KEY}\n007,,\n'
 SEMICOLONS = f"name;role;public_key\nMüller, Söhne;site;\nAudit Partners;auditor;{KEY}\n007;;\n"
 
@@ -36,7 +40,7 @@ VARIANTS = {
 
 def load_text(directory: Path, text: str, encoding: str = "utf-8") -> list[RosterEntry]:
     (directory / "roster.csv").write_bytes(text.encode(encoding))
-    return load_roster(directory / "roster.csv")
+    return load_roster(directory / "roster.csv", Role.SITE)
 
 
 @pytest.mark.parametrize("variant", VARIANTS)
@@ -45,7 +49,7 @@ def test_saved_variants_load_equally(tmp_path: Path, variant: str) -> None:
 
 
 def test_title_that_looks_like_a_header_is_not_enrolled(tmp_path: Path) -> None:
-    assert load_text(tmp_path, "Site\nname\nNorth\n") == [RosterEntry("North")]
+    assert load_text(tmp_path, "Site\nname\nNorth\n") == [RosterEntry("North", Role.SITE)]
 
 
 @pytest.mark.parametrize(

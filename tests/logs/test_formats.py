@@ -6,9 +6,9 @@ import h5py
 import numpy as np
 import pyarrow.parquet as parquet
 import pytest
-from typer.testing import CliRunner
+from click.testing import CliRunner
 
-from coframe.cli.main import build_app
+from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.stem import resize_frames
 from coframe.site.logs import LogError, LogOptions, open_logs
 from coframe.site.logs.reader import decode_image
@@ -29,7 +29,7 @@ WRITERS = {
 
 
 def inspect_logs(path, *arguments):
-    result = CliRunner().invoke(build_app("data"), ["data", "inspect", str(path), "--json", *arguments])
+    result = CliRunner().invoke(ROOT_GROUP, ["data", "inspect", str(path), "--json", *arguments])
     return json.loads(result.stdout), result
 
 

@@ -7,7 +7,7 @@ import signal
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
-from coframe.cli.site import app
+from coframe.cli.site.run import run_agent
 
 
 def run_site(directory: Path, fatal_fsync_index: int | None) -> None:
@@ -19,12 +19,12 @@ def run_site(directory: Path, fatal_fsync_index: int | None) -> None:
         fsync(descriptor)
 
     os.fsync = count_fsync
-    app(["run", "--directory", str(directory)], standalone_mode=False)
+    run_agent(directory, data=None, round_count=None, as_json=False)
 
 
 def start_site(directory: Path, fatal_fsync_index: int | None = None) -> BaseProcess:
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload(["coframe.cli.site", "coframe.site.agent", "h5py", "uvloop"])
+    context.set_forkserver_preload(["coframe.cli.site.run", "h5py"])
     process = context.Process(target=run_site, args=(directory, fatal_fsync_index), daemon=True)
     process.start()
     return process

@@ -1,1 +1,1 @@
-"""Commands, progress bars and tables."""
+"""The handlers of the commands that ``syntax`` declares, and their progress bars and tables."""

@@ -1,64 +1,23 @@
-"""``coframe data``."""
+"""``coframe data inspect``."""
 
-from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Any
 
-import typer
+import click
 
-from coframe.cli.common import JsonOption, print_json, show_progress
-from coframe.cli.log_options import ActionFieldOption, ActionOption, CameraOption, EpisodesOption, build_log_options
+from coframe.cli.log_options import build_log_options
+from coframe.cli.output import print_json
+from coframe.cli.progress import show_progress
+from coframe.site.logs import LogError, Logs, open_logs
 
-if TYPE_CHECKING:
-    from coframe.site.logs import Logs
-
-app = typer.Typer()
-
-_LISTED_PROBLEM_COUNT = 5
+MAX_PRINTED_PROBLEMS = 5
 
 
-class CheckLevel(StrEnum):
-    NONE = "none"
-    ENDS = "ends"
-    ALL = "all"
-
-
-def _print_report(logs: "Logs") -> None:
-    cameras = ", ".join(logs.cameras)
-    if len(logs.cameras) > 1:
-        cameras += f" (checked {logs.camera}; training needs --camera)"
-    typer.echo(
-        f"Format:       {logs.format}\n"
-        f"Episodes:     {logs.episode_count:,}\n"
-        f"Transitions:  {logs.transition_count:,}\n"
-        f"Cameras:      {cameras}\n"
-        f"Action:       {logs.action}, width {logs.action_width}"
-    )
-    for label, messages in (("Missing:", logs.missing), ("Unreadable:", logs.unreadable)):
-        typer.echo(f"{label:<14}{len(messages):,}")
-        for message in messages[:_LISTED_PROBLEM_COUNT]:
-            typer.echo(f"  {message}")
-        if len(messages) > _LISTED_PROBLEM_COUNT:
-            typer.echo(f"  and {len(messages) - _LISTED_PROBLEM_COUNT:,} more, which --json lists")
-
-
-@app.command("inspect")
-def inspect_logs(
-    path: Annotated[Path, typer.Argument(help="A LeRobot data set, an HDF5 or MCAP file, or a directory of those.")],
-    check: Annotated[CheckLevel, typer.Option(help="Which frames of each episode to decode.")] = CheckLevel.ENDS,
-    camera: CameraOption = None,
-    action: ActionOption = None,
-    action_field: ActionFieldOption = None,
-    episodes: EpisodesOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Count the episodes of camera-and-action logs, and report missing ones. Fails if an episode is corrupt."""
-    from coframe.site.logs import LogError, open_logs
-
-    logs = open_logs(path, build_log_options(camera, action, action_field, episodes), allow_any_camera=True)
-    if check != CheckLevel.NONE:
+def inspect_logs(path: Path, check: str, as_json: bool, **log_arguments: Any) -> None:
+    logs = open_logs(path, build_log_options(log_arguments), allow_any_camera=True)
+    if check != "none":
         with show_progress("Checking episodes") as on_progress:
-            logs = logs.exclude_unreadable(check == CheckLevel.ALL, on_progress)
+            logs = logs.exclude_unreadable(check == "all", on_progress)
     if as_json:
         names = ("format", "episode_count", "transition_count", "action_width", "cameras", "missing_episode_count")
         print_json({name: getattr(logs, name) for name in (*names, "camera", "action", "missing", "unreadable")})
@@ -66,3 +25,22 @@ def inspect_logs(
         _print_report(logs)
     if logs.unreadable:
         raise LogError(f"{len(logs.unreadable)} episodes or files cannot be read; the first is {logs.unreadable[0]}")
+
+
+def _print_report(logs: Logs) -> None:
+    cameras = ", ".join(logs.cameras)
+    if len(logs.cameras) > 1:
+        cameras += f" (checked {logs.camera}; training needs --camera)"
+    click.echo(
+        f"Format:       {logs.format}\n"
+        f"Episodes:     {logs.episode_count:,}\n"
+        f"Transitions:  {logs.transition_count:,}\n"
+        f"Cameras:      {cameras}\n"
+        f"Action:       {logs.action}, width {logs.action_width}"
+    )
+    for label, messages in (("Missing:", logs.missing), ("Unreadable:", logs.unreadable)):
+        click.echo(f"{label:<14}{len(messages):,}")
+        for message in messages[:MAX_PRINTED_PROBLEMS]:
+            click.echo(f"  {message}")
+        if len(messages) > MAX_PRINTED_PROBLEMS:
+            click.echo(f"  and {len(messages) - MAX_PRINTED_PROBLEMS:,} more, which --json lists")

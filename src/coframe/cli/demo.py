@@ -3,54 +3,34 @@
 import shutil
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
 
-import typer
+import click
 
-from coframe.cli.common import JsonOption, create_progress, format_counts, format_number, print_json, print_table
+from coframe.cli.output import format_counts, format_number, print_json, print_table
+from coframe.cli.progress import show_stages
 from coframe.protocol.errors import CoframeError
-
-if TYPE_CHECKING:
-    from coframe.simulation.demo import DemoResult
+from coframe.simulation.demo import OUTPUT_NAMES, PLOT_NAME, DemoResult, build_workload, run_demo_pool
 
 MARKER_NAME = ".coframe-demo"
 
-app = typer.Typer()
 
-
-@app.command()
 def run_demo(
-    node_count: Annotated[int, typer.Option("--nodes", help="1, or 3, 5 or 7 with etcd on PATH.")] = 1,
-    site_count: Annotated[int, typer.Option("--sites", min=6, max=200)] = 9,
-    round_count: Annotated[int, typer.Option("--rounds", min=1, max=1000)] = 6,
-    seed: Annotated[int, typer.Option(min=0, help="Selects the simulated warehouses.")] = 1,
-    output_directory: Annotated[Path, typer.Option(help="An earlier demo in it is replaced.")] = Path("coframe-demo"),
-    as_json: JsonOption = False,
+    node_count: int, site_count: int, round_count: int, seed: int, output_directory: Path, as_json: bool
 ) -> None:
-    """Train a model in a local pool of simulated sites, some rotated, forging or late, then replay its history."""
-    from coframe.simulation.demo import PLOT_NAME, build_workload, run_demo_pool
-
     started_at = time.monotonic()
     workload = build_workload(node_count, site_count, round_count, seed)
     if node_count > 1 and shutil.which("etcd") is None:
         raise CoframeError(f"--nodes {node_count} needs etcd on PATH; in a checkout, `make setup` installs it")
     _reset_output_directory(output_directory)
     groups = ", ".join(f"{group.count} {group.behavior}" for group in workload.group)
-    typer.echo(f"{site_count} sites: {groups}, and the rest honest. Coordinator nodes: {node_count}.", err=True)
-    with create_progress() as progress:
-        tasks = {}
-
-        def show_stage(stage: str, completed: int, total: int) -> None:
-            if stage not in tasks:
-                tasks[stage] = progress.add_task(stage)
-            progress.update(tasks[stage], completed=completed, total=total)
-
-        result = run_demo_pool(workload, output_directory, show_stage)
+    click.echo(f"{site_count} sites: {groups}, and the rest honest. Coordinator nodes: {node_count}.", err=True)
+    with show_stages() as on_progress:
+        result = run_demo_pool(workload, output_directory, on_progress)
     if as_json:
         print_json(result)
         return
     _print_rounds(result)
-    typer.echo(
+    click.echo(
         f"Held-out error went from {result.genesis_held_out_ratio:.3f} to {result.rounds[-1].held_out_ratio:.3f}; "
         f"without alignment, to {result.rounds[-1].unaligned_held_out_ratio:.3f}.\n"
         f"Replay recomputed every audit and revision hash. The demo took {time.monotonic() - started_at:.0f} s.\n\n"
@@ -61,8 +41,6 @@ def run_demo(
 
 def _reset_output_directory(directory: Path) -> None:
     """Delete what an earlier demo wrote, and nothing else."""
-    from coframe.simulation.demo import OUTPUT_NAMES
-
     if directory.exists() and any(directory.iterdir()) and not (directory / MARKER_NAME).exists():
         raise CoframeError(f"{directory} is not empty and holds no earlier demo; choose another --output-directory")
     directory.mkdir(parents=True, exist_ok=True)
@@ -73,7 +51,7 @@ def _reset_output_directory(directory: Path) -> None:
         path.unlink(missing_ok=True)
 
 
-def _print_rounds(result: "DemoResult") -> None:
+def _print_rounds(result: DemoResult) -> None:
     rows: list[tuple[object, ...]] = [(0, None, None, None, None, format_number(result.genesis_held_out_ratio), None)]
     rows += [
         (
@@ -88,5 +66,5 @@ def _print_rounds(result: "DemoResult") -> None:
         for item in result.rounds
     ]
     columns = [">Round", ">Accepted", "Refused", ">Median\nrotation°", ">Median\nresidual", ">Held-out\nerror"]
-    typer.echo()
+    click.echo()
     print_table([*columns, "Revision\nhash"], rows)

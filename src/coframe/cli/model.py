@@ -1,103 +1,67 @@
-"""``coframe model``."""
+"""``coframe model export``."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import NamedTuple
 
-import typer
+import click
+import numpy as np
 
-from coframe.cli.common import JsonOption, print_json
-from coframe.cli.pool_client import run_with_client
-from coframe.protocol.errors import CoframeError
-
-if TYPE_CHECKING:
-    from coframe.protocol.blobs import BlobRef
-    from coframe.protocol.encoding import Bytes
-    from coframe.protocol.rounds import Revision
-    from coframe.site.transport import PoolClient
-
-app = typer.Typer()
-
-Export = tuple[bytes, dict[str, str]]  # The file's content and its metadata.
-
-
-async def _build_export(
-    pool: str, revision: "Revision", read_blob: Callable[["BlobRef"], Awaitable["Bytes"]]
-) -> Export:
-    import numpy as np
-
-    from coframe.aggregation.assets import decode_assets
-    from coframe.model.export import export_model
-    from coframe.protocol.encoding import decode_message, hash_message
-    from coframe.protocol.pool_config import PoolConfig
-
-    config = decode_message(await read_blob(revision.config), PoolConfig)
-    stem = decode_assets(await read_blob(config.assets)).stem
-    weights = np.frombuffer(await read_blob(revision.weights), np.int32)
-    metadata = {"pool": pool, "revision": str(revision.number), "revision_hash": hash_message(revision)}
-    return export_model(config.model, stem, weights, metadata), metadata
+from coframe.aggregation.assets import decode_assets
+from coframe.cli.client import check_revision_number, choose_source, fetch_revision, run_with_client
+from coframe.cli.output import print_json
+from coframe.model.export import export_model
+from coframe.node.bundle import Bundle
+from coframe.node.history_checks import check_chain
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import Bytes, decode_message, hash_message
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Revision
+from coframe.site.transport import PoolClient
+from coframe.storage.files import write_file_atomically
 
 
-def _check_revision_number(number: int | None, head_number: int) -> None:
-    if number is not None and number > head_number:
-        raise CoframeError(f"revision {number} does not exist; the newest is revision {head_number}")
+class Export(NamedTuple):
+    content: bytes
+    metadata: dict[str, str]
 
 
-async def _export_from_pool(client: "PoolClient", number: int | None) -> Export:
-    revision = (await client.get_head()).message
-    _check_revision_number(number, revision.number)
-    if number is not None and number != revision.number:
-        revisions = [signed.message for signed in await client.list_revisions(number, 1)]
-        if [item.number for item in revisions] != [number]:
-            raise CoframeError(f"the node did not return revision {number}; try again")
-        revision = revisions[0]
+def export_revision(
+    output_path: Path, credentials: Path | None, bundle_directory: Path | None, revision: int | None, as_json: bool
+) -> None:
+    source = choose_source(credentials, bundle_directory)
+    if bundle_directory is None:
+        content, metadata = run_with_client(source, lambda client: _export_from_pool(client, revision))
+    else:
+        content, metadata = asyncio.run(_export_from_bundle(source, revision))
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    write_file_atomically(output_path, content, 0o644)
+    if as_json:
+        print_json({**metadata, "revision": int(metadata["revision"]), "path": output_path})
+    else:
+        click.echo(f"Wrote revision {metadata['revision']} ({metadata['revision_hash']}) to {output_path}.")
+
+
+async def _export_from_pool(client: PoolClient, number: int | None) -> Export:
+    revision = await fetch_revision(client, number)
     return await _build_export(client.credentials.identity.public_key, revision, client.download_blob)
 
 
 async def _export_from_bundle(directory: Path, number: int | None) -> Export:
-    from coframe.node.bundle import Bundle
-    from coframe.protocol.signatures import verify_message
-
     bundle = Bundle(directory)
-    _check_revision_number(number, len(bundle.revisions) - 1)
+    check_chain(bundle.history)
+    check_revision_number(number, len(bundle.revisions) - 1)
 
-    async def read_blob(blob: "BlobRef") -> "Bytes":
+    async def read_blob(blob: BlobRef) -> Bytes:
         return bundle.read_blob(blob)
 
-    revision = verify_message(bundle.revisions[-1 if number is None else number], bundle.pool)
-    return await _build_export(bundle.pool, revision, read_blob)
+    return await _build_export(bundle.pool, bundle.revisions[-1 if number is None else number].message, read_blob)
 
 
-@app.command("export")
-def export_revision(
-    output: Annotated[Path, typer.Argument(help="The file to write.", dir_okay=False)] = Path("model.safetensors"),
-    credentials: Annotated[
-        Path | None,
-        typer.Option(
-            "--credentials",
-            "-c",
-            envvar="COFRAME_CREDENTIALS",
-            help="A site's directory, or any other with a member's credentials.",
-        ),
-    ] = None,
-    bundle: Annotated[Path | None, typer.Option(help="Read this bundle instead of the live pool.")] = None,
-    revision: Annotated[int | None, typer.Option(min=0, show_default="the newest")] = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Write a verified revision, with the pool's stem, as float32 safetensors."""
-    import asyncio
-
-    from coframe.storage.files import write_file_atomically
-
-    if bundle is not None:
-        content, metadata = asyncio.run(_export_from_bundle(bundle, revision))
-    elif credentials is not None:
-        content, metadata = run_with_client(credentials, lambda client: _export_from_pool(client, revision))
-    else:
-        raise CoframeError("give --credentials for a live pool, or --bundle")
-    output.parent.mkdir(parents=True, exist_ok=True)
-    write_file_atomically(output, content, 0o644)
-    if as_json:
-        print_json({**metadata, "revision": int(metadata["revision"]), "path": output})
-    else:
-        typer.echo(f"Wrote revision {metadata['revision']} ({metadata['revision_hash']}) to {output}.")
+async def _build_export(pool: str, revision: Revision, read_blob: Callable[[BlobRef], Awaitable[Bytes]]) -> Export:
+    config = decode_message(await read_blob(revision.config), PoolConfig)
+    stem = decode_assets(await read_blob(config.assets)).stem
+    weights = np.frombuffer(await read_blob(revision.weights), np.int32)
+    metadata = {"pool": pool, "revision": str(revision.number), "revision_hash": hash_message(revision)}
+    return Export(export_model(config.model, stem, weights, metadata), metadata)

@@ -1,86 +1,51 @@
 """``coframe simulate``."""
 
-from enum import StrEnum
+from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
 
-import typer
+import click
 
-from coframe.cli.common import JsonOption, create_progress, format_counts, format_number, print_json, print_table
+from coframe.cli.addresses import parse_address, parse_hosts
+from coframe.cli.output import format_counts, format_number, print_json, print_table
+from coframe.cli.progress import create_progress
 from coframe.protocol.errors import CoframeError
-
-if TYPE_CHECKING:
-    from coframe.simulation.options import SimulationOptions
-    from coframe.simulation.summary import Summary, Violation
-    from coframe.simulation.workload import Workload
+from coframe.simulation.checker import check_output_directory
+from coframe.simulation.local_pool import create_workload_pool
+from coframe.simulation.options import ReplayMode, SimulationOptions
+from coframe.simulation.progress import ProgressEvent, StageProgress
+from coframe.simulation.runner import run_shard, run_simulation
+from coframe.simulation.summary import Summary, Violation
+from coframe.simulation.workload import Workload, load_workload
 
 MAX_PRINTED_VIOLATIONS = 10
-REMOTE_PANEL = "Nodes on other machines"
-
-app = typer.Typer()
 
 
-class Replay(StrEnum):
-    AUTO = "auto"
-    BUNDLE = "bundle"
-    LIVE = "live"
-    NONE = "none"
-
-
-@app.command()
 def simulate_workload(
-    workload_path: Annotated[Path, typer.Argument(metavar="WORKLOAD.toml", help="See docs/simulation.md.")],
-    output_directory: Annotated[Path, typer.Option("--output-directory", "-o", help="For the results and the logs.")],
-    process_count: Annotated[
-        int | None, typer.Option("--processes", min=1, show_default="one a core", help="Processes that host sites.")
-    ] = None,
-    scratch_directory: Annotated[
-        Path | None, typer.Option(show_default="/dev/shm if it has room", help="For the sites' own files.")
-    ] = None,
-    replay: Annotated[
-        Replay, typer.Option(help="live replays without writing a bundle; auto does so if a bundle would not fit.")
-    ] = Replay.AUTO,
-    keep_pool: Annotated[bool, typer.Option("--keep-pool", help="Keep the data of the nodes after the run.")] = False,
-    check_only: Annotated[
-        bool, typer.Option("--check-only", help="Run nothing: check the history and the bundle of an earlier run.")
-    ] = False,
-    node_addresses: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--create-node",
-            metavar="HOST:PORT",
-            help="Run nothing: write a pool for the workload, with a node that uses 5 ports from PORT. Repeat it.",
-            rich_help_panel=REMOTE_PANEL,
-        ),
-    ] = None,
-    credentials: Annotated[
-        Path | None,
-        typer.Option(help="Drive the running pool of these administrator credentials.", rich_help_panel=REMOTE_PANEL),
-    ] = None,
-    barrier: Annotated[
-        str | None,
-        typer.Option(metavar="HOST:PORT", help="Where shard 0 listens for the others.", rich_help_panel=REMOTE_PANEL),
-    ] = None,
-    shard_index: Annotated[int, typer.Option(min=0, help="This client machine.", rich_help_panel=REMOTE_PANEL)] = 0,
-    shard_count: Annotated[int, typer.Option(min=1, help="All client machines.", rich_help_panel=REMOTE_PANEL)] = 1,
-    as_json: JsonOption = False,
+    workload_path: Path,
+    output_directory: Path,
+    process_count: int | None,
+    scratch_directory: Path | None,
+    replay_mode: ReplayMode,
+    keep_pool: bool,
+    check_only: bool,
+    node_hosts: Sequence[str],
+    credentials: Path | None,
+    barrier: str | None,
+    shard_index: int,
+    shard_count: int,
+    as_json: bool,
 ) -> None:
-    """Run a workload over real sockets and disks, and write summary.json, history.jsonl and bundle/."""
-    from coframe.node.settings import build_address
-    from coframe.simulation.checker import check_output_directory
-    from coframe.simulation.local_pool import create_workload_pool
-    from coframe.simulation.runner import SimulationOptions, run_shard
-    from coframe.simulation.workload import load_workload
-
+    if check_only and node_hosts:
+        raise CoframeError("give either --check-only or --create-node, not both")
     workload = load_workload(workload_path)
     options = SimulationOptions(
         output_directory,
         process_count,
         scratch_directory,
-        replay.value,
+        replay_mode,
         keep_pool,
         credentials,
-        None if barrier is None else parse_address(barrier, "--barrier"),
+        None if barrier is None else parse_address(barrier),
         shard_index,
         shard_count,
     )
@@ -89,34 +54,24 @@ def simulate_workload(
         if as_json:
             print_json(violations)
         elif not violations:
-            typer.echo("No violation.")
-        raise_for_violations(violations)
-    elif node_addresses:
-        addresses = [build_address(*parse_address(address, "--create-node")) for address in node_addresses]
+            click.echo("No violation.")
+        _raise_for_violations(violations)
+    elif node_hosts:
+        addresses = parse_hosts(node_hosts)
         create_workload_pool(workload, output_directory, lambda _: None, addresses)
-        typer.echo(f"Wrote {len(addresses)} node directories and the administrator's credentials in {output_directory}")
+        click.echo(f"Wrote {len(addresses)} node directories and the administrator's credentials in {output_directory}")
     elif shard_index > 0:
         run_shard(workload, options)
     else:
-        summary = run_with_progress(workload, options)
+        summary = _run_with_progress(workload, options)
         if as_json:
             print_json(summary)
         else:
-            print_summary(summary)
-        raise_for_violations(summary.violations)
+            _print_summary(summary)
+        _raise_for_violations(summary.violations)
 
 
-def parse_address(address: str, option_name: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or not 1 <= int(port) <= 65530:
-        raise CoframeError(f"{option_name} is {address!r}, expected HOST:PORT with a port from 1 to 65530")
-    return host.strip("[]"), int(port)
-
-
-def run_with_progress(workload: "Workload", options: "SimulationOptions") -> "Summary":
-    from coframe.simulation.progress import ProgressEvent, StageProgress
-    from coframe.simulation.runner import run_simulation
-
+def _run_with_progress(workload: Workload, options: SimulationOptions) -> Summary:
     with create_progress() as progress:
         rounds_task = progress.add_task("rounds", total=workload.run.round_count)
         stage_task = progress.add_task("starting", total=None)
@@ -137,7 +92,7 @@ def run_with_progress(workload: "Workload", options: "SimulationOptions") -> "Su
         return run_simulation(workload, options, show_event)
 
 
-def print_summary(summary: "Summary") -> None:
+def _print_summary(summary: Summary) -> None:
     timings = ("overhead_s", "publish_s", "burst_s", "round_s", "ack_p99_s", "coordinator_cpu_s")
     print_table(
         [">round", "outcome", ">accepted", ">held_out_ratio", *(f">{name}" for name in timings)],
@@ -160,13 +115,13 @@ def print_summary(summary: "Summary") -> None:
         ),
     )
     replay = {True: "matches", False: "fails", None: "was not run"}[summary.replay_matches]
-    typer.echo(
+    click.echo(
         f"Faults injected: {summary.injected_fault_count}. Violations: {len(summary.violations)}. "
         f"Replay {replay} ({summary.replay_mode})."
     )
 
 
-def raise_for_violations(violations: list["Violation"]) -> None:
+def _raise_for_violations(violations: list[Violation]) -> None:
     if violations:
         lines = [
             f"{item.promise}{'' if item.round is None else f', round {item.round}'}: {item.message}"

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from coframe.cli.pool_plan import load_plan
+from coframe.cli.pool.plan import load_plan
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.write_ahead_log import LogPosition
 from coframe.protocol.encoding import encode_message

@@ -7,10 +7,12 @@ import sys
 from functools import partial
 
 import pytest
-from typer.testing import CliRunner
+from click.testing import CliRunner
 
-from coframe.cli import pool, pool_plan
-from coframe.cli.pool_plan import build_definition, estimate_storage, load_plan, parse_hosts
+from coframe.cli.addresses import parse_hosts
+from coframe.cli.pool.plan import build_definition, load_plan
+from coframe.cli.pool.storage_estimate import estimate_storage
+from coframe.cli.syntax.pool import POOL_GROUP
 from coframe.node import ports
 from coframe.node.pool_directory import build_node_settings
 from coframe.node.settings import NodeOptions, build_address, read_settings, resolve_worker_counts, save_settings
@@ -101,7 +103,7 @@ def test_the_estimate_follows_the_redundancy_and_the_capacity(tmp_path):
 
 def test_the_commands_create_start_back_up_and_restore_a_pool(pool_path, monkeypatch):
     def run_command(*arguments) -> str:
-        result = CliRunner().invoke(pool.app, list(map(str, arguments)), catch_exceptions=False)
+        result = CliRunner().invoke(POOL_GROUP, list(map(str, arguments)), catch_exceptions=False)
         assert result.exit_code == 0, result.output
         return result.stdout
 
@@ -117,7 +119,7 @@ def test_the_commands_create_start_back_up_and_restore_a_pool(pool_path, monkeyp
 
     backup, restored = pool_path.parent / "backup", pool_path.parent / "restored"
     cached_definition = partial(create_pool_definition, cache_directory=get_cache_directory())
-    monkeypatch.setattr(pool_plan, "create_pool_definition", cached_definition)
+    monkeypatch.setattr("coframe.cli.pool.plan.create_pool_definition", cached_definition)
     summary = json.loads(run_command("init", pool_path, "--quorum", "2", "--json"))
     assert summary["node_urls"][0].startswith("https://127.0.0.1:")
     assert run_with_cluster(pool_path, "backup", backup)["head_revision"] == 0

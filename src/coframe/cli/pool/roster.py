@@ -33,7 +33,7 @@ Row = tuple[int, list[str]]  # A line number and the stripped cells.
 @dataclass(frozen=True)
 class RosterEntry:
     name: str
-    role: Role = Role.SITE
+    role: Role | None = None  # None makes a new member a site, and keeps the role of an existing one.
     public_key: str | None = None  # None if the member gets an invitation.
 
 
@@ -42,7 +42,7 @@ def normalize_name(name: str) -> str:
     return " ".join(unicodedata.normalize("NFC", name).replace("\u200b", "").replace("\ufeff", "").split())
 
 
-def parse_entry(name: str, role: str, public_key: str | None) -> RosterEntry:
+def parse_entry(name: str, role: str | None, public_key: str | None) -> RosterEntry:
     name = normalize_name(name)
     try:
         msgspec.convert(name, MemberName)
@@ -50,14 +50,16 @@ def parse_entry(name: str, role: str, public_key: str | None) -> RosterEntry:
         raise ConfigError(f"the name is {name[:200]!r}, expected 1 to 128 printable characters") from error
     if not any(character.isalnum() for character in name):
         raise ConfigError(f"the name {name!r} has no letter or digit")
-    if role.casefold() not in ROLE_ALIASES:
+    if role and role.casefold() not in ROLE_ALIASES:
         raise ConfigError(f"unknown role {role!r}, {suggest_nearest(role, map(str, Role))}")
     if public_key and not re.fullmatch("[0-9a-fA-F]{64}", public_key):
         raise ConfigError(f"the public key is {public_key!r}, expected 64 hexadecimal digits")
-    return RosterEntry(name, ROLE_ALIASES[role.casefold()], public_key.lower() if public_key else None)
+    return RosterEntry(
+        name, ROLE_ALIASES[role.casefold()] if role else None, public_key.lower() if public_key else None
+    )
 
 
-def load_roster(path: Path, default_role: Role = Role.SITE) -> list[RosterEntry]:
+def load_roster(path: Path, default_role: str | None = None) -> list[RosterEntry]:
     """Return the entries below the header row. Columns other than name, role and public_key are ignored."""
     text = read_text_file(path, MAX_ROSTER_BYTES)
     try:
@@ -66,7 +68,7 @@ def load_roster(path: Path, default_role: Role = Role.SITE) -> list[RosterEntry]
         raise ConfigError(f"{path}: {error}") from error
 
 
-def _parse_roster(text: str, default_role: Role) -> list[RosterEntry]:
+def _parse_roster(text: str, default_role: str | None) -> list[RosterEntry]:
     delimiter, header_line, header = _find_header(text)
     columns = _map_columns(header)
     entries: list[RosterEntry] = []
@@ -89,7 +91,7 @@ def _parse_roster(text: str, default_role: Role) -> list[RosterEntry]:
     return entries
 
 
-def _parse_row(cells: list[str], column_count: int, columns: dict[str, int], default_role: Role) -> RosterEntry:
+def _parse_row(cells: list[str], column_count: int, columns: dict[str, int], default_role: str | None) -> RosterEntry:
     if len(cells) > column_count:
         raise ConfigError(f"the row has {len(cells)} cells and the header {column_count}; quote a name with a comma")
     values = {column: cells[index] for column, index in columns.items() if index < len(cells)}

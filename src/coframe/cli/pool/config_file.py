@@ -37,14 +37,14 @@ SETTINGS: dict[str, dict[str, Setting]] = {
         "clip_norm": Setting(("gates", "clip_norm"), 1 << MASTER_BITS),
         **{
             f"{gate}_{limit}": Setting(("gates", gate, limit), Q16_ONE)
-            for gate in ("one_step", "five_step", "growth")
+            for gate in ("one_step", "five_step", "growth", "shrinkage")
             for limit in ("full_weight_limit", "halving_width", "limit")
         },
         "regression_limit": Setting(("gates", "regression_limit"), Q16_ONE),
         "weight_decay": Setting(("gates", "weight_decay"), Q16_ONE),
         "full_rate_revisions": Setting(("gates", "full_rate_revisions")),
     },
-    "audit": {name: Setting(("audit", name)) for name in AuditPolicy.__struct_fields__ if name != "version"},
+    "audit": {name: Setting(("audit", name)) for name in AuditPolicy.__struct_fields__},
 }
 
 
@@ -89,18 +89,33 @@ def list_changes(before: PoolConfig, after: PoolConfig) -> list[str]:
 
 def apply_changes(config: PoolConfig, tables: dict[str, Any], source: str) -> PoolConfig:
     """Return ``config`` with the values in ``tables``. Raises ``ConfigError`` for an unknown key or a bad value."""
-    fields = msgspec.to_builtins(config)
     for table, values in msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source)).items():
         for key, value in values.items():
-            path, scale = SETTINGS[table][key]
-            if math.isnan(value) or (value == math.inf and not key.endswith(("_limit", "_norm", "_width"))):
-                raise ConfigError(f"{source}: {table}.{key} is {value}, expected a finite number")
-            stored = round(max(-MAX_INTEGER, min(value * (scale or 1), MAX_INTEGER)))
-            reduce(dict.__getitem__, path[:-1], fields)[path[-1]] = stored
+            setting = SETTINGS[table][key]
+            is_unlimited = value == math.inf and key.endswith(("_limit", "_norm", "_width"))
+            try:
+                stored = MAX_INTEGER if is_unlimited else _convert_to_stored(value, setting)
+                config = _write_setting(config, setting, stored)
+            except ValueError as error:
+                raise ConfigError(f"{source}: {table}.{key} = {value} is out of range: {error}") from error
+    return config
+
+
+def _convert_to_stored(value: float, setting: Setting) -> int:
+    scaled = value * (setting.scale or 1)
+    if not abs(scaled) <= MAX_INTEGER:  # Also true for NaN.
+        raise ValueError(f"expected a finite number with a magnitude of at most {MAX_INTEGER // (setting.scale or 1)}")
+    return round(scaled)
+
+
+def _write_setting(config: PoolConfig, setting: Setting, stored: int) -> PoolConfig:
+    fields = msgspec.to_builtins(config)
+    reduce(dict.__getitem__, setting.path[:-1], fields)[setting.path[-1]] = stored
     try:
         return msgspec.convert(fields, PoolConfig)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"{source}: a value is out of range: {str(error).replace('`$.', '`')}") from error
+        unit = f"in units of 1/{setting.scale}, " if setting.scale else ""
+        raise ValueError(unit + str(error).partition(" - at ")[0]) from error
 
 
 def _read_setting(config: PoolConfig, setting: Setting) -> float:

@@ -1,38 +1,20 @@
-"""Options, tables and progress bars that the commands share."""
+"""A command's result as JSON, a table or CSV."""
 
 import csv
-import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import zip_longest
 from pathlib import Path
-from typing import Annotated
 
+import click
 import msgspec
-import typer
 from rich import box
 from rich.cells import cell_len
 from rich.console import Console
-from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 from rich.table import Table
-
-CREDENTIALS_VARIABLE = "COFRAME_CREDENTIALS"
-
-JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
-CredentialsOption = Annotated[
-    Path,
-    typer.Option("--credentials", "-c", envvar=CREDENTIALS_VARIABLE, help="The directory with a member's credentials."),
-]
 
 REDIRECTED_WIDTH = 160
 MAX_RICH_ROW_COUNT = 200  # Rich takes about 0.5 ms for each row.
 FORMULA_PREFIXES = ("=", "+", "-", "@")
-
-
-def choose_credentials(credentials: Path | None, bundle_directory: Path | None) -> Path | None:
-    """For a command that reads a live pool or a bundle: the environment applies only if neither is given."""
-    default = os.environ.get(CREDENTIALS_VARIABLE)
-    return Path(default) if default and credentials is None and bundle_directory is None else credentials
 
 
 def create_console(stderr: bool = False) -> Console:
@@ -44,7 +26,7 @@ def create_console(stderr: bool = False) -> Console:
 
 
 def print_json(value: object) -> None:
-    typer.echo(msgspec.json.format(msgspec.json.encode(value, enc_hook=str), indent=2))
+    click.echo(msgspec.json.format(msgspec.json.encode(value, enc_hook=str), indent=2))
 
 
 def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]], title: str | None = None) -> None:
@@ -71,36 +53,7 @@ def _print_plain_table(columns: Sequence[str], rows: list[list[str]], title: str
             padding = " " * (width - cell_len(cell))
             cells.append(padding + cell if column[:1] == ">" else cell + padding)
         lines.append("   ".join(cells).rstrip())
-    typer.echo("\n".join(lines))
-
-
-def create_progress() -> Progress:
-    """Return progress bars on standard error, so that standard output holds only the result."""
-    return Progress(
-        TextColumn("{task.description}", markup=False),
-        BarColumn(),
-        MofNCompleteColumn(),
-        TimeElapsedColumn(),
-        console=create_console(stderr=True),
-        redirect_stdout=False,
-    )
-
-
-@contextmanager
-def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
-    """Yield a function of the completed and the total count. The bar appears at its first call."""
-    progress = create_progress()
-    task = progress.add_task(description)
-
-    def update_bar(completed: int, total: int) -> None:
-        progress.update(task, completed=completed, total=total)
-        progress.start()
-
-    try:
-        yield update_bar
-    finally:
-        if progress.live.is_started:
-            progress.stop()
+    click.echo("\n".join(lines))
 
 
 def format_number(value: float | None, specification: str = ".3f") -> str | None:

@@ -1,0 +1,69 @@
+"""How commands reach a live pool."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+from coframe.cli.logging_setup import configure_logging
+from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.members import PoolIdentity
+from coframe.protocol.rounds import Revision
+from coframe.site.credentials import load_credentials
+from coframe.site.network_settings import NetworkSettings, build_client_options, load_network_settings
+from coframe.site.transport import ClientOptions, PoolClient
+
+RETRY_TIMEOUT_S = 15.0
+
+T = TypeVar("T")
+
+
+def run_with_options(
+    network: NetworkSettings, identity: PoolIdentity, operation: Callable[[ClientOptions], Awaitable[T]]
+) -> T:
+    async def run_operation() -> T:
+        return await operation(build_client_options(network, identity, RETRY_TIMEOUT_S))
+
+    configure_logging()
+    return asyncio.run(run_operation())
+
+
+def run_with_client(
+    directory: Path, operation: Callable[[PoolClient], Awaitable[T]], network: NetworkSettings | None = None
+) -> T:
+    """Use the credentials in ``directory`` and, unless ``network`` is given, the network settings there."""
+    credentials = load_credentials(directory)
+
+    async def run_operation(options: ClientOptions) -> T:
+        async with PoolClient(credentials, options) as client:
+            return await operation(client)
+
+    return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)
+
+
+def choose_source(credentials: Path | None, bundle_directory: Path | None) -> Path:
+    """Return the one directory that is given. The environment supplies ``credentials`` only if neither is."""
+    if credentials is not None and bundle_directory is not None:
+        raise CoframeError("give either a bundle directory or --credentials, not both")
+    if not (source := credentials or bundle_directory or os.environ.get(CREDENTIALS_VARIABLE)):
+        raise CoframeError("give either a bundle directory or --credentials")
+    return Path(source)
+
+
+def check_revision_number(number: int | None, head_number: int) -> None:
+    if number is not None and number > head_number:
+        raise CoframeError(f"revision {number} does not exist; the newest is revision {head_number}")
+
+
+async def fetch_revision(client: PoolClient, number: int | None) -> Revision:
+    """Return revision ``number``, or the head for None."""
+    head = (await client.get_head()).message
+    check_revision_number(number, head.number)
+    if number is None or number == head.number:
+        return head
+    for signed in await client.list_revisions(number, 1):
+        if signed.message.number == number:
+            return signed.message
+    raise UnavailableError(f"the node did not return revision {number}, although the head is {head.number}")

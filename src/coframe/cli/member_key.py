@@ -1,0 +1,21 @@
+"""``coframe pool rotate-key`` and ``coframe site rotate-key``."""
+
+from functools import partial
+from pathlib import Path
+
+import click
+
+from coframe.cli.client import run_with_options
+from coframe.cli.output import print_json
+from coframe.site.credentials import load_credentials
+from coframe.site.enrollment import rotate_key
+from coframe.site.network_settings import load_network_settings
+
+
+def rotate_member_key(directory: Path, as_json: bool) -> None:
+    identity = load_credentials(directory).identity
+    member = run_with_options(load_network_settings(directory), identity, partial(rotate_key, directory))
+    if as_json:
+        print_json(member)
+    else:
+        click.echo(f"The key of {member.name} is now {member.public_key}.")

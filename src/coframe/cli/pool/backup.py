@@ -1,0 +1,34 @@
+"""``coframe pool backup`` and ``restore``."""
+
+from pathlib import Path
+
+import click
+
+from coframe.cli.client import run_with_client
+from coframe.cli.output import print_json
+from coframe.cli.progress import show_progress
+from coframe.node.restore.backup import Backup, write_backup
+from coframe.node.restore.restored_pool import restore_pool
+
+
+def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool, as_json: bool) -> None:
+    with show_progress("Copying rounds") as on_progress:
+        manifest, missing_count = run_with_client(
+            credentials, lambda client: write_backup(client, directory, includes_submissions, on_progress)
+        )
+    round_count, head_revision = len(manifest.history.results), len(manifest.history.revisions) - 1
+    if as_json:
+        print_json({"round_count": round_count, "head_revision": head_revision, "missing_blob_count": missing_count})
+        return
+    click.echo(f"{directory} holds {round_count} rounds, up to revision {head_revision}.")
+    if missing_count:
+        click.echo(f"The pool no longer has {missing_count} of their blobs.")
+
+
+def restore_backup(backup_directory: Path, pool_directory: Path, output_directory: Path) -> None:
+    backup = Backup(backup_directory)
+    with show_progress("Copying blobs") as on_progress:
+        restore_pool(backup, pool_directory, output_directory, on_progress)
+    click.echo(f"Restored revisions 0 to {len(backup.manifest.history.revisions) - 1} in {output_directory}.")
+    click.echo("Stop every old node for good, start the new ones at the same addresses, then run:")
+    click.echo(f"  coframe pool reconcile --credentials {output_directory / 'admin'}")

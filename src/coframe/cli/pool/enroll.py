@@ -1,0 +1,116 @@
+"""``coframe pool enroll``."""
+
+import re
+import secrets
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import click
+from msgspec import Struct
+from msgspec.structs import astuple
+
+from coframe.cli.client import run_with_client
+from coframe.cli.output import print_json, print_table, write_csv
+from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
+from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import Member, Role
+from coframe.site.invitations import Invitation, save_invitation
+from coframe.site.transport import PoolClient
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE
+
+WRITER_THREAD_COUNT = 16  # Concurrent fsyncs share one commit of the file system's journal.
+
+
+class Enrollment(Struct, frozen=True):
+    name: str
+    role: Role
+    outcome: str
+    invitation: str | None  # The path of a new invitation file.
+
+
+def enroll_members(
+    name: str | None,
+    credentials: Path,
+    roster_path: Path | None,
+    role: str | None,
+    public_key: str | None,
+    output_directory: Path,
+    is_reissue: bool,
+    csv_path: Path | None,
+    as_json: bool,
+) -> None:
+    if name is not None and roster_path is None:
+        if name.lower().endswith(".csv") and Path(name).is_file():
+            raise CoframeError(f"{name} is a file; to enroll the members in it, use --roster {name}")
+        entries = [parse_entry(name, role, public_key)]
+    elif roster_path is not None and name is None and public_key is None:
+        entries = load_roster(roster_path, role)
+    else:
+        raise CoframeError("give either a name, with or without --public-key, or --roster")
+    enrollments = run_with_client(
+        credentials, lambda client: _enroll_entries(client, entries, output_directory, is_reissue)
+    )
+    if csv_path is not None:
+        write_csv(csv_path, Enrollment.__struct_fields__, map(astuple, enrollments))
+    if as_json:
+        print_json(enrollments)
+        return
+    print_table(["Name", "Role", "Outcome", "Invitation"], map(astuple, enrollments))
+    if any(enrollment.invitation for enrollment in enrollments):
+        click.echo("Send each invitation over a private channel. Its member redeems it with `coframe site join`.")
+
+
+async def _enroll_entries(
+    client: PoolClient, entries: Sequence[RosterEntry], output_directory: Path, is_reissue: bool
+) -> list[Enrollment]:
+    """Enroll the entries that are new. A repeated call changes nothing, so an interrupted one can be rerun."""
+    existing = {member.name.casefold(): member for member in await client.list_members()}
+    for entry in entries:
+        if is_reissue and entry.name == client.credentials.name:
+            raise CoframeError(f"{entry.name!r} is the caller; use `coframe pool rotate-key` to replace its key")
+        _check_entry(entry, existing.get(entry.name.casefold()), is_reissue)
+
+    changes: list[Member] = []
+    invitations: dict[Path, Invitation] = {}
+    enrollments: list[Enrollment] = []
+    for entry in entries:
+        previous, path, invitation_hash = existing.get(entry.name.casefold()), None, None
+        role = entry.role or (previous.role if previous else Role.SITE)
+        if previous is not None and not is_reissue:
+            state = "revoked" if previous.is_revoked else "enrolled" if previous.public_key else "invited"
+            enrollments.append(Enrollment(entry.name, role, f"already {state}", None))
+            continue
+        if entry.public_key is None:
+            token, path = secrets.token_bytes(32), output_directory / _format_file_name(entry.name)
+            invitations[path] = Invitation(client.credentials.identity, entry.name, role, token.hex())
+            invitation_hash = hash_bytes(token)
+        reinstated_round = previous.reinstated_round if previous else 0
+        changes.append(Member(entry.name, role, entry.public_key, invitation_hash, False, reinstated_round))
+        outcome, invitation = ("invited", str(path)) if path else ("enrolled", None)
+        enrollments.append(Enrollment(entry.name, role, outcome, invitation))
+    if invitations:  # The files come first: a member whose token was lost could not join.
+        output_directory.mkdir(mode=PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
+        with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+            list(executor.map(save_invitation, invitations.keys(), invitations.values()))
+    if changes:
+        await client.put_members(changes)
+    return enrollments
+
+
+def _check_entry(entry: RosterEntry, member: Member | None, is_reissue: bool) -> None:
+    if member is None:
+        return
+    if member.name != entry.name:
+        raise CoframeError(f"{entry.name!r} differs only in letter case from the member {member.name!r}")
+    if not is_reissue and entry.role not in (None, member.role):
+        raise CoframeError(f"{entry.name!r} has the role {member.role}, not {entry.role}; --reissue changes it")
+    if not is_reissue and entry.public_key not in (None, member.public_key):
+        raise CoframeError(f"{entry.name!r} is enrolled without the key {entry.public_key}; --reissue changes it")
+
+
+def _format_file_name(name: str) -> str:
+    """Return a file name that is safe on any file system. The hash separates names with the same letters."""
+    stem = "-".join(re.findall(r"[^\W_]+", name.lower()))[:40].rstrip("-")
+    return f"{stem}-{hash_bytes(name.encode())[:8]}.json"

@@ -1,0 +1,109 @@
+"""``coframe pool explain``."""
+
+from pathlib import Path
+
+import click
+from msgspec.structs import astuple
+
+from coframe.cli.client import fetch_revision, run_with_client
+from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
+from coframe.cli.pool.config_file import list_changes
+from coframe.cli.progress import show_progress
+from coframe.node.explanation import Contribution, Explanation, explain_round
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import RoundReport
+from coframe.site.transport import PoolClient
+
+
+def explain_revision(
+    revision: int | None,
+    credentials: Path,
+    round_number: int | None,
+    is_recomputed: bool,
+    csv_path: Path | None,
+    as_json: bool,
+) -> None:
+    if revision is not None and round_number is not None:
+        raise CoframeError("give either a revision or --round, not both")
+
+    async def fetch_selected_round(client: PoolClient) -> Explanation:
+        selected_round = round_number or (await fetch_revision(client, revision)).round_number
+        if selected_round == 0:
+            raise CoframeError("the pool has published no revision; --round explains a skipped round")
+        return await _fetch_explanation(client, selected_round, is_recomputed)
+
+    explanation = run_with_client(credentials, fetch_selected_round)
+    if csv_path is not None:
+        write_csv(csv_path, Contribution.__struct_fields__, map(astuple, explanation.contributions))
+    if as_json:
+        print_json(explanation)
+    else:
+        _print_explanation(explanation)
+
+
+async def _fetch_explanation(client: PoolClient, round_number: int, is_recomputed: bool) -> Explanation:
+    report = await _fetch_report(client, round_number)
+    parent = await fetch_revision(client, report.record.parent_revision)
+    previous = await _fetch_report(client, parent.round_number) if parent.number else None
+    configs = [await client.download_message(blob, PoolConfig) for blob in (parent.config, report.record.config)]
+    effects = None
+    if is_recomputed:
+        # Importing the verifier takes longer than the whole command without --recompute.
+        from coframe.node.recomputation import Recomputer
+        from coframe.node.removal_effects import measure_removal_effects
+
+        with Recomputer(client.download_blob) as recomputer, show_progress("Removing each delta") as on_progress:
+            effects = await measure_removal_effects(recomputer, report, on_progress)
+    return explain_round(report, previous, list_changes(*configs), effects)
+
+
+async def _fetch_report(client: PoolClient, round_number: int) -> RoundReport:
+    if not (results := await client.list_results(round_number, 1)):
+        raise CoframeError(f"round {round_number} has not ended")
+    return await client.download_message(results[0].message.report, RoundReport)
+
+
+def _print_explanation(explanation: Explanation) -> None:
+    summary = explanation.summary
+    if summary.revision is None:
+        click.echo(f"Round {summary.round} was skipped. {summary.skip_reason}: {summary.skip_message}")
+    else:
+        click.echo(f"Round {summary.round} published revision {summary.revision}.")
+    click.echo(f"Deltas: {summary.accepted_count} accepted, {format_counts(summary.refusals) or 'none refused'}.")
+    for name, before, after in (
+        ("1-step", summary.one_step_before, summary.one_step_after),
+        ("5-step", summary.five_step_before, summary.five_step_after),
+    ):
+        if before is not None and after is not None:
+            change = f"{after:.3f}, {after - before:+.3f} from revision {summary.base_revision}"
+            click.echo(f"Held-out {name} error: {change}.")
+
+    if explanation.causes:
+        click.echo("\nLikely causes of the regression:" if summary.is_regression else "\nNo regression, but note:")
+    elif summary.accepted_count:
+        click.echo("\nNo delta stands out, and the configuration and participation did not change.")
+    for rank, cause in enumerate(explanation.causes, 1):
+        click.echo(f"  {rank}. {f'{cause.site}: ' if cause.site else ''}{cause.description}")
+
+    click.echo()
+    accepted_rows = [
+        (
+            item.site,
+            format_number(item.effect, "+.4f"),
+            format_number(item.weight, ".2f"),
+            format_number(item.one_step_increase, "+.3f"),
+            format_number(item.five_step_increase, "+.3f"),
+            format_number(item.rotation_degrees, ".1f"),
+            format_number(item.residual),
+            format_number(item.norm, ".2f"),
+            format_number(item.growth),
+        )
+        for item in explanation.contributions
+        if item.reason is None
+    ]
+    if accepted_rows:
+        columns = ["Site", ">Effect", ">Weight", ">1-step", ">5-step", ">Rotation", ">Residual", ">Norm", ">Growth"]
+        print_table(columns, accepted_rows, f"Accepted: outliers first, then by {explanation.effect_method} effect")
+    if refused_rows := [(item.site, item.reason, item.message) for item in explanation.contributions if item.reason]:
+        print_table(["Site", "Reason", "Message"], refused_rows, "Refused")

@@ -1,0 +1,72 @@
+"""``coframe pool init``."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import click
+from msgspec.structs import replace
+
+from coframe.cli.addresses import choose_listen_hosts, is_local, parse_hosts
+from coframe.cli.log_options import build_log_options
+from coframe.cli.logging_setup import configure_logging
+from coframe.cli.output import print_json
+from coframe.cli.pool.plan import build_definition, load_plan
+from coframe.cli.pool.storage_estimate import describe_estimate, estimate_storage
+from coframe.cli.progress import show_stages
+from coframe.node.etcd.process import find_etcd_executable
+from coframe.node.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, create_pool
+
+
+def initialize_pool(
+    directory: Path,
+    config_path: Path | None,
+    node_count: int | None,
+    hosts: Sequence[str],
+    preset: str | None,
+    public_logs: Path | None,
+    site_count: int | None,
+    quorum: int | None,
+    local_steps: int | None,
+    interval_s: float | None,
+    deadline_s: float | None,
+    tls: bool | None,
+    seed: int | None,
+    as_json: bool,
+    **log_arguments: Any,
+) -> None:
+    overrides: dict[str, Any] = {
+        "node_count": node_count,
+        "hosts": hosts or None,
+        "preset": preset,
+        "public_logs": public_logs and str(public_logs.absolute()),
+        "site_count": site_count,
+        "tls": tls,
+        "seed": seed,
+        "rounds": {"quorum": quorum, "interval_s": interval_s, "deadline_s": deadline_s},
+        "recipe": {"local_steps": local_steps},
+    }
+    plan = load_plan(config_path, overrides)
+    plan = replace(plan, logs=build_log_options(log_arguments, plan.logs))
+    addresses = parse_hosts(plan.hosts)
+    check_empty_directory(directory)
+    if plan.get_node_count() > 1 and not addresses:
+        find_etcd_executable(plan.node.etcd.executable)
+    configure_logging()
+    with show_stages() as on_progress:
+        definition = build_definition(plan, on_progress)
+    options = choose_listen_hosts(plan.node, addresses)
+    identity = create_pool(directory, definition, plan.get_node_count(), plan.tls, addresses, options).identity
+    estimate = estimate_storage(plan, definition.config, directory)
+    admin_directory = directory / ADMIN_DIRECTORY_NAME
+    if as_json:
+        summary = {"pool": identity.public_key, "node_urls": identity.node_urls, "credentials": admin_directory}
+        print_json(summary | {"storage": estimate})
+        return
+    click.echo(f"Created pool {identity.public_key} in {directory}, served at {', '.join(identity.node_urls)}.")
+    click.echo(describe_estimate(estimate))
+    if is_local(addresses):
+        click.echo(f"Start it:      coframe cluster up {directory}")
+    else:
+        click.echo(f"Copy each {directory / 'node-I'} to its machine, and start it there: coframe node run node-I")
+    click.echo(f"Enroll a site: coframe pool enroll NAME --credentials {admin_directory}")

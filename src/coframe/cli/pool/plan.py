@@ -1,0 +1,88 @@
+"""The configuration file of ``pool init``, and the pool definition that follows from it."""
+
+from dataclasses import replace as replace_dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from coframe.aggregation.definition import PoolDefinition
+from coframe.cli.pool.config_file import apply_changes
+from coframe.node.settings import NODE_COUNTS, NodeOptions
+from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.config_files import convert_config, read_toml, suggest_nearest
+from coframe.protocol.encoding import Count, Message, PositiveCount
+from coframe.protocol.gate_config import GateConfig
+from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
+from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.simulation.calibration import ProgressCallback
+from coframe.simulation.genesis import create_pool_definition
+from coframe.simulation.public_data import PublicData
+from coframe.site.logs import LogOptions, open_logs, read_public_data
+
+DEFAULT_QUORUM = 3
+SOURCE = "the pool's configuration"
+
+
+class PoolPlan(Message, frozen=True):
+    node_count: PositiveCount | None = None
+    hosts: tuple[str, ...] = ()
+    tls: bool = True
+    preset: str = "small"
+    model: ModelConfig | None = None  # Instead of the preset.
+    public_logs: Path | None = None
+    logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read ``public_logs``.
+    site_count: PositiveCount | None = None
+    seed: Count = 1
+    node: NodeOptions = msgspec.field(default_factory=NodeOptions)
+    # The tables of ``pool configure``, which ``apply_changes`` validates.
+    rounds: dict[str, Any] = msgspec.field(default_factory=dict)
+    recipe: dict[str, Any] = msgspec.field(default_factory=dict)
+    gates: dict[str, Any] = msgspec.field(default_factory=dict)
+    audit: dict[str, Any] = msgspec.field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if self.preset not in MODEL_PRESETS:
+            raise ValueError(f"unknown preset {self.preset!r}, {suggest_nearest(self.preset, MODEL_PRESETS)}")
+        if self.public_logs is None and self.logs != LogOptions():
+            raise ValueError("log options are set, but public_logs is not")
+        if self.hosts and self.get_node_count() != len(self.hosts):
+            raise ValueError(f"node_count is {self.node_count}, but there are {len(self.hosts)} hosts")
+        if self.get_node_count() not in NODE_COUNTS:
+            raise ValueError(f"the pool has {self.get_node_count()} nodes, expected one of {NODE_COUNTS}")
+
+    def get_node_count(self) -> int:
+        return self.node_count or len(self.hosts) or 1
+
+    def apply_tables(self, config: PoolConfig) -> PoolConfig:
+        tables = {"rounds": self.rounds, "recipe": self.recipe, "gates": self.gates, "audit": self.audit}
+        return apply_changes(config, tables, SOURCE)
+
+
+def load_plan(path: Path | None, overrides: dict[str, Any]) -> PoolPlan:
+    """Merge the file with the values of ``overrides`` that are not None. A path in the file is relative to the file."""
+    table = read_toml(path) if path else {}
+    for key, value in overrides.items():
+        if not isinstance(value, dict):
+            table |= {} if value is None else {key: value}
+        elif isinstance(table.setdefault(key, {}), dict):
+            table[key] |= {name: item for name, item in value.items() if item is not None}
+    plan = convert_config(table, PoolPlan, str(path or SOURCE))
+    return replace(plan, public_logs=path.parent / plan.public_logs) if path and plan.public_logs else plan
+
+
+def build_definition(plan: PoolPlan, progress: ProgressCallback) -> PoolDefinition:
+    model = plan.model or MODEL_PRESETS[plan.preset]
+    # Validates every table before the slow part starts.
+    no_assets = describe_blob(BlobKind.RECORD, 0, b"")
+    requested = plan.apply_tables(
+        PoolConfig(model, Recipe(), AuditPolicy(), GateConfig(), RoundPolicy(DEFAULT_QUORUM), no_assets)
+    )
+    public = None
+    if plan.public_logs is not None:
+        model, stem, episodes = read_public_data(open_logs(plan.public_logs, plan.logs), model, progress)
+        public = PublicData(stem, episodes)
+    definition = create_pool_definition(model, requested.recipe, requested.rounds, plan.seed, public, progress)
+    return replace_dataclass(definition, config=plan.apply_tables(definition.config))

@@ -1,0 +1,38 @@
+"""``coframe pool token``."""
+
+import time
+from pathlib import Path
+
+import click
+
+from coframe.cli.client import run_with_client
+from coframe.cli.output import print_json
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import Role
+from coframe.protocol.read_tokens import create_read_token
+from coframe.site.transport import PoolClient
+from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+
+
+def create_token(
+    credentials: Path, hours: float, output_path: Path | None, ca_path: Path | None, as_json: bool
+) -> None:
+    async def issue_token(client: PoolClient) -> None:
+        identity, member = client.credentials.identity, await client.get_member()
+        if member.role == Role.SITE:
+            raise CoframeError(f"{member.name!r} is a site; a token needs the role administrator or auditor")
+        if ca_path is not None:
+            if identity.ca_certificate is None:
+                raise CoframeError("--ca-certificate was given, but the pool runs without TLS")
+            ca_path.write_text(identity.ca_certificate)
+        expires_at_s = int(time.time() + hours * 3600)
+        token = create_read_token(client.credentials.key, identity.public_key, expires_at_s)
+        if output_path is not None:
+            write_file_atomically(output_path, token.encode(), PRIVATE_FILE_MODE)
+        if as_json:
+            print_json({"token": token if output_path is None else None, "expires_at_s": expires_at_s})
+        elif output_path is None:
+            click.echo(token)
+        click.echo(f"Open {identity.node_urls[0]}/dashboard with any user name and the token as password.", err=True)
+
+    run_with_client(credentials, issue_token)

@@ -1,0 +1,39 @@
+"""``coframe pool reconcile``."""
+
+import asyncio
+import time
+from pathlib import Path
+
+import click
+
+from coframe.cli.client import run_with_client
+from coframe.cli.output import print_json
+from coframe.node.restore.administration import attempt_reconciliation, format_names
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.restore import RestoreProgress
+from coframe.site.transport import PoolClient
+
+POLL_INTERVAL_S = 1.0
+
+
+def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json: bool) -> None:
+    async def wait_for_reports(client: PoolClient) -> RestoreProgress:
+        deadline = time.monotonic() + wait_s
+        click.echo(f"Waiting up to {wait_s:g} s for every site's report.", err=True)
+        while (progress := await attempt_reconciliation(client, keep_members)).pending_sites:
+            if time.monotonic() >= deadline:
+                raise CoframeError(
+                    f"sites {format_names(progress.pending_sites)} have not reported, and may hold a revision after "
+                    f"{progress.head_revision}; have them start `coframe site run`, or revoke them"
+                )
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return progress
+
+    progress = run_with_client(credentials, wait_for_reports)
+    if as_json:
+        print_json(progress)
+        return
+    click.echo(f"The backup ended at revision {progress.backup_revision}; the head is {progress.head_revision}.")
+    if progress.round_number > progress.backup_round:
+        click.echo(f"The reports of rounds {progress.backup_round + 1} to {progress.round_number} are lost.")
+    click.echo(f"Round {progress.round_number + 1} can open, with the weights of revision {progress.weights_revision}.")

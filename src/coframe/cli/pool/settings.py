@@ -1,0 +1,68 @@
+"""``coframe pool revert``, ``pause`` and ``resume``. Each takes effect when the next round opens."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from coframe.cli.client import check_revision_number, run_with_client
+from coframe.protocol.api import PoolSettings
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.site.transport import PoolClient
+
+UPDATE_ATTEMPT_COUNT = 3
+
+
+def revert_pool(revision: int | None, credentials: Path, is_cancelled: bool) -> None:
+    if (revision is None) != is_cancelled:
+        raise CoframeError("give either a revision or --cancel")
+
+    async def set_revert(client: PoolClient, settings: PoolSettings) -> PoolSettings:
+        check_revision_number(revision, (await client.get_head()).message.number)
+        return replace(settings, revert_to=revision)
+
+    update_settings(credentials, set_revert)
+    base = "the newest revision" if revision is None else f"revision {revision}"
+    click.echo(f"The next round starts from the weights of {base}. A round that is open now ends as usual.")
+
+
+def pause_pool(credentials: Path) -> None:
+    async def set_last_round(client: PoolClient, settings: PoolSettings) -> PoolSettings:
+        record = (await client.get_round()).record
+        return replace(settings, last_round=record.message.round_number if record else 0)
+
+    update_settings(credentials, set_last_round)
+    click.echo("Paused. `coframe pool resume` opens rounds again.")
+
+
+def resume_pool(credentials: Path) -> None:
+    async def clear_last_round(_: PoolClient, settings: PoolSettings) -> PoolSettings:
+        return replace(settings, last_round=None)
+
+    update_settings(credentials, clear_last_round)
+    click.echo("Resumed.")
+
+
+def update_settings(credentials: Path, change: Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]]) -> None:
+    """Store the result of ``change``, which runs again if the settings changed in the meantime.
+
+    An unconditional write could undo another administrator's change, or repeat a revert that a round has completed.
+    """
+
+    async def compare_and_swap(client: PoolClient) -> None:
+        for remaining_count in reversed(range(UPDATE_ATTEMPT_COUNT)):
+            previous = await client.get_settings()
+            if (settings := await change(client, previous)) == previous:
+                return
+            try:
+                await client.request(
+                    "PUT", f"/v1/admin/settings?previous={hash_message(previous)}", PoolSettings, settings
+                )
+                return
+            except RefusalError as error:
+                if error.reason != Reason.CONFLICT or remaining_count == 0:
+                    raise
+
+    run_with_client(credentials, compare_and_swap)

@@ -1,0 +1,51 @@
+"""``coframe pool status`` and ``members``."""
+
+from pathlib import Path
+
+import click
+from msgspec.structs import astuple
+from rich.filesize import decimal
+
+from coframe.cli.client import run_with_client
+from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
+from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+
+
+def show_status(credentials: Path, as_json: bool) -> None:
+    status = run_with_client(credentials, lambda client: client.request("GET", STATUS_PATH, PoolStatus))
+    if as_json:
+        print_json(status)
+        return
+    click.echo(f"Pool:     {status.pool}\nRevision: {status.head_revision}, {status.head_hash}")
+    click.echo(f"Sites:    {format_counts(dict(status.site_counts.items())) or 'none'}")
+    if (live := status.round) is not None and live.phase != "ended":
+        click.echo(
+            f"Round {live.number} is {live.phase}, {live.age_s:.0f} s old, with a deadline of {live.deadline_s:.0f} s: "
+            f"{live.accepted_count} of {live.roster_size} sites accepted (quorum {live.quorum}), "
+            f"{live.uploading_count} uploading, {live.auditing_count} in audit, {sum(live.refusals.values())} refused."
+        )
+    if (ended := status.last_ended_round) is not None:
+        outcome = f"was skipped ({ended.skip_message})" if ended.skip_reason else f"published revision {ended.revision}"
+        error = f"; 1-step error {format_number(ended.one_step_after)}" if ended.revision else ""
+        refusals = format_counts(ended.refusals) or "none refused"
+        click.echo(f"Round {ended.round} {outcome}: {ended.accepted_count} accepted, {refusals}{error}.")
+    rows = []
+    for node in status.nodes:
+        row: list[object] = [node.index, node.url, node.state]
+        if (health := node.health) is not None:
+            row += [decimal(health.disk_free_bytes), "; ".join(health.storage_problems) or "healthy"]
+        rows.append(row)
+    print_table([">Node", "URL", "State", ">Free disk", "Storage"], rows)
+    for notice in status.notices:
+        click.echo(notice)
+
+
+def list_members(credentials: Path, csv_path: Path | None, as_json: bool) -> None:
+    members = run_with_client(credentials, lambda client: client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus]))
+    if csv_path is not None:
+        write_csv(csv_path, MemberStatus.__struct_fields__, map(astuple, members))
+    if as_json:
+        print_json(members)
+        return
+    rows = [(item.name, item.role, item.description, item.public_key and item.public_key[:16]) for item in members]
+    print_table(["Name", "Role", "State", "Key"], rows)

@@ -1,0 +1,51 @@
+"""How many rounds fit on the nodes of a new pool."""
+
+import shutil
+from pathlib import Path
+
+from coframe.aggregation.payload import get_payload_size
+from coframe.audit.sizes import get_answer_size_limit
+from coframe.cli.addresses import is_local, parse_hosts
+from coframe.cli.pool.plan import PoolPlan
+from coframe.model.layout import get_parameter_count
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.encoding import Message
+from coframe.protocol.pool_config import PoolConfig
+from coframe.storage.blobs import Redundancy
+
+
+class StorageEstimate(Message, frozen=True):
+    site_count: int
+    node_bytes_per_round: int
+    node_capacity_bytes: int | None  # None if the nodes' disks are on other machines.
+    round_count: int | None
+
+
+def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> StorageEstimate:
+    node_count, storage = plan.get_node_count(), plan.node.storage
+    majority, site_count = node_count // 2 + 1, plan.site_count or config.rounds.quorum
+    node_share = majority / node_count if storage.redundancy is Redundancy.FULL_COPIES else 1 / majority
+    revision_bytes = get_parameter_count(config.model) * (32 + config.gates.update_bits) // 8
+    site_bytes = get_payload_size(config.model)
+    site_bytes += sum(
+        get_answer_size_limit(config.model, config.recipe, config.audit, index) for index in range(EXCHANGE_COUNT)
+    )
+    round_bytes = round(site_count * site_bytes * node_share) + revision_bytes
+    capacity_bytes: int | None = storage.capacity_bytes or None
+    if capacity_bytes is None and is_local(parse_hosts(plan.hosts)):
+        capacity_bytes = shutil.disk_usage(directory).free // node_count
+    if capacity_bytes is None:
+        return StorageEstimate(site_count, round_bytes, None, None)
+    usable_bytes = capacity_bytes - min(storage.reserved_bytes, capacity_bytes // 10)
+    return StorageEstimate(site_count, round_bytes, capacity_bytes, usable_bytes // round_bytes)
+
+
+def describe_estimate(estimate: StorageEstimate) -> str:
+    round_bytes, noun = estimate.node_bytes_per_round, "site" if estimate.site_count == 1 else "sites"
+    round_count, capacity = 10**12 // round_bytes, "each TB of a node's disk"
+    if estimate.round_count is not None and estimate.node_capacity_bytes is not None:
+        round_count, capacity = estimate.round_count, f"a node's {estimate.node_capacity_bytes / 1e9:,.1f} GB"
+    return (
+        f"With {estimate.site_count:,} {noun}, a round takes up to {round_bytes / 1e6:,.1f} MB on each node, so "
+        f"{round_count:,} rounds fit in {capacity}. Beyond that, the pool needs an archive or a retention window."
+    )

@@ -1,0 +1,13 @@
+"""A site's settings, with the overrides of a command's options."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from coframe.cli.log_options import build_log_options
+from coframe.site.settings import SiteSettings, load_settings
+
+
+def load_site_settings(directory: Path, data: Path | None, episodes: str | None = None) -> SiteSettings:
+    settings = load_settings(directory)
+    return replace(settings, data=data or settings.data, logs=build_log_options({"episodes": episodes}, settings.logs))

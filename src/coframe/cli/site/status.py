@@ -1,0 +1,41 @@
+"""``coframe site status``."""
+
+from pathlib import Path
+
+import click
+
+from coframe.cli.output import format_number, print_json, print_table
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
+from coframe.site.status import read_status
+
+
+def show_status(directory: Path, round_count: int, as_json: bool) -> None:
+    status = read_status(directory, round_count)
+    if as_json:
+        print_json(status)
+        return
+    head = "none yet" if status.head_hash is None else f"revision {status.head_revision} ({status.head_hash[:16]})"
+    click.echo(f"{status.name} in pool {status.pool[:16]}: {'running' if status.is_running else 'not running'}")
+    click.echo(f"Verified head: {head}")
+    rows = [
+        (
+            entry.round,
+            None if entry.receipt is None else entry.receipt.message.commitment_hash[:16],
+            entry.result,
+            None if entry.measurements is None else format_number(entry.measurements.weight / FULL_WEIGHT),
+            None if entry.measurements is None else format_number(entry.measurements.residual / Q16_ONE),
+            entry.revision,
+        )
+        for entry in status.rounds
+    ]
+    print_table([">round", "receipt", "result", ">weight", ">residual", ">revision"], rows)
+    last_round_by_advice = {entry.advice: entry.round for entry in status.rounds}
+    for entry in status.rounds:
+        if entry.message:
+            click.echo(f"Round {entry.round}: {entry.message}")
+        if entry.warning and entry is status.rounds[-1]:
+            click.echo(f"Round {entry.round}: the local gates warned that {entry.warning}")
+        if entry.advice and last_round_by_advice[entry.advice] == entry.round:
+            click.echo(f"  What to do: {entry.advice}")
+    for path, description in status.evidence.items():
+        click.echo(f"The pool broke a promise: {description}. Proof: {path}")

@@ -1,0 +1,263 @@
+"""The syntax of ``coframe pool``."""
+
+import click
+from click import Argument, Option
+
+from coframe.cli.syntax.commands import LazyCommand, SectionedGroup
+from coframe.cli.syntax.parameters import (
+    COUNT,
+    CREDENTIALS_VARIABLE,
+    DIRECTORY,
+    FILE,
+    JSON_OPTION,
+    LOG_OPTIONS,
+    PATH,
+    POSITIVE_COUNT,
+    DurationRange,
+)
+
+MAX_TOKEN_HOURS = 10 * 366 * 24
+
+
+def _define_credentials_option(parameter_name: str) -> Option:
+    return Option(
+        ["--credentials", "-c", parameter_name],
+        type=DIRECTORY,
+        required=True,
+        envvar=CREDENTIALS_VARIABLE,
+        show_envvar=True,
+        help="The directory with a member's credentials.",
+    )
+
+
+_CREDENTIALS_OPTION = _define_credentials_option("credentials")
+_CSV_OPTION = Option(["--csv", "csv_path"], type=FILE, help="Also write the table to this CSV file.")
+_OUTPUT_DIRECTORY_OPTION = Option(["--output-directory", "-o"], type=DIRECTORY, required=True, help="A new directory.")
+_POOL_DIRECTORY_ARGUMENT = Argument(["pool_directory"], type=DIRECTORY, help="The directory that `pool init` wrote.")
+_NAMES_ARGUMENT = Argument(["names"], metavar="NAME...", nargs=-1, required=True, help="The names of members.")
+
+_SETUP_COMMANDS = (
+    LazyCommand(
+        "init",
+        "pool.init:initialize_pool",
+        "Create a pool: pre-train its genesis, calibrate its gates, and write its keys and a directory for each node.",
+        Argument(["directory"], type=DIRECTORY, help="A new directory for the nodes' files and the pool's keys."),
+        Option(["--config", "config_path"], type=FILE, help="A TOML file. Options override it."),
+        Option(["--nodes", "node_count"], type=int, help="1 (the default), 3, 5 or 7 nodes on this machine."),
+        Option(
+            ["--host", "hosts"],
+            metavar="HOST[:PORT]",
+            multiple=True,
+            help="Once for each node. A node uses 5 ports from PORT (7400).",
+        ),
+        Option(["--preset"], help="The model size: small (the default) or full."),
+        Option(
+            ["--public-logs"],
+            type=PATH,
+            help="Public camera-and-action logs to pre-train on, instead of synthetic episodes.",
+        ),
+        Option(["--sites", "site_count"], type=int, help="The expected number of sites, for the storage estimate."),
+        Option(["--quorum"], type=int, help="The fewest accepted deltas in a revision (3)."),
+        Option(["--local-steps"], type=int, help="Training steps of a site in each round (500)."),
+        Option(["--interval-s"], type=float, help="Seconds between openings (900); 0 for no pause."),
+        Option(["--deadline-s"], type=float, help="Seconds that a round stays open (720)."),
+        Option(["--tls/--no-tls"], default=None, help="Encrypt the API and the replication (the default)."),
+        Option(["--seed"], type=int, help="Seeds the genesis weights and the calibration."),
+        *LOG_OPTIONS,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "replace-node",
+        "pool.nodes:replace_node",
+        "Write the files of a replacement node. Started at the old node's address, it copies its data by itself.",
+        _POOL_DIRECTORY_ARGUMENT,
+        Argument(["node_index"], type=COUNT, help="The index of the failed node."),
+        _OUTPUT_DIRECTORY_OPTION,
+    ),
+    LazyCommand(
+        "rotate-certificates",
+        "pool.nodes:replace_certificates",
+        "Issue new TLS keys and certificates for all nodes. Sites need no change.",
+        _POOL_DIRECTORY_ARGUMENT,
+        Option(
+            ["--authority-step"],
+            type=click.Choice(["trust", "switch", "retire"]),
+            help="Also replace the node authority, in three steps with a rolling restart after each.",
+        ),
+    ),
+    LazyCommand(
+        "backup",
+        "pool.backup:back_up_pool",
+        "Copy a running pool's records and blobs. A restore also needs the keys in the directory of `pool init`.",
+        Argument(["directory"], type=DIRECTORY, help="A new directory, or an earlier backup to update."),
+        _CREDENTIALS_OPTION,
+        Option(
+            ["--submissions/--no-submissions", "includes_submissions"],
+            default=True,
+            help="Include the deltas and audit answers, which replay needs.",
+        ),
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "restore",
+        "pool.backup:restore_backup",
+        "Rebuild every node after the loss of a majority. No round opens until `pool reconcile` succeeds.",
+        Argument(["backup_directory"], type=DIRECTORY, help="The directory that `pool backup` wrote."),
+        _POOL_DIRECTORY_ARGUMENT,
+        _OUTPUT_DIRECTORY_OPTION,
+    ),
+    LazyCommand(
+        "reconcile",
+        "pool.reconcile:reconcile_pool",
+        "Let a restored pool open rounds again, once every site has reported the newest revision that it holds.",
+        _CREDENTIALS_OPTION,
+        Option(["--wait-s"], type=DurationRange(min=0), default=60, help="How long to wait for the sites' reports."),
+        Option(["--keep-members"], is_flag=True, help="Do not compare the members with the newest roster."),
+        JSON_OPTION,
+    ),
+)
+
+_MEMBER_COMMANDS = (
+    LazyCommand(
+        "enroll",
+        "pool.enroll:enroll_members",
+        "Enroll one member or a CSV roster. Sites take part from the next round after they have joined.",
+        Argument(["name"], required=False, help="The name of one member."),
+        _CREDENTIALS_OPTION,
+        Option(
+            ["--roster", "roster_path"],
+            type=FILE,
+            help="A CSV file with a name column, and optional role and public_key columns.",
+        ),
+        Option(
+            ["--role"],
+            type=click.Choice(["site", "auditor", "administrator"], case_sensitive=False),
+            help="Unless the roster gives one. By default a new member is a site, and others keep their role.",
+        ),
+        Option(["--public-key"], help="Enroll this Ed25519 key and write no invitation."),
+        Option(["--output-directory"], type=DIRECTORY, default="invitations", help="For the invitation files."),
+        Option(
+            ["--reissue", "is_reissue"],
+            is_flag=True,
+            help="Replace the key, invitation and role of members that exist.",
+        ),
+        _CSV_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "members",
+        "pool.status:list_members",
+        "List the members, and whether each is active, invited, suspended or revoked.",
+        _CREDENTIALS_OPTION,
+        _CSV_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "revoke",
+        "pool.members:revoke_members",
+        "Refuse every further request of these members, and leave them off the next round's roster.",
+        _NAMES_ARGUMENT,
+        _CREDENTIALS_OPTION,
+    ),
+    LazyCommand(
+        "reinstate",
+        "pool.members:reinstate_members",
+        "End a suspension or a revocation. The member's key is valid again; to replace it, use `enroll --reissue`.",
+        _NAMES_ARGUMENT,
+        _CREDENTIALS_OPTION,
+    ),
+    LazyCommand(
+        "rotate-key",
+        "member_key:rotate_member_key",
+        "Replace the caller's own key. The old key and its read tokens stop working at once.",
+        _define_credentials_option("directory"),
+        JSON_OPTION,
+    ),
+)
+
+_ROUND_COMMANDS = (
+    LazyCommand(
+        "configure",
+        "pool.configure:configure_pool",
+        "Print the configuration of the next round as TOML, or change it.",
+        Argument(["path"], metavar="[FILE]", type=FILE, required=False, help="A TOML file with the keys to change."),
+        _CREDENTIALS_OPTION,
+        Option(
+            ["--set", "assignments"], metavar="TABLE.KEY=VALUE", multiple=True, help="Change one key; may be repeated."
+        ),
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "revert",
+        "pool.settings:revert_pool",
+        "Start the next round from an earlier revision's weights. No revision is removed.",
+        Argument(["revision"], type=COUNT, required=False, help="The revision whose weights to start from."),
+        _CREDENTIALS_OPTION,
+        Option(["--cancel", "is_cancelled"], is_flag=True, help="Withdraw a revert that has not begun."),
+    ),
+    LazyCommand(
+        "pause",
+        "pool.settings:pause_pool",
+        "Open no further round. A round that is open now ends as usual.",
+        _CREDENTIALS_OPTION,
+    ),
+    LazyCommand("resume", "pool.settings:resume_pool", "Open rounds again after `pause`.", _CREDENTIALS_OPTION),
+)
+
+_OVERSIGHT_COMMANDS = (
+    LazyCommand(
+        "status",
+        "pool.status:show_status",
+        "Show the head, the live round, the sites and the health of each node.",
+        _CREDENTIALS_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "explain",
+        "pool.explain:explain_revision",
+        "Show how a revision changed the held-out error, what each delta contributed, and the likely causes.",
+        Argument(["revision"], type=POSITIVE_COUNT, required=False, help="By default, the newest."),
+        _CREDENTIALS_OPTION,
+        Option(
+            ["--round", "round_number"], type=POSITIVE_COUNT, help="Explain a round instead, such as a skipped one."
+        ),
+        Option(
+            ["--recompute", "is_recomputed"],
+            is_flag=True,
+            help="Download the deltas, and recompute the revision without each one.",
+        ),
+        _CSV_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "token",
+        "pool.read_token:create_token",
+        "Print a read-only token for the dashboard and the metrics. It is valid only while its member's key is.",
+        _CREDENTIALS_OPTION,
+        Option(["--hours"], type=DurationRange(0, MAX_TOKEN_HOURS), default=24, help="How long the token is valid."),
+        Option(["--output", "output_path"], type=FILE, help="Write the token to this owner-only file."),
+        Option(["--ca-certificate", "ca_path"], type=FILE, help="Write the certificate that a browser must trust."),
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "export",
+        "pool.export:export_history",
+        "Write a bundle that an outside auditor can recheck with `coframe replay`. It holds every delta.",
+        Argument(["directory"], type=DIRECTORY, help="A new directory, or that of an interrupted export."),
+        _CREDENTIALS_OPTION,
+        Option(["--first-round"], type=POSITIVE_COUNT, default=1),
+        Option(["--last-round"], type=POSITIVE_COUNT, show_default="the newest"),
+        JSON_OPTION,
+    ),
+)
+
+POOL_GROUP = SectionedGroup(
+    "pool",
+    "Create and administer a pool.",
+    {
+        "Set-up and recovery": _SETUP_COMMANDS,
+        "Members": _MEMBER_COMMANDS,
+        "Rounds": _ROUND_COMMANDS,
+        "Oversight": _OVERSIGHT_COMMANDS,
+    },
+)

@@ -1,0 +1,96 @@
+"""The syntax of ``coframe site``."""
+
+from pathlib import Path
+
+import click
+from click import Argument, Option
+
+from coframe.cli.syntax.commands import LazyCommand, SectionedGroup
+from coframe.cli.syntax.parameters import (
+    COUNT,
+    DIRECTORY,
+    EPISODES_OPTION,
+    FILE,
+    JSON_OPTION,
+    LOG_OPTIONS,
+    POSITIVE_COUNT,
+)
+
+_DIRECTORY_OPTION = Option(
+    ["--directory", "-d"],
+    type=DIRECTORY,
+    default="coframe-site",
+    envvar="COFRAME_SITE",
+    show_envvar=True,
+    help="The site's key, settings and state.",
+)
+_DATA_OPTION = Option(
+    ["--data"],
+    type=click.Path(exists=True, path_type=Path),
+    help="The site's camera-and-action logs. Overrides `data` in site.toml.",
+)
+
+_COMMANDS = (
+    LazyCommand(
+        "join",
+        "site.join:redeem_invitation",
+        "Create a key on this machine, redeem a one-time invitation with it, and write site.toml.",
+        Argument(["invitation_path"], metavar="INVITATION", type=FILE, help="A file from `coframe pool enroll`."),
+        _DIRECTORY_OPTION,
+        _DATA_OPTION,
+        Option(["--proxy"], help="An HTTP proxy. By default, HTTPS_PROXY applies."),
+        *LOG_OPTIONS,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "run",
+        "site.run:run_agent",
+        "Train and submit in every round until stopped. It is safe to kill this process at any time.",
+        _DIRECTORY_OPTION,
+        _DATA_OPTION,
+        Option(["--rounds", "round_count"], type=POSITIVE_COUNT, help="Exit after taking part in this many rounds."),
+        Option(["--json", "as_json"], is_flag=True, help="Log JSON lines instead of text."),
+    ),
+    LazyCommand(
+        "status",
+        "site.status:show_status",
+        "Show each round's receipt and verdict, and what to do about it. Needs no network.",
+        _DIRECTORY_OPTION,
+        Option(["--rounds", "round_count"], type=POSITIVE_COUNT, default=10, help="How many recent rounds to show."),
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "disclosure",
+        "site.inspection:show_disclosure",
+        "List everything that a round would send, without sending it.",
+        _DIRECTORY_OPTION,
+        _DATA_OPTION,
+        Option(
+            ["--output-directory"],
+            type=DIRECTORY,
+            help="Also train once, and write a payload and its audit answers here.",
+        ),
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "evaluate",
+        "site.inspection:compare_revisions",
+        "Compare revisions on the site's own logs. The result stays on this machine.",
+        Argument(
+            ["revisions"], type=COUNT, nargs=-1, help="Revision numbers. By default, the genesis and the newest two."
+        ),
+        _DIRECTORY_OPTION,
+        _DATA_OPTION,
+        EPISODES_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "rotate-key",
+        "member_key:rotate_member_key",
+        "Replace this member's key. A running site switches to the new key by itself.",
+        _DIRECTORY_OPTION,
+        JSON_OPTION,
+    ),
+)
+
+SITE_GROUP = SectionedGroup("site", "Take part in a pool.", {"Commands": _COMMANDS})
