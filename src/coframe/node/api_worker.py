@@ -59,7 +59,13 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             ssl_handshake_timeout=ANONYMOUS_TIMEOUT_S if runtime.api_ssl_context else None,
         )
         try:
-            await run_until_first(view.run(), membership.run(), transfers.run(), guard.run(), dashboard.run())
+            await run_until_first(
+                view.run(runtime.blobs.peers.ping_majority),
+                membership.run(),
+                transfers.run(),
+                guard.run(),
+                dashboard.run(),
+            )
         finally:
             server.close()
             await runner.cleanup()

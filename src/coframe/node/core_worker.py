@@ -57,7 +57,9 @@ async def run_core_worker(node_directory: Path) -> None:
         routes = Reducer(settings.node_index, runtime.blobs, control, follower).get_routes()
         routes |= {HEARTBEAT_PATH: handle_heartbeat, TRANSFER_PATH: handle_transfers, HEALTH_PATH: handle_health}
         async with serve_control(runtime, routes):
-            await run_until_first(view.run(), peers.run(), follower.run(), opener.run(), controller.run())
+            await run_until_first(
+                view.run(runtime.blobs.peers.ping_majority), peers.run(), follower.run(), opener.run(), controller.run()
+            )
 
 
 if __name__ == "__main__":

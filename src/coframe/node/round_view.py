@@ -1,14 +1,20 @@
 """One process's copy of the round state. It may lag, but never moves backward."""
 
 import asyncio
+import math
 import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from coframe.node.ledger import Ledger, RoundState
 from coframe.node.tasks import Notifier, run_until_first
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata import MAX_STALL_S
 
 PROBE_INTERVAL_S = 0.5
 CONTACT_TIMEOUT_S = 2.5
+PING_INTERVAL_S = 0.25
+RETRY_DELAY_S = 0.05
 
 
 class RoundView:
@@ -17,6 +23,7 @@ class RoundView:
         self.state = state
         self.changes = Notifier()
         self.round_seen_at = self._contact_at = time.monotonic()
+        self._slow_until = -math.inf  # Until then, a pending read shows a slow store and not a node that is cut off.
 
     @classmethod
     async def load(cls, ledger: Ledger) -> "RoundView":
@@ -25,7 +32,7 @@ class RoundView:
             try:
                 return cls(ledger, await ledger.get_state())
             except UnavailableError:
-                await asyncio.sleep(0.05)
+                await asyncio.sleep(RETRY_DELAY_S)
 
     @property
     def contact_age_s(self) -> float:
@@ -34,10 +41,11 @@ class RoundView:
 
     @property
     def has_contact(self) -> bool:
-        return self.contact_age_s < CONTACT_TIMEOUT_S
+        """Whether a read has succeeded recently, or is only slow."""
+        return self.contact_age_s < CONTACT_TIMEOUT_S or time.monotonic() < self._slow_until
 
     def require_contact(self, max_age_s: float = CONTACT_TIMEOUT_S) -> None:
-        if self.contact_age_s >= max_age_s:
+        if self.contact_age_s >= max_age_s and not self.has_contact:
             raise UnavailableError(f"this node has not reached a metadata quorum for {self.contact_age_s:.1f} s")
 
     async def refresh(self) -> RoundState:
@@ -46,8 +54,9 @@ class RoundView:
         self._contact_at = time.monotonic()
         return self.state
 
-    async def run(self) -> None:
-        await run_until_first(self._follow_watch(), self._probe_store())
+    async def run(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
+        """``ping_majority`` returns whether a majority of the nodes answers, without using their disks."""
+        await run_until_first(self._follow_watch(), self._probe_store(ping_majority))
 
     def _adopt_state(self, state: RoundState) -> None:
         if state.position > self.state.position:
@@ -61,12 +70,28 @@ class RoundView:
             for state in states:
                 self._adopt_state(state)
 
-    async def _probe_store(self) -> None:
+    async def _probe_store(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
         # A watch on a member that is cut off stays silent, so only a read shows that this copy is current.
         while True:
             try:
-                async with asyncio.timeout(CONTACT_TIMEOUT_S):
-                    await self.refresh()
-            except (UnavailableError, TimeoutError):
+                await run_until_first(self.refresh(), self._supervise_read(ping_majority))
+            except UnavailableError:
+                self._slow_until = -math.inf
                 self.changes.notify()
-            await asyncio.sleep(PROBE_INTERVAL_S if self.has_contact else 0.05)
+            await asyncio.sleep(PROBE_INTERVAL_S if self.has_contact else RETRY_DELAY_S)
+
+    async def _supervise_read(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
+        """Extend the contact while a majority answers pings, until cancelled.
+
+        On a saturated disk, each fsync of etcd blocks reads for seconds. Sites that then left this node would send
+        their uploads again, to disks that are just as busy.
+        """
+        await asyncio.sleep(PROBE_INTERVAL_S)
+        while self.has_contact:
+            started_at = time.monotonic()
+            with suppress(TimeoutError):
+                if await asyncio.wait_for(ping_majority(), CONTACT_TIMEOUT_S) and self.has_contact:
+                    self._slow_until = min(started_at + CONTACT_TIMEOUT_S, self._contact_at + MAX_STALL_S)
+            await asyncio.sleep(PING_INTERVAL_S)
+        self.changes.notify()
+        await asyncio.Event().wait()

@@ -174,6 +174,10 @@ class PeerGroup:
         await asyncio.gather(*map(query_node, range(self.node_count) if node_indices is None else node_indices))
         return replies
 
+    async def ping_majority(self) -> bool:
+        """Return whether a majority of the nodes, this one included, answers a ping."""
+        return len(await self.query_nodes(Ping())) > self.fault_tolerance
+
     async def close(self) -> None:
         for peer in self._peers.values():
             await peer.close()

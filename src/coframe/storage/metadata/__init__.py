@@ -1,5 +1,11 @@
 """Small, linearizable key-value records: etcd for a replicated pool, SQLite for a single node."""
 
-from coframe.storage.metadata.store import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, MetadataStore, WatchEvent
+from coframe.storage.metadata.store import (
+    MAX_OPERATION_COUNT,
+    MAX_STALL_S,
+    MAX_TRANSACTION_BYTES,
+    MetadataStore,
+    WatchEvent,
+)
 
-__all__ = ["MAX_OPERATION_COUNT", "MAX_TRANSACTION_BYTES", "MetadataStore", "WatchEvent"]
+__all__ = ["MAX_OPERATION_COUNT", "MAX_STALL_S", "MAX_TRANSACTION_BYTES", "MetadataStore", "WatchEvent"]

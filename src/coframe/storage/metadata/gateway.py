@@ -15,10 +15,12 @@ import aiohttp
 import msgspec
 
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata.store import MAX_STALL_S
 
 OPERATION_TIMEOUT_S = 5.0
 # etcd drops a request that it had forwarded to a failed leader and reports that only after 5 s or more.
 RESEND_INTERVAL_S = 0.3
+RESEND_BACKOFF_FRACTION = 0.15  # Of the time that a call has taken; it exceeds the interval after 2 s.
 ERROR_BACKOFF_S = 0.05
 MAX_PENDING_ATTEMPT_COUNT = 4
 MAX_CONNECTION_COUNT = 256
@@ -79,21 +81,24 @@ class EtcdGateway:
         return reply
 
     async def call(self, method: str, request: Mapping[str, Any]) -> Reply:
-        """Send an idempotent request until one attempt succeeds or ``OPERATION_TIMEOUT_S`` has passed.
+        """Send an idempotent request until one attempt succeeds.
 
+        Raises once attempts have kept failing for ``OPERATION_TIMEOUT_S``, or after ``MAX_STALL_S`` in any case.
         The oldest attempts stay pending, so a disk that is slower than ``RESEND_INTERVAL_S`` still makes progress.
         """
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + OPERATION_TIMEOUT_S
-        failure: BaseException = UnavailableError(f"etcd call {method} got no reply within {OPERATION_TIMEOUT_S} s")
+        started_at = silent_at = loop.time()
+        failure: BaseException = UnavailableError(f"etcd call {method} got no reply within {MAX_STALL_S:g} s")
         attempts: list[asyncio.Task[Reply]] = []
         try:
-            while (remaining_s := deadline - loop.time()) > 0:
+            while (remaining_s := min(started_at + MAX_STALL_S, silent_at + OPERATION_TIMEOUT_S) - loop.time()) > 0:
                 if len(attempts) == MAX_PENDING_ATTEMPT_COUNT:
                     _abandon_attempt(attempts.pop())
-                attempts.append(asyncio.create_task(self.call_once(method, request, remaining_s)))
+                attempts.append(asyncio.create_task(self.call_once(method, request, MAX_STALL_S)))
+                # Every copy of a write is a Raft entry, so a stalled disk gets ever fewer of them.
+                interval_s = max(RESEND_INTERVAL_S, RESEND_BACKOFF_FRACTION * (loop.time() - started_at))
                 finished, _ = await asyncio.wait(
-                    attempts, timeout=RESEND_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                    attempts, timeout=min(interval_s, remaining_s), return_when=asyncio.FIRST_COMPLETED
                 )
                 attempts = [attempt for attempt in attempts if attempt not in finished]
                 errors = [error for attempt in finished if (error := attempt.exception()) is not None]
@@ -104,6 +109,8 @@ class EtcdGateway:
                 if errors:
                     failure = errors[0]
                     await asyncio.sleep(ERROR_BACKOFF_S)
+                elif remaining_s > interval_s:
+                    silent_at = loop.time()
             raise failure
         finally:
             for attempt in attempts:

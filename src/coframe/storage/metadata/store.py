@@ -8,6 +8,7 @@ from coframe.protocol.errors import Reason, RefusalError
 
 MAX_OPERATION_COUNT = 4096
 MAX_TRANSACTION_BYTES = 4 << 20
+MAX_STALL_S = 20.0  # A store that neither answers nor fails counts as slow for this long, as on a saturated disk.
 
 KeyRange = tuple[bytes, bytes]
 """An inclusive start and an exclusive end, in UTF-8."""

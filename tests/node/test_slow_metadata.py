@@ -1,0 +1,53 @@
+"""A node whose etcd member stalls, as in an fsync on a saturated disk, against a node that is cut off."""
+
+import asyncio
+import os
+import time
+
+import psutil
+
+from coframe.node.round_view import CONTACT_TIMEOUT_S
+from coframe.site.node_monitor import NodeMonitor
+from coframe.site.transport import ClientOptions, PoolClient
+from coframe.storage.metadata import MAX_STALL_S
+from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S
+from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
+
+
+def find_etcd_process(cluster, node_index):
+    return next(
+        child for child in psutil.Process(cluster.get_process_id(node_index)).children() if child.name() == "etcd"
+    )
+
+
+async def test_upload_sends_no_byte_twice_while_etcd_stalls(tmp_path):
+    async with start_api_pool(tmp_path, node_count=3) as pool:
+        (site,) = await pool.enroll_members("site")
+        payload, exchanges = os.urandom(PAYLOAD_SIZE), []
+        commitment = build_commitment(site, await pool.open_round(), payload)
+        async with PoolClient(site.credentials, ClientOptions(observer=exchanges.append)) as client:
+            etcd = find_etcd_process(pool.cluster, client.connection.node_index)
+
+            async def stall_etcd(offset):
+                if offset == 0 and len(exchanges) == 1:
+                    etcd.suspend()
+                    asyncio.get_running_loop().call_later(OPERATION_TIMEOUT_S + CONTACT_TIMEOUT_S, etcd.resume)
+
+            status = await client.submit_payload(commitment, payload, stall_etcd)
+    assert status.receipt is not None
+    assert [(exchange.method, exchange.error) for exchange in exchanges] == [("POST", None), ("PUT", None)]
+
+
+async def test_node_without_a_majority_is_not_treated_as_slow(tmp_path):
+    async with start_api_pool(tmp_path, node_count=3) as pool:
+        monitor = NodeMonitor(pool.administrator.credentials.identity)
+        find_etcd_process(pool.cluster, 0).suspend()
+        pool.cluster.pause_node(1)
+        pool.cluster.pause_node(2)
+        deadline = time.monotonic() + MAX_STALL_S / 2
+        try:
+            while await monitor._send_probe(0):
+                assert time.monotonic() < deadline
+                await asyncio.sleep(0.1)
+        finally:
+            await monitor.close()
