@@ -28,6 +28,7 @@ import uvloop
 from aiohttp import web
 from blake3 import blake3
 
+from coframe.node.api.bodies import RequestBody, close_bypassed_connection
 from coframe.node.pki import create_authority, issue_certificate
 from coframe.node.ports import allocate_loopback_address
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -69,7 +70,8 @@ async def serve_worker(directory: Path, network: PeerNetwork, redundancy: Redund
 
         async def handle_upload(request: web.Request) -> web.Response:
             blob = BlobRef(BlobKind.SUBMISSION, 1, request.match_info["digest"], request.content_length)
-            await store.receive_upload(blob.digest, blob, 0, (part async for part, _ in request.content.iter_chunks()))
+            with RequestBody(request) as body:
+                await store.receive_upload(blob.digest, blob, 0, body.read_into)
             response = web.StreamResponse()
             await response.prepare(request)  # The receipt.
             async with evaluator_slots:
@@ -78,6 +80,7 @@ async def serve_worker(directory: Path, network: PeerNetwork, redundancy: Redund
             return response
 
         application = web.Application()
+        application.on_response_prepare.append(close_bypassed_connection)
         application.router.add_put("/{digest}", handle_upload)
         runner = web.AppRunner(application, access_log=None, read_bufsize=READ_BUFFER_SIZE)
         await runner.setup()

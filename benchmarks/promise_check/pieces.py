@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from .formats import Json
 
-STRIPE_SIZE = 3 << 20
+STRIPE_SIZE = 6 << 20
 MAX_DATA_SHARD_COUNT = 4
 
 

@@ -5,7 +5,8 @@ Every step is idempotent, works on any node and is decided by a conditional writ
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -19,10 +20,11 @@ from coframe.node.transfers import InterruptedTransferError
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.encoding import Bytes, hash_message
+from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Commitment, Receipt, Verdict, derive_challenge_seed
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.storage.blobs import BodyReader
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times the payload's size from one site in one round.
@@ -59,7 +61,7 @@ class Admission:
         return await self._build_status(state, slot)
 
     async def save_payload(
-        self, participant: str, round_number: int, offset: int, size: int | None, chunks: AsyncIterator[bytes]
+        self, participant: str, round_number: int, offset: int, size: int | None, read_body: BodyReader
     ) -> SubmissionStatus:
         """Store the payload from ``offset``. ``size`` is the request's length, if it declares one."""
         state, slot = await self._require_slot(round_number, participant)
@@ -69,7 +71,8 @@ class Admission:
                 message = f"offset {offset} plus {size or 0} bytes exceeds the committed payload size {payload.size}"
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
             upload_id = hash_message(slot.commitment.message)
-            await self._runtime.blobs.receive_upload(upload_id, payload, offset, self._limit_upload(slot, chunks))
+            read_payload = partial(self._read_payload, slot.commitment.message, read_body)
+            await self._runtime.blobs.receive_upload(upload_id, payload, offset, read_payload)
             reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
             # The receipt must not precede this transaction, nor the transaction the durable copies.
             saved = replace(slot, node_index=self._runtime.settings.node_index)
@@ -87,10 +90,11 @@ class Admission:
         round_number: int,
         exchange_index: int,
         digest: str,
-        read_body: Callable[[int], Awaitable[Bytes]],
+        require_size: Callable[[int], int],
+        read_body: BodyReader,
     ) -> SubmissionStatus:
-        """Record the answer whose hash is ``digest``. ``read_body`` takes a size limit and checks that hash."""
-        # One answer at a time bounds the memory and the orphaned blobs that a site can cause.
+        """Record the answer whose hash is ``digest``. ``require_size`` takes a limit, and returns the size."""
+        # One answer at a time bounds the orphaned blobs that a site can cause.
         async with self._answer_locks.setdefault(participant, asyncio.Lock()):
             state, slot = await self._require_slot(round_number, participant)
             if exchange_index >= EXCHANGE_COUNT or not slot.is_saved or exchange_index > len(slot.answers):
@@ -102,9 +106,9 @@ class Admission:
                 raise RefusalError(Reason.CONFLICT, message)
             if slot.is_pending and exchange_index == len(slot.answers):
                 config = await self._records.get_config(state.require_record().config)
-                data = await read_body(get_answer_size_limit(config.model, config.recipe, config.audit, exchange_index))
-                answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, len(data))
-                await self._runtime.blobs.put(answer, data)
+                size = require_size(get_answer_size_limit(config.model, config.recipe, config.audit, exchange_index))
+                answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
+                await self._store_answer(answer, read_body)
                 reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
                 # The next seed depends on this answer, so it is released only after the answer is recorded.
                 answered = replace(slot, answers=(*slot.answers, answer))
@@ -208,21 +212,29 @@ class Admission:
             reason = Reason.REQUEST_TOO_LARGE if commitment.payload_size > expected_size else Reason.MALFORMED_REQUEST
             raise RefusalError(reason, f"payload_size is {commitment.payload_size}, expected {expected_size}")
 
-    async def _limit_upload(self, slot: Slot, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
-        commitment = slot.commitment.message
-        limit = UPLOAD_LIMIT_FACTOR * commitment.payload_size
+    async def _read_payload(
+        self, commitment: Commitment, read_body: BodyReader, buffer: memoryview, timeout_s: float
+    ) -> int:
+        byte_count = await read_body(buffer, timeout_s)
+        if not _is_open(self._view.state, commitment.round_number):
+            # Another stream may have saved the same payload, which the caller's retry will find.
+            raise InterruptedTransferError(f"round {commitment.round_number} closed during the upload")
         if self._uploaded_round < commitment.round_number:
             self._uploaded_round, self._uploaded_bytes = commitment.round_number, Counter()
-        uploaded_bytes = self._uploaded_bytes
-        async for chunk in chunks:
-            if not _is_open(self._view.state, commitment.round_number):
-                # Another stream may have saved the same payload, which the caller's retry will find.
-                raise InterruptedTransferError(f"round {commitment.round_number} closed during the upload")
-            uploaded_bytes[slot.participant] += len(chunk)
-            if uploaded_bytes[slot.participant] > limit:
-                message = f"{slot.participant!r} sent {uploaded_bytes[slot.participant]} bytes; the limit is {limit}"
-                raise RefusalError(Reason.UPLOAD_LIMIT, message)
-            yield chunk
+        participant, limit = commitment.participant, UPLOAD_LIMIT_FACTOR * commitment.payload_size
+        self._uploaded_bytes[participant] += byte_count
+        if (total := self._uploaded_bytes[participant]) > limit:
+            raise RefusalError(Reason.UPLOAD_LIMIT, f"{participant!r} sent {total} bytes; the limit is {limit}")
+        return byte_count
+
+    async def _store_answer(self, answer: BlobRef, read_body: BodyReader) -> None:
+        try:
+            await self._runtime.blobs.receive_answer(answer, read_body)
+        except RefusalError as error:
+            if error.reason is Reason.PAYLOAD_HASH_MISMATCH:
+                message = f"the body is not the one that the Authorization header signs: {error.message}"
+                raise RefusalError(Reason.UNAUTHENTICATED, message) from error
+            raise
 
 
 def _is_open(state: RoundState, round_number: int) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
@@ -11,6 +11,7 @@ from coframe.node.settings import NodeSettings
 from coframe.node.tasks import start_task
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.storage.blobs import BodyReader
 
 TRANSFER_PATH = "/transfers"
 SAMPLE_INTERVAL_S = 0.1
@@ -35,13 +36,16 @@ class Transfer:
     delay_s: float = 0.0
     reading_since: float | None = None  # None while the coordinator, and not the site, owes the next step.
 
-    async def observe_chunks(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
-        self.reading_since = time.monotonic()
-        async for chunk in chunks:
+    async def observe_read(self, read_body: BodyReader, buffer: memoryview, timeout_s: float) -> int:
+        self.reading_since = self.reading_since or time.monotonic()
+        try:
+            byte_count = await read_body(buffer, timeout_s)
+        except EOFError:
             self.reading_since = None
-            yield chunk
-            self.reading_since = time.monotonic()
-        self.reading_since = None
+            raise
+        if byte_count:
+            self.reading_since = None
+        return byte_count
 
 
 @dataclass

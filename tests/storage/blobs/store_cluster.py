@@ -12,7 +12,7 @@ from pathlib import Path
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.storage.blobs import BlobStore, PeerNetwork, StorageOptions
 from coframe.storage.blobs.erasure import decode_chunks
-from coframe.storage.blobs.layout import Piece, count_stripes
+from coframe.storage.blobs.layout import STRIPE_SIZE, Piece, count_stripes
 
 TOKEN = "test token"
 
@@ -24,9 +24,33 @@ def create_blob(
     return describe_blob(kind, round_number, data), data
 
 
-async def stream_bytes(data: bytes, part_size: int = 100_000) -> AsyncIterator[bytes]:
-    for start in range(0, len(data), part_size):
-        yield data[start : start + part_size]
+class PartReader:
+    """A ``BodyReader`` of the parts that a generator yields. It asks for a part only when it needs more bytes."""
+
+    def __init__(self, parts: AsyncIterator[bytes]) -> None:
+        self._parts = parts
+        self._pending = memoryview(b"")
+        self._next_part: asyncio.Future[bytes | None] | None = None
+
+    async def __call__(self, buffer: memoryview, timeout_s: float) -> int:
+        if not self._pending:
+            self._next_part = self._next_part or asyncio.ensure_future(anext(self._parts, None))
+            if not (await asyncio.wait([self._next_part], timeout=timeout_s))[0]:
+                return 0
+            if (part := self._next_part.result()) is None:
+                raise EOFError
+            self._pending, self._next_part = memoryview(part), None
+        size = min(len(buffer), len(self._pending))
+        buffer[:size], self._pending = self._pending[:size], self._pending[size:]
+        return size
+
+
+def stream_bytes(data: bytes, part_size: int = STRIPE_SIZE + 100_000) -> PartReader:
+    async def generate_parts() -> AsyncIterator[bytes]:
+        for start in range(0, len(data), part_size):
+            yield data[start : start + part_size]
+
+    return PartReader(generate_parts())
 
 
 async def wait_until(predicate: Callable[[], object]) -> None:

@@ -42,6 +42,14 @@ def test_shard_matches_the_documented_vector(tmp_path):
     )
 
 
+def test_stripes_have_the_documented_size(tmp_path):
+    data = bytes(6_291_456) + DATA
+    piece = Piece(describe_blob(BlobKind.SUBMISSION, 7, data), 2)
+    directory = PieceDirectory(tmp_path, 1, StorageOptions())
+    directory.store_piece(piece, data)
+    assert directory.get_path(piece).read_bytes()[:-16] == bytes(3_145_728) + DATA[128:].ljust(128, b"\0")
+
+
 def test_shard_of_another_node_is_corrupt(tmp_path):
     store_shard(tmp_path, 2)
     assert not PieceDirectory(tmp_path, 1, StorageOptions()).verify_piece(Piece(BLOB, 2))

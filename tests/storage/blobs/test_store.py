@@ -8,7 +8,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.storage.blobs import Redundancy, store_local_blob
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
 from coframe.storage.blobs.peers import FAILURE_TICK_COUNT, TICK_S
-from tests.storage.blobs.store_cluster import create_blob, flip_byte, stream_bytes, wait_until
+from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
 
 LARGE_SIZE = 2 * STRIPE_SIZE + 12345
 WRITE_DESIGNS = [Redundancy.CODED, Redundancy.FULL_COPIES]
@@ -51,7 +51,7 @@ async def test_holder_fails_during_upload(start_cluster, redundancy, fault):
         await getattr(cluster, fault)(holder)
         yield data[STRIPE_SIZE + 10 :]
 
-    await cluster.stores[0].receive_upload("upload", blob, 0, stream_with_fault())
+    await cluster.stores[0].receive_upload("upload", blob, 0, PartReader(stream_with_fault()))
     cluster.check_invariant(blob, data)
 
 
@@ -67,7 +67,7 @@ async def test_chunks_that_a_restarted_holder_lost_are_sent_again(start_cluster)
         await cluster.start_node(1)
         yield data[STRIPE_SIZE + 10 :]
 
-    await cluster.stores[0].receive_upload("upload", blob, 0, stream_with_power_loss())
+    await cluster.stores[0].receive_upload("upload", blob, 0, PartReader(stream_with_power_loss()))
     cluster.check_invariant(blob, data)
 
 

@@ -9,7 +9,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.ingest import RECEIVE_SLOT_COUNT
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.scheduling import PrioritySemaphore
-from tests.storage.blobs.store_cluster import create_blob, flip_byte, stream_bytes, wait_until
+from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
 
 BLOB, DATA = create_blob(2 * STRIPE_SIZE + 999)
 
@@ -22,12 +22,11 @@ async def get_reason(awaitable):
 
 async def interrupt_upload(store, size):
     async def stream_until_reset():
-        async for part in stream_bytes(DATA[:size]):
-            yield part
+        yield DATA[:size]
         raise ConnectionResetError
 
     with pytest.raises(ConnectionResetError):
-        await store.receive_upload("upload", BLOB, 0, stream_until_reset())
+        await store.receive_upload("upload", BLOB, 0, PartReader(stream_until_reset()))
 
 
 @pytest.mark.parametrize("size", [1, STRIPE_SIZE, STRIPE_SIZE + 54321, len(DATA)])
@@ -84,11 +83,13 @@ async def test_displaced_stream_cannot_change_the_upload(start_cluster):
         assert await get_reason(stalled_upload) is Reason.OFFSET_MISMATCH
         yield DATA[-10:]
 
-    stalled_upload = asyncio.create_task(cluster.stores[0].receive_upload("upload", BLOB, 0, stream_with_stall()))
+    stalled_upload = asyncio.create_task(
+        cluster.stores[0].receive_upload("upload", BLOB, 0, PartReader(stream_with_stall()))
+    )
     while await cluster.stores[0].get_upload_offset("upload") < split:
         await asyncio.sleep(0.02)
     async with cluster.create_store(0) as store:
-        await store.receive_upload("upload", BLOB, split, stream_remainder())
+        await store.receive_upload("upload", BLOB, split, PartReader(stream_remainder()))
     cluster.check_invariant(BLOB, DATA)
 
 
@@ -117,13 +118,19 @@ async def test_capacity_refuses_payloads_and_keeps_the_reserve(start_cluster):
         await node_store.put_local(*create_blob(17_900_000))
     blob, data = create_blob(500_000)
     assert await get_reason(store.receive_upload("upload", blob, 0, stream_bytes(data))) is Reason.STORAGE_FULL
-    await store.put(blob, data)
+    await store.receive_answer(blob, stream_bytes(data))
     cluster.check_invariant(blob, data)
 
 
+async def test_interrupted_answer_leaves_no_working_copy(start_cluster):
+    cluster = await start_cluster(3)
+    assert await get_reason(cluster.stores[0].receive_answer(BLOB, stream_bytes(DATA[:-1]))) is Reason.OFFSET_MISMATCH
+    assert not any(cluster.directory.glob("0/working-v1/uploads/*"))
+
+
 async def test_full_peer_is_left_out(start_cluster):
-    cluster = await start_cluster(3, capacity_bytes=20_000_000)
-    await cluster.stores[1].put_local(*create_blob(17_900_000))
+    cluster = await start_cluster(3, capacity_bytes=40_000_000)
+    await cluster.stores[1].put_local(*create_blob(35_900_000))
     await cluster.stores[0].receive_upload("upload", BLOB, 0, stream_bytes(DATA))
     assert cluster.get_holdings(BLOB) == {0: [1], 2: [1]}
 

@@ -9,6 +9,7 @@ import structlog
 from aiohttp import web
 
 from coframe.node.api import chain_routes, member_routes, restore_routes, submission_routes
+from coframe.node.api.bodies import close_bypassed_connection
 from coframe.node.api.calls import Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
@@ -106,6 +107,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
         return web.Response(text="ready\n")
 
     application = web.Application(middlewares=[translate_errors])
+    application.on_response_prepare.append(close_bypassed_connection)
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)
     )

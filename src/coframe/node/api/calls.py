@@ -1,21 +1,23 @@
 """One authenticated request, with bounded reads of its parameters and body."""
 
-import asyncio
 import re
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import TypeVar
 
 from aiohttp import web
 
+from coframe.node.api.bodies import RequestBody
 from coframe.node.api.context import ApiContext
-from coframe.node.transfers import InterruptedTransferError
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.encoding import decode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
+from coframe.storage.blobs import BodyReader
+from coframe.storage.blobs.buffers import allocate_buffer
+from coframe.storage.blobs.ingest import READ_INTERVAL_S
 
-BODY_IDLE_TIMEOUT_S = 30.0
 MAX_CONTACT_AGE_S = 4.0  # A node that is cut off cannot record a body, so it sends the site elsewhere without waiting.
 MAX_MESSAGE_SIZE = 16 << 10
 _COUNT_PATTERN = re.compile(r"[0-9]{1,15}")
@@ -53,24 +55,29 @@ class Call:
             raise RefusalError(Reason.UNAUTHENTICATED, "the Authorization header does not sign the body's hash")
         return self.body_hash
 
-    async def iterate_body(self) -> AsyncIterator[bytes]:
-        content = self.request.content
-        while not content.at_eof():
-            try:
-                async with asyncio.timeout(BODY_IDLE_TIMEOUT_S):
-                    chunk = await content.readany()
-            except TimeoutError:
-                raise InterruptedTransferError(f"the request body was idle for {BODY_IDLE_TIMEOUT_S:g} s") from None
-            self.context.view.require_contact(MAX_CONTACT_AGE_S)
-            if chunk:
-                yield chunk
-
-    async def read_body(self, size_limit: int, chunks: AsyncIterator[bytes] | None = None) -> bytes:
-        expected_hash, size = self.require_body_hash(), self.request.content_length
+    def require_body_size(self, size_limit: int) -> int:
+        size = self.request.content_length
         if size is None or size > size_limit:
             reason = Reason.MALFORMED_REQUEST if size is None else Reason.REQUEST_TOO_LARGE
             raise RefusalError(reason, f"Content-Length is {size}; it is required, and the limit is {size_limit}")
-        body = b"".join([chunk async for chunk in chunks or self.iterate_body()])
+        return size
+
+    @contextmanager
+    def open_body(self) -> Iterator[BodyReader]:
+        async def read_body(buffer: memoryview, timeout_s: float) -> int:
+            byte_count = await body.read_into(buffer, timeout_s)
+            self.context.view.require_contact(MAX_CONTACT_AGE_S)
+            return byte_count
+
+        with RequestBody(self.request) as body:
+            yield read_body
+
+    async def read_body(self, size_limit: int) -> memoryview:
+        expected_hash = self.require_body_hash()
+        body = missing = allocate_buffer(self.require_body_size(size_limit))
+        with self.open_body() as read_body:
+            while missing:
+                missing = missing[await read_body(missing, READ_INTERVAL_S) :]
         if (actual_hash := hash_bytes(body)) != expected_hash:
             message = f"the body has hash {actual_hash}, but the Authorization header signs {expected_hash}"
             raise RefusalError(Reason.UNAUTHENTICATED, message)

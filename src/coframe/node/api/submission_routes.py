@@ -1,6 +1,7 @@
 """Endpoints through which a site takes part in a round."""
 
 import time
+from functools import partial
 
 from aiohttp import web
 
@@ -39,20 +40,21 @@ async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
 
 async def put_payload(call: Call, member: Member) -> SubmissionStatus:
     round_number, offset = call.get_count("round_number"), call.get_count("offset", 0)
-    with call.context.transfers.track_transfer(member.name) as transfer:
-        chunks = transfer.observe_chunks(call.iterate_body())
-        size = call.request.content_length
-        return await call.context.admission.save_payload(member.name, round_number, offset, size, chunks)
+    with call.context.transfers.track_transfer(member.name) as transfer, call.open_body() as read_body:
+        return await call.context.admission.save_payload(
+            member.name, round_number, offset, call.request.content_length, partial(transfer.observe_read, read_body)
+        )
 
 
 async def put_answer(call: Call, member: Member) -> SubmissionStatus:
-    with call.context.transfers.track_transfer(member.name) as transfer:
+    with call.context.transfers.track_transfer(member.name) as transfer, call.open_body() as read_body:
         return await call.context.admission.record_answer(
             member.name,
             call.get_count("round_number"),
             call.get_count("exchange_index"),
             call.require_body_hash(),
-            lambda size_limit: call.read_body(size_limit, transfer.observe_chunks(call.iterate_body())),
+            call.require_body_size,
+            partial(transfer.observe_read, read_body),
         )
 
 

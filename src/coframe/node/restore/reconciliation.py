@@ -23,7 +23,7 @@ from coframe.node.ledger import (
 from coframe.node.records import Records
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.blobs import BlobRef, describe_blob
-from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
+from coframe.protocol.encoding import Bytes, Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Role, Roster
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
@@ -109,12 +109,12 @@ class Reconciliation:
         is_newest = number > max(state.weights_revision.number, (await self._ledger.get_state()).head.number)
         return await self._ledger.get_revision(number) if is_newest else None
 
-    async def store_weights(self, revision: Revision, data: bytes) -> None:
+    async def store_weights(self, revision: Revision, data: Bytes) -> None:
         await self._store_blob(revision.weights, data)
         while (state := await self._require_open_state()).weights_revision.number < revision.number:
             await self._swap_state(state, replace(state, weights_revision=revision), {})
 
-    async def _store_blob(self, blob: BlobRef, data: bytes) -> None:
+    async def _store_blob(self, blob: BlobRef, data: Bytes) -> None:
         actual = await asyncio.to_thread(describe_blob, blob.kind, blob.round_number, data)
         if actual != blob:
             message = f"the {blob.kind} blob has hash {actual.digest}, expected {blob.digest}"

@@ -21,6 +21,8 @@ Arguments = TypeVarTuple("Arguments")
 
 # Separate pools, so that hashing and encoding never queue behind fsyncs.
 _DISK_THREADS = ThreadPoolExecutor(32, "blob-disk")
+# Bulk writes wait here and not in the device queue, where each fsync, etcd's included, would wait behind them.
+_BULK_WRITE_THREADS = ThreadPoolExecutor(2, "blob-write")
 _COMPUTE_THREADS = ThreadPoolExecutor(8, "blob-compute")
 
 
@@ -28,6 +30,12 @@ async def run_disk_task(function: Callable[[*Arguments], Result], *arguments: *A
     """Run a function that waits for the disk. An ``OSError`` becomes a retryable refusal."""
     with _convert_os_errors():
         return await asyncio.get_running_loop().run_in_executor(_DISK_THREADS, function, *arguments)
+
+
+async def run_bulk_write(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+    """Run a function that writes a chunk, without an fsync. An ``OSError`` becomes a retryable refusal."""
+    with _convert_os_errors():
+        return await asyncio.get_running_loop().run_in_executor(_BULK_WRITE_THREADS, function, *arguments)
 
 
 async def run_compute_task(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:

@@ -13,7 +13,7 @@ from xxhash import xxh3_64_intdigest
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, Message
 
-STRIPE_SIZE = 3 << 20  # Divides into 1, 2, 3 or 4 chunks of whole pages, as direct I/O requires.
+STRIPE_SIZE = 6 << 20  # Divides into 1, 2, 3 or 4 chunks of whole pages, as direct I/O requires.
 CHUNK_ALIGNMENT = 64
 FULL_COPY = 1
 MAX_DATA_SHARD_COUNT = 4

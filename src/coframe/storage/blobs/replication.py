@@ -22,8 +22,8 @@ from coframe.storage.blobs.peers import TICK_S, PeerGroup
 from coframe.storage.blobs.scheduling import Priority, PrioritySemaphore, await_all, run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
 
-PROCESS_STRIPE_LIMIT = 8  # Stripes in flight, and so in memory, over all blobs.
-BLOB_STRIPE_LIMIT = 4
+PROCESS_STRIPE_LIMIT = 5  # Stripes in flight, and so in memory, over all blobs.
+BLOB_STRIPE_LIMIT = 3
 SMALL_BLOB_LIMIT = 16
 MAX_FAILURES_PER_NODE = 3
 MAJORITY_WAIT_TICK_COUNT = 20

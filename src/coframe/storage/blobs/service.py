@@ -13,7 +13,7 @@ from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs import messages
 from coframe.storage.blobs.connection import Connection
 from coframe.storage.blobs.directory import PieceDirectory
-from coframe.storage.blobs.file_io import run_disk_task
+from coframe.storage.blobs.file_io import run_bulk_write, run_disk_task
 from coframe.storage.blobs.layout import Piece, count_stripes
 from coframe.storage.blobs.messages import Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
@@ -31,8 +31,9 @@ async def handle_request(directory: PieceDirectory, request: Request, body: memo
     """Serve a request of a peer or of this node itself."""
     if isinstance(request, messages.Ping):
         return Reply(), EMPTY_BODY
+    run_task = run_bulk_write if isinstance(request, messages.WriteChunk) else run_disk_task
     try:
-        result = await run_disk_task(_execute_request, directory, request, body)
+        result = await run_task(_execute_request, directory, request, body)
     except RefusalError as error:
         return Reply(refusal=Refusal(error.reason, error.message)), EMPTY_BODY
     return (Reply(), result) if isinstance(result, memoryview) else (result or Reply(), EMPTY_BODY)

@@ -1,7 +1,7 @@
 """The interface of the blob store. Each process of a node has one instance, and they share one directory."""
 
 import asyncio
-from collections.abc import AsyncIterator
+import secrets
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from pathlib import Path
@@ -14,7 +14,7 @@ from coframe.storage.blobs.archive import open_archive
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.fetching import fetch_blob
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
-from coframe.storage.blobs.ingest import UploadReceiver
+from coframe.storage.blobs.ingest import BodyReader, UploadReceiver
 from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Piece
 from coframe.storage.blobs.messages import GetStatus, StorageStatus
 from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOptions
@@ -42,7 +42,7 @@ class BlobStore:
         self.archive = open_archive(options)
         self._network = network
         self._replicator = Replicator(self.peers)
-        self._receiver = UploadReceiver(self.working_copies, self._replicator)
+        self._receiver = UploadReceiver(self._replicator)
         self._path_tasks: dict[BlobRef, asyncio.Task[Path]] = {}
 
     async def __aenter__(self) -> Self:
@@ -59,13 +59,10 @@ class BlobStore:
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         """Return once ``blob`` survives the loss of any minority of the nodes."""
         await run_compute_task(verify_blob, blob, data)
-        piece = self._choose_piece(blob)
-        replication = Replication(self._replicator, piece, partial(copy_stripe, data), may_use_reserve=True)
+        read_stripe = partial(copy_stripe, data)
+        replication = Replication(self._replicator, self._choose_piece(blob), read_stripe, may_use_reserve=True)
         replication.mark_verified()
         await replication.run()
-        if not piece.is_full_copy:
-            with suppress(RefusalError):
-                await run_compute_task(self.working_copies.store_blob, blob, data)
 
     async def put_local(self, blob: BlobRef, data: Bytes) -> None:
         """Return once this node has a durable full copy."""
@@ -97,12 +94,22 @@ class BlobStore:
     async def get_upload_offset(self, upload_id: str) -> int:
         return await run_compute_task(self.working_copies.get_upload_offset, upload_id)
 
-    async def receive_upload(self, upload_id: str, blob: BlobRef, offset: int, chunks: AsyncIterator[Bytes]) -> None:
+    async def receive_upload(self, upload_id: str, blob: BlobRef, offset: int, read_body: BodyReader) -> None:
         """Receive ``blob`` from ``offset``, and return once it survives the loss of any minority of the nodes.
 
-        ``offset`` may be at most ``get_upload_offset``. An error of ``chunks`` propagates, and the upload can resume.
+        ``offset`` may be at most ``get_upload_offset``. After an error of ``read_body``, the upload can resume.
         """
-        await self._receiver.receive_upload(upload_id, self._choose_piece(blob), offset, chunks)
+        upload = await run_compute_task(self.working_copies.open_upload, upload_id, blob, offset)
+        await self._receiver.receive_upload(upload, self._choose_piece(blob), read_body)
+
+    async def receive_answer(self, blob: BlobRef, read_body: BodyReader) -> None:
+        """Like ``receive_upload``, but it cannot resume, and it may use the reserved space."""
+        upload = await run_compute_task(self.working_copies.open_upload, secrets.token_hex(), blob, 0, True)
+        try:
+            await self._receiver.receive_upload(upload, self._choose_piece(blob), read_body)
+        except BaseException:
+            await run_compute_task(upload.discard)
+            raise
 
     async def release(self, blob: BlobRef) -> None:
         """Drop this node's working copy of a payload or an answer, if it has one."""

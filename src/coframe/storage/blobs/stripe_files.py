@@ -15,7 +15,7 @@ from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
 
 MAX_POOL_BYTES = 2 << 30
-MIN_POOLED_SIZE = STRIPE_SIZE // 3
+MIN_POOLED_SIZE = 1 << 20
 
 
 class StripeFiles:
@@ -25,14 +25,13 @@ class StripeFiles:
         self._space = space
         self._pool_directory = directory / "pool"
         self._spare_directory = directory / "spare"
-        self._spare_names: list[str] = []
         for path in (self._pool_directory, self._spare_directory):
             path.mkdir(parents=True, exist_ok=True)
 
-    def create_file(self, path: Path, size: int) -> None:
+    def create_file(self, path: Path, size: int, write_class: WriteClass) -> None:
         if path.exists() or (size >= MIN_POOLED_SIZE and self._claim_spare_file(path)):
             return
-        self._space.claim_space(size, WriteClass.NEW_PAYLOAD)
+        self._space.claim_space(size, write_class)
         path.touch()
         # The pool takes at most a tenth of the free space, so it hardly affects whether a round fits.
         pool_limit = min(MAX_POOL_BYTES, self._space.measure_free_bytes() // 10) // STRIPE_SIZE
@@ -69,13 +68,11 @@ class StripeFiles:
                     os.unlink(entry)
 
     def _claim_spare_file(self, path: Path) -> bool:
-        for _ in range(2):
-            with suppress(IndexError):
-                while True:
-                    with suppress(FileNotFoundError):  # Another process took this file.
-                        os.rename(f"{self._spare_directory}/{self._spare_names.pop()}", path)
-                        return True
-            self._spare_names = list_names(self._spare_directory)
+        # Always in the same order, so that few files are dirty when the kernel next writes them to the disk.
+        for name in sorted(list_names(self._spare_directory)):
+            with suppress(FileNotFoundError):  # Another process took this file.
+                os.rename(f"{self._spare_directory}/{name}", path)
+                return True
         return False
 
 

@@ -17,7 +17,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Bytes, hash_bytes
+from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import list_names, open_descriptor
@@ -60,12 +60,12 @@ class WorkingCopies:
         except FileNotFoundError:
             return 0
 
-    def open_upload(self, upload_id: str, blob: BlobRef, offset: int) -> "Upload":
+    def open_upload(self, upload_id: str, blob: BlobRef, offset: int, may_use_reserve: bool = False) -> "Upload":
         """Continue an upload from ``offset``, and displace any other stream of it, in any process."""
         directory = self._get_upload_directory(upload_id)
-        upload = Upload(self, directory, blob, offset)
+        upload = Upload(self, directory, blob, offset, may_use_reserve)
         if offset < blob.size:
-            self._space.require_space(min(STRIPE_SIZE, blob.size - offset), WriteClass.NEW_PAYLOAD)
+            self._space.require_space(min(STRIPE_SIZE, blob.size - offset), upload.write_class)
         directory.mkdir(exist_ok=True)
         with _lock_state(directory, fcntl.LOCK_EX, os.O_CREAT) as descriptor:
             stored_offset = min(_read_state(descriptor)[2], blob.size)
@@ -74,11 +74,6 @@ class WorkingCopies:
                 raise RefusalError(Reason.OFFSET_MISMATCH, message)
             upload.write_state(descriptor)
         return upload
-
-    def store_blob(self, blob: BlobRef, data: Bytes) -> None:
-        upload = self.open_upload(secrets.token_hex(), blob, 0)
-        upload.append(memoryview(data).cast("B"))
-        upload.complete()
 
     def read_blob(self, blob: BlobRef) -> memoryview | None:
         """Return the verified content in private memory, or None if there is no intact working copy."""
@@ -146,8 +141,12 @@ class WorkingCopies:
 class Upload:
     """One stream's access to a working copy. Every operation fails once a newer stream has displaced this one."""
 
-    def __init__(self, copies: WorkingCopies, directory: Path, blob: BlobRef, offset: int) -> None:
+    def __init__(
+        self, copies: WorkingCopies, directory: Path, blob: BlobRef, offset: int, may_use_reserve: bool
+    ) -> None:
         self.offset = offset
+        self.may_use_reserve = may_use_reserve
+        self.write_class = WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD
         self._copies = copies
         self._directory = directory
         self._blob = blob
@@ -174,7 +173,7 @@ class Upload:
                 path = self._directory / str(stripe_index)
                 stripe_size = get_stripe_size(self._blob, stripe_index)
                 if position == 0:
-                    self._copies.stripe_files.create_file(path, stripe_size)
+                    self._copies.stripe_files.create_file(path, stripe_size, self.write_class)
                 part, data = data[: STRIPE_SIZE - position], data[STRIPE_SIZE - position :]
                 self._copies.stripe_files.write_file(path, position, part, stripe_size)
                 self.offset += len(part)

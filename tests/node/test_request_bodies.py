@@ -1,0 +1,143 @@
+"""``RequestBody`` on real sockets, with the event loop that nodes use."""
+
+import asyncio
+import random
+import ssl
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+
+import pytest
+import uvloop
+from aiohttp import web
+
+from coframe.node.api import bodies
+from coframe.node.api.bodies import RequestBody, close_bypassed_connection
+from coframe.node.pki import create_authority, issue_certificate
+from coframe.node.transfers import InterruptedTransferError
+
+DATA = random.Random(0).randbytes(bodies.MIN_DIRECT_SIZE + 12_345)
+
+
+@dataclass
+class Server:
+    reader: asyncio.StreamReader | None = None
+    writer: asyncio.StreamWriter | None = None
+    received: bytearray = field(default_factory=bytearray)
+    is_finished: asyncio.Event = field(default_factory=asyncio.Event)
+
+    async def handle_upload(self, request):
+        buffer, limit = memoryview(bytearray(1_000_003)), int(request.query.get("limit", 1 << 40))
+        try:
+            with RequestBody(request) as body:
+                while len(self.received) < limit:
+                    self.received += buffer[: await body.read_into(buffer, 0.02)]
+                    await asyncio.sleep(0.001)
+        except EOFError:
+            return web.Response()
+        except InterruptedTransferError:
+            return web.Response(status=503)
+        finally:
+            self.is_finished.set()
+        return web.Response(status=413)
+
+    def send_head(self, length_header, query=""):
+        self.writer.write(f"PUT /{query} HTTP/1.1\r\nHost: node\r\n{length_header}\r\n\r\n".encode())
+
+    async def read_reply(self):
+        head = await self.reader.readuntil(b"\r\n\r\n")
+        return int(head.split()[1]), b"Connection: close" in head
+
+
+@asynccontextmanager
+async def connect_server(server_context, client_context):
+    server, application = Server(), web.Application()
+    application.router.add_put("/", server.handle_upload)
+    application.on_response_prepare.append(close_bypassed_connection)
+    runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.1)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=server_context).start()
+    server.reader, server.writer = await asyncio.open_connection(*runner.addresses[0], ssl=client_context)
+    try:
+        yield server
+    finally:
+        server.writer.transport.abort()
+        await runner.cleanup()
+
+
+@pytest.fixture(params=["tcp", "tls"])
+def run_scenario(request, tmp_path):
+    server_context = client_context = None
+    if request.param == "tls":
+        authority = create_authority("test")
+        (tmp_path / "key.pem").write_bytes(issue_certificate(authority, "node", ["127.0.0.1"], True).encode_pem())
+        server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        server_context.load_cert_chain(tmp_path / "key.pem")
+        client_context = ssl.create_default_context(cadata=authority.encode_certificate().decode())
+
+    async def run_with_server(scenario):
+        async with asyncio.timeout(60), connect_server(server_context, client_context) as server:
+            await scenario(server)
+
+    return lambda scenario: uvloop.run(run_with_server(scenario))
+
+
+@pytest.mark.parametrize("first_size", [0, 1000, len(DATA) - 1, len(DATA)])
+def test_large_body_arrives_whole_and_ends_the_connection(run_scenario, first_size):
+    async def send_in_two_parts(server):
+        server.send_head(f"Content-Length: {len(DATA)}")
+        server.writer.write(DATA[:first_size])
+        while len(server.received) < first_size:
+            await asyncio.sleep(0.01)
+        server.writer.write(DATA[first_size:] + b"PUT / HTTP/1.1\r\nHost: node\r\n\r\n")
+        assert await server.read_reply() == (200, True)
+        assert server.received == DATA
+
+    run_scenario(send_in_two_parts)
+
+
+def test_small_and_chunked_bodies_keep_the_connection(run_scenario):
+    async def send_both(server):
+        server.send_head("Content-Length: 3000000")
+        server.writer.write(DATA[:3_000_000])
+        assert await server.read_reply() == (200, False)
+        server.send_head("Transfer-Encoding: chunked")
+        server.writer.write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(DATA), DATA))
+        assert await server.read_reply() == (200, False)
+        assert server.received == DATA[:3_000_000] + DATA
+
+    run_scenario(send_both)
+
+
+def test_refusal_reaches_a_sender_that_is_still_sending(run_scenario):
+    async def send_too_much(server):
+        server.send_head(f"Content-Length: {len(DATA)}", "?limit=2000000")
+        server.writer.write(DATA)
+        assert await server.read_reply() == (413, True)
+
+    run_scenario(send_too_much)
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_disconnection_ends_the_handler(run_scenario, is_reset):
+    async def disconnect_midway(server):
+        server.send_head(f"Content-Length: {len(DATA)}")
+        server.writer.write(DATA[:5_000_000])
+        while len(server.received) < 2_000_000:
+            await asyncio.sleep(0.001)
+        server.writer.transport.abort() if is_reset else server.writer.close()
+        await asyncio.wait_for(server.is_finished.wait(), bodies.BODY_IDLE_TIMEOUT_S / 2)
+        assert server.received == DATA[: len(server.received)]
+
+    run_scenario(disconnect_midway)
+
+
+@pytest.mark.parametrize("size", [2000, len(DATA)])
+def test_idle_body_times_out(run_scenario, monkeypatch, size):
+    async def stall(server):
+        server.send_head(f"Content-Length: {size}")
+        server.writer.write(DATA[:1000])
+        assert (await server.read_reply())[0] == 503
+        assert server.received == DATA[:1000]
+
+    monkeypatch.setattr(bodies, "BODY_IDLE_TIMEOUT_S", 0.3)
+    run_scenario(stall)
