@@ -3,7 +3,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from coframe.protocol.config_files import MAX_CONFIG_BYTES, ConfigError, load_config
+from coframe.protocol.config_files import MAX_CONFIG_BYTES, ConfigError, convert_config, load_config
 
 
 class Lognormal(msgspec.Struct, tag_field="distribution", tag="lognormal"):
@@ -69,3 +69,13 @@ def test_invalid_file_names_the_cause(tmp_path: Path, data: bytes, expected: str
 def test_missing_file_names_the_path(tmp_path: Path) -> None:
     with pytest.raises(ConfigError, match=r"absent\.toml: No such file"):
         load_config(tmp_path / "absent.toml", Workload)
+
+
+@pytest.mark.parametrize("value", [5, "a\0b"])
+def test_invalid_path_is_refused(value):
+    with pytest.raises(ConfigError, match="Expected a path"):
+        convert_config({"data": value}, dict[str, Path], "site.toml")
+
+
+def test_path_of_an_unknown_user_is_kept():
+    assert convert_config({"data": "~no-such-user/a"}, dict[str, Path], "site.toml") == {"data": Path("~no-such-user/a")}

@@ -4,17 +4,27 @@ import tarfile
 from dataclasses import replace as replace_fields
 from pathlib import Path
 
+import numpy as np
 import pytest
+import safetensors.numpy
 from msgspec.structs import replace
 
+from coframe.aggregation.assets import decode_assets, encode_assets
+from coframe.cli.model import export_revision
+from coframe.model.world_model import WorldModel
+from coframe.node.bundle import Bundle
 from coframe.node.local_cluster import LocalCluster
 from coframe.node.ports import allocate_loopback_address
 from coframe.node.replay import replay_bundle, replay_pool
 from coframe.node.settings import read_settings, save_settings
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.encoding import decode_message, hash_bytes, hash_message
+from coframe.protocol.errors import IntegrityError
+from coframe.protocol.pool_config import PoolConfig
 from coframe.site.client import SiteClient
 from coframe.site.credentials import load_credentials
+from coframe.site.site_frame import align_to_site_frame
 from coframe.site.transport import PoolClient
+from tests.release.vectors import read_vector
 from tests.release.write_fixture import create_contributor
 
 # The last revision is not in the archive: it is what finishing the open round must give.
@@ -56,3 +66,42 @@ async def test_node_and_site_finish_the_open_round(stored_state):
         await site.run_round()
         assert (await replay_pool(client)).revision_hashes == expected_hashes
         assert hash_message(site.get_head()) == expected_hashes[2]
+
+
+def hash_tensors(data: bytes) -> bytes:
+    """Hash the content of a safetensors file, whose header has no fixed order."""
+    tensors = sorted(safetensors.numpy.load(bytes(data)).items())
+    parts = (f"{name} {tensor.dtype} {list(tensor.shape)}\n".encode() + tensor.tobytes() for name, tensor in tensors)
+    return hash_bytes(b"".join(parts)).encode()
+
+
+def raise_tensor_version(data: bytes) -> bytes:
+    return safetensors.numpy.save(safetensors.numpy.load(bytes(data)) | {"version": np.array([2], np.int32)})
+
+
+@pytest.mark.parametrize("stored_state", ["v1"], indirect=True)
+def test_tensor_files_match_their_vectors(stored_state):
+    directory, _ = stored_state
+    bundle = Bundle(directory / "bundle")
+    revision = bundle.revisions[1].message
+    config = decode_message(bundle.read_blob(revision.config), PoolConfig)
+    assets = decode_assets(bundle.read_blob(config.assets))
+    assert hash_tensors(encode_assets(assets)) == read_vector("README", "assets")
+    with pytest.raises(IntegrityError, match=r"version \[2\], expected 1"):
+        decode_assets(raise_tensor_version(encode_assets(assets)))
+
+    anchor_path = directory / "frame-anchor.safetensors"
+    weights = np.frombuffer(bundle.read_blob(revision.weights), np.int32)
+    align_to_site_frame(directory, config.model, assets, weights)
+    assert hash_tensors(anchor_path.read_bytes()) == read_vector("README", anchor_path.name)
+    anchor_path.write_bytes(raise_tensor_version(anchor_path.read_bytes()))
+    with pytest.raises(IntegrityError, match=r"version \[2\], expected 1"):
+        align_to_site_frame(directory, config.model, assets, weights)
+
+    model_path = directory / "model.safetensors"
+    export_revision(model_path, None, bundle.directory, 1, as_json=False)
+    assert hash_tensors(model_path.read_bytes()) == read_vector("README", model_path.name)
+    assert WorldModel.load(model_path).metadata["revision_hash"] == hash_message(revision)
+    model_path.write_bytes(model_path.read_bytes().replace(b"coframe world model 1", b"coframe world model 2"))
+    with pytest.raises(IntegrityError, match="coframe_format 'coframe world model 2'"):
+        WorldModel.load(model_path)

@@ -11,9 +11,8 @@ from coframe.protocol.members import PoolIdentity
 from coframe.site.logs import LogOptions
 from coframe.site.network_settings import NetworkSettings, build_client_options
 from coframe.site.settings import format_initial_settings, load_settings
-from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteState, SiteStore, read_history, read_state
+from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteStore, read_history, read_state
 
-FORMAT_PAGE = Path(__file__).parents[2] / "docs" / "formats" / "site-state.md"
 IDENTITY = PoolIdentity("0" * 64, ("https://node0.pool.example:7400",), None)
 
 
@@ -66,11 +65,6 @@ def test_proxy_comes_from_the_file_or_the_environment(monkeypatch, configured, n
 def test_unsupported_proxy_scheme_is_refused():
     with pytest.raises(ConfigError, match="scheme 'socks5'"):
         build_client_options(NetworkSettings("socks5://proxy:1080"), IDENTITY, None)
-
-
-def test_state_matches_the_specified_vector():
-    state = SiteState(last_committed_round=7, commitment_times_ms=(1800000000000,))
-    assert encode_message(state).decode() in FORMAT_PAGE.read_text()
 
 
 @pytest.mark.parametrize("content", ['{"version": 2}', '{"head": '])

@@ -4,7 +4,6 @@ A member signs a token offline. It opens only the dashboard and the metrics, and
 """
 
 import base64
-import binascii
 import struct
 from typing import Literal
 
@@ -30,11 +29,14 @@ def create_read_token(key: SigningKey, pool: str, expires_at_s: int) -> str:
 
 def verify_read_token(token: str, pool: str, now_s: float) -> str:
     """Return the public key that signed ``token``. Raises ``RefusalError`` with ``UNAUTHENTICATED``."""
+    if not token.startswith(TOKEN_PREFIX):
+        message = f"the token does not start with {TOKEN_PREFIX}; create one with `coframe pool token`"
+        raise RefusalError(Reason.UNAUTHENTICATED, message)
     try:
         data = base64.b64decode(token.removeprefix(TOKEN_PREFIX) + "==", b"-_", validate=True)
         public_key, expires_at_s, signature = _LAYOUT.unpack(data)
         verify_message(Signed(ReadClaim(pool, expires_at_s), signature.hex()), public_key.hex())
-    except (binascii.Error, struct.error, ValueError, RefusalError) as error:
+    except (struct.error, ValueError, RefusalError) as error:
         message = "the token is incomplete, or is not for this pool; create one with `coframe pool token`"
         raise RefusalError(Reason.UNAUTHENTICATED, message) from error
     if now_s >= expires_at_s:

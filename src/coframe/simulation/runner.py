@@ -11,7 +11,6 @@ from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
 import structlog
 
 from coframe.model.layout import get_parameter_count
@@ -35,6 +34,7 @@ from coframe.simulation.summary import (
     Violation,
     compute_uploaded_bytes_per_delta,
     summarize_groups,
+    write_summary,
 )
 from coframe.simulation.worker_pool import WorkerPool, start_workers
 from coframe.simulation.workload import Workload
@@ -172,9 +172,7 @@ async def finish_simulation(simulation: Simulation, options: SimulationOptions) 
         coordinator_peak_rss_bytes=peak_rss_bytes,
         node_peak_rss_bytes=node_peak_rss_bytes,
     )
-    (options.output_directory / SUMMARY_FILE_NAME).write_bytes(
-        msgspec.json.format(msgspec.json.encode(summary)) + b"\n"
-    )
+    write_summary(options.output_directory, summary)
     return summary
 
 

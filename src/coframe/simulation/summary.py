@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -71,6 +72,10 @@ class Summary(msgspec.Struct, kw_only=True):
     stored_bytes_per_delta: int | None
     coordinator_peak_rss_bytes: int | None
     node_peak_rss_bytes: list[int] | None
+
+
+def write_summary(directory: Path, summary: Summary) -> None:
+    (directory / SUMMARY_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
 
 
 def compute_quantile(values: Iterable[float], fraction: float) -> float:

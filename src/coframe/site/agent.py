@@ -189,7 +189,12 @@ class SiteAgent:
 
         def write_export() -> None:
             weights = site.weights.get_weights()
-            metadata = {"revision": str(head.number), "revision_hash": hash_message(head), "frame": "pool"}
+            metadata = {
+                "pool": site.pool.credentials.identity.public_key,
+                "revision": str(head.number),
+                "revision_hash": hash_message(head),
+                "frame": "pool",
+            }
             if self._settings.fixed_frame:
                 alignment = align_to_site_frame(self._directory, config.model, assets, weights)
                 weights, metadata["frame"] = fold_rotation(config.model, weights, alignment.rotation), "site"

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 from functools import partial
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -125,3 +126,8 @@ def test_the_commands_create_start_back_up_and_restore_a_pool(pool_path, monkeyp
     assert run_with_cluster(pool_path, "backup", backup)["head_revision"] == 0
     run_command("restore", backup, pool_path, "--output-directory", restored)
     assert run_with_cluster(restored, "reconcile")["pending_sites"] == []
+
+
+def test_the_example_configuration_is_valid():
+    plan = load_plan(Path(__file__).parents[3] / "deploy" / "pool.toml", {})
+    assert (plan.get_node_count(), plan.apply_tables(build_untrained_definition().config).rounds.quorum) == (3, 100)

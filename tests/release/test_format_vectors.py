@@ -1,0 +1,268 @@
+"""The writers produce the vectors in ``docs/formats``; the readers accept them, and name an unknown version."""
+
+import asyncio
+import json
+import re
+import sqlite3
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from typing import Any, NamedTuple, get_args
+
+import msgspec
+import numpy as np
+import pytest
+
+from coframe.aggregation.partial_sum import Contribution, PartialSum, Stripe, add_contribution, add_exports
+from coframe.audit.trace_directory import TraceDirectory, TraceManifest
+from coframe.node.bundle import PoolHistory
+from coframe.node.restore.backup import Backup, BackupManifest
+from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
+from coframe.protocol.api import PoolSettings
+from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
+from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
+from coframe.protocol.model_config import Recipe
+from coframe.protocol.read_tokens import create_read_token, verify_read_token
+from coframe.protocol.status import MaintenanceStatus
+from coframe.simulation import history
+from coframe.simulation.summary import Summary, write_summary
+from coframe.simulation.workload import Action, RunSpec, Workload
+from coframe.site import evidence
+from coframe.site.credentials import Credentials, load_credentials, save_credentials
+from coframe.site.logs import LogOptions
+from coframe.site.settings import format_initial_settings, load_settings
+from coframe.site.state import History, HistoryEntry, SiteState, SiteStore, read_history, read_state
+from coframe.site.transport import Exchange
+from coframe.storage.blobs.status import read_maintenance_status, write_maintenance_status
+from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from tests.audit.runs import Run
+from tests.release import vectors
+from tests.release.vectors import IDENTITY, KEY, MESSAGES, read_block, read_vector
+
+UNKNOWN_VERSION = "the format version is 2, expected 1"
+UNIX_TIME_S = 1_800_000_000
+
+NODE_SETTINGS = NodeSettings(node_index=0, nodes=(build_address("127.0.0.1", 7400),))
+TRACE_MANIFEST = TraceManifest(vectors.MODEL, Recipe(8), AuditPolicy(), "11" * 32, "22" * 32, False)
+HISTORY_ENTRY = HistoryEntry(
+    1, UNIX_TIME_S * 1000, None, vectors.SKIP, KEY.sign_message(vectors.RECEIPT), vectors.VERDICT
+)
+EVIDENCE = evidence.Evidence(evidence.Violation.DROPPED_DELTA, "no verdict", receipt=KEY.sign_message(vectors.RECEIPT))
+EVIDENCE_PATH = "evidence/dropped_delta-3b0bd14f93d738e9.json"
+SITE_STATE = SiteState(last_committed_round=7, commitment_times_ms=(UNIX_TIME_S * 1000,))
+
+
+def raise_version(data: bytes) -> bytes:
+    """Return a later version of a JSON or TOML file, whose first field is one that version 1 lacks."""
+    changed = re.sub(rb'(version"?(?::| = ))1', rb"\g<1>2", data)
+    return b'{"added":0,' + changed[1:] if changed.startswith(b"{") else b"added = 0\n" + changed
+
+
+@pytest.mark.parametrize(("page", "name"), MESSAGES)
+def test_message(page: str, name: str) -> None:
+    message, vector = MESSAGES[page, name], read_vector(page, name)
+    message_type: Any = type(message)
+    if hasattr(message, "signature"):
+        message_type = message_type[type(message.message)]
+    assert encode_message(message) == vector
+    assert decode_message(vector, message_type) == message
+    with pytest.raises(RefusalError, match=UNKNOWN_VERSION):
+        decode_message(raise_version(vector), message_type)
+
+
+def append_site_history(directory: Path) -> None:
+    with closing(SiteStore(directory)) as store:
+        store.append_history(HISTORY_ENTRY)
+
+
+def write_site_state(directory: Path) -> None:
+    with closing(SiteStore(directory)) as store:
+        asyncio.run(store.update_state(**msgspec.structs.asdict(SITE_STATE)))
+
+
+class StoredFile(NamedTuple):
+    vector: bytes
+    write: Callable[[Path], object]
+    read: Callable[[Path], object]
+    expected: object
+
+
+FILES = {
+    "node.toml": StoredFile(
+        read_block("node-directory", "node.toml"),
+        lambda directory: save_settings(directory, NODE_SETTINGS),
+        read_settings,
+        NODE_SETTINGS,
+    ),
+    "trace.json": StoredFile(
+        read_vector("audit", "trace.json"),
+        lambda directory: TraceDirectory(directory).save_manifest(TRACE_MANIFEST),
+        lambda directory: TraceDirectory(directory).load_manifest(),
+        TRACE_MANIFEST,
+    ),
+    "site.toml": StoredFile(
+        read_block("site-state", "site.toml"),
+        lambda directory: (directory / "site.toml").write_text(
+            format_initial_settings(Path("/srv/logs"), None, LogOptions(camera="front"), 500)
+        ),
+        lambda directory: (load_settings(directory).data, load_settings(directory).logs),
+        (Path("/srv/logs"), LogOptions(camera="front")),
+    ),
+    "credentials.json": StoredFile(
+        read_vector("site-state", "credentials.json"),
+        lambda directory: save_credentials(directory, Credentials(IDENTITY, "north", KEY)),
+        lambda directory: (load_credentials(directory).identity, load_credentials(directory).key.seed),
+        (IDENTITY, KEY.seed),
+    ),
+    "state.json": StoredFile(
+        read_vector("site-state", "state.json"),
+        write_site_state,
+        read_state,
+        SITE_STATE,
+    ),
+    "history.json": StoredFile(
+        read_vector("site-state", "history.json"), append_site_history, read_history, History((HISTORY_ENTRY,))
+    ),
+    EVIDENCE_PATH: StoredFile(
+        read_vector("site-state", EVIDENCE_PATH),
+        lambda directory: evidence.save_evidence(directory, EVIDENCE),
+        lambda directory: list(evidence.load_evidence(directory).values()),
+        [EVIDENCE],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", FILES)
+def test_file(tmp_path: Path, name: str) -> None:
+    file, path = FILES[name], tmp_path / name
+    file.write(tmp_path)
+    assert path.read_bytes() == file.vector
+    assert file.read(tmp_path) == file.expected
+    path.write_bytes(raise_version(file.vector))
+    with pytest.raises(CoframeError, match=f"{re.escape(str(tmp_path))}.*{UNKNOWN_VERSION}"):
+        file.read(tmp_path)
+
+
+def test_site_copies_of_the_pool_records(tmp_path: Path) -> None:
+    with closing(SiteStore(tmp_path)) as store:
+        store.append_revisions([KEY.sign_message(vectors.GENESIS)])
+        store.save_roster(vectors.ROSTER)
+    assert (tmp_path / "revisions.jsonl").read_bytes() == b"\n" + read_vector("messages", "Revision")
+    assert (tmp_path / "roster.json").read_bytes() == read_vector("messages", "Roster")
+
+
+def test_backup_manifest(tmp_path: Path) -> None:
+    path, vector = tmp_path / "backup.json", read_vector("backup", "backup.json")
+    path.write_bytes(vector)
+    pool_history = PoolHistory(KEY.public_key, (KEY.sign_message(vectors.GENESIS),), ())
+    expected = BackupManifest(pool_history, (vectors.ADMINISTRATOR,), PoolSettings(vectors.CONFIG), 0, False)
+    assert Backup(tmp_path).manifest == expected
+    path.write_bytes(raise_version(vector))
+    with pytest.raises(IntegrityError, match=UNKNOWN_VERSION):
+        Backup(tmp_path)
+
+
+def test_maintenance_status(tmp_path: Path) -> None:
+    status = MaintenanceStatus(UNIX_TIME_S * 1000, False, 1, 2, 0, 3, 1, 4096, 1024, "node 2 did not answer")
+    write_maintenance_status(tmp_path, status)
+    vector = read_vector("blobs", "status.json")
+    assert (tmp_path / "status.json").read_bytes() == vector
+    assert read_maintenance_status(tmp_path) == status
+    (tmp_path / "status.json").write_bytes(raise_version(vector))
+    assert read_maintenance_status(tmp_path) is None
+
+
+async def test_sqlite_database(tmp_path: Path) -> None:
+    written_path, loaded_path = tmp_path / "written.sqlite", tmp_path / "loaded.sqlite"
+    create_database(written_path)
+    store = SqliteStore(written_path)
+    await store.transact({}, {"a": b"1", "b": b"2"})
+    await store.transact({}, {}, delete_keys=["a"])
+    await store.close()
+    with closing(sqlite3.connect(written_path)) as connection:
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        dump = "\n".join([f"PRAGMA user_version = {version};", *connection.iterdump(), ""])
+    vector = read_block("node-directory", "metadata.sqlite").decode()
+    assert dump == vector
+
+    with closing(sqlite3.connect(loaded_path)) as connection:
+        connection.executescript(vector)
+        store = SqliteStore(loaded_path)
+        assert await store.get_range("a", "z") == {"b": b"2"}
+        await store.close()
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(CoframeError, match="has schema version 2, expected 1"):
+        SqliteStore(loaded_path)
+
+
+def test_authorization_header() -> None:
+    header = read_vector("messages", "Authorization").decode()
+    assert build_authorization(KEY, RequestClaim(KEY.public_key, "GET", "/v1/head", None)) == header
+    assert verify_authorization(header, KEY.public_key, "GET", "/v1/head") == (KEY.public_key, None)
+
+
+def test_read_token() -> None:
+    token, pool = read_vector("credentials", "token").decode(), "11" * 32
+    assert create_read_token(KEY, pool, UNIX_TIME_S) == token
+    assert verify_read_token(token, pool, UNIX_TIME_S - 1) == KEY.public_key
+    with pytest.raises(RefusalError, match="expired 0 s ago"):
+        verify_read_token(token, pool, UNIX_TIME_S)
+    with pytest.raises(RefusalError, match="does not start with coframe1_"):
+        verify_read_token(token.replace("coframe1_", "coframe2_"), pool, UNIX_TIME_S - 1)
+
+
+def test_partial_sum_stripe() -> None:
+    values, stripe, partial_sum = np.arange(-150, 150, dtype=np.int32), Stripe(0, 300), PartialSum(300, 1)
+    add_contribution(Contribution([values], factor=2, shift=1, checksum_key=0), partial_sum)
+    export = bytes(partial_sum.export_stripe(stripe))
+    description = f"{len(export)} bytes, first {export[:32].hex()}, BLAKE3 {hash_bytes(export)}"
+    assert description.encode() == read_vector("aggregation", "stripe")
+    assert np.array_equal(add_exports(stripe, [export])[:300], values)
+    with pytest.raises(IntegrityError, match="not a valid encoding"):
+        add_exports(stripe, [export[:4] + b"\2" + export[5:]])
+
+
+def test_simulation_history(tmp_path: Path) -> None:
+    workload, site = Workload(run=RunSpec(participant_count=1)), "simulated-0000"
+    recorder = history.HistoryRecorder(epoch=100)
+    for event in (
+        history.RunStarted(
+            time_s=0, version=1, unix_time_s=UNIX_TIME_S, pool=KEY.public_key, first_round=1, workload=workload
+        ),
+        history.CanaryDeclared(time_s=0.5, client=site, patterns=(b"private",)),
+        history.UploadsReleased(time_s=1.5, round=1),
+        history.FaultChanged(time_s=2.0, phase="injected", index=0, action=Action.KILL, nodes=(0,)),
+        history.RevisionHeld(time_s=3.5, client=site, round=1, revision=1, revision_hash="11" * 32),
+        history.SiteFailed(time_s=4.5, client=site, round=1, message="fork"),
+    ):
+        recorder.record_event(event)
+    exchange = Exchange(1, "GET", "/v1/rounds/1/outcome?wait_ms=0", None, 102.25, ended_at=102.5, status=204)
+    recorder.create_observer(site)(exchange)
+    path, vector = tmp_path / "history.jsonl", read_block("simulation", "history.jsonl")
+    assert recorder.drain_lines() == vector
+    assert recorder.drain_lines() == b""
+
+    path.write_bytes(vector)
+    events = list(history.read_history(path))
+    assert {type(event) for event in events} == set(get_args(history.Event))
+    assert events[0].workload == workload
+    path.write_bytes(raise_version(vector))
+    with pytest.raises(IntegrityError, match=f"line 1 .*{UNKNOWN_VERSION}"):
+        list(history.read_history(path))
+
+
+def test_simulation_summary(tmp_path: Path) -> None:
+    vector = read_vector("simulation", "summary.json")
+    write_summary(tmp_path, msgspec.json.decode(vector, type=Summary))
+    assert json.loads((tmp_path / "summary.json").read_bytes()) == json.loads(vector)
+
+
+@pytest.mark.parametrize("has_step_records", [False, True])
+def test_trace_arrays(tmp_path: Path, has_step_records: bool) -> None:
+    assert Run(tmp_path, has_step_records=has_step_records).trained
+    expected = dict(line.split() for line in read_block("audit", "trace arrays").decode().splitlines())
+    actual = {path.name: hash_bytes(path.read_bytes()) for path in tmp_path.glob("*.bin")}
+    assert actual.items() <= expected.items()
+    assert ("steps.bin" if has_step_records else "order.bin") in actual

@@ -1,0 +1,118 @@
+"""Reads the test vectors in ``docs/formats``, and defines the values that they encode."""
+
+import re
+from pathlib import Path
+
+from coframe.node.bundle import BundleManifest, PoolHistory
+from coframe.node.etcd.guard import MemberStatus
+from coframe.node.etcd.write_ahead_log import LogPosition
+from coframe.node.initial_records import InitialRecords
+from coframe.node.ledger import RoundState, Slot
+from coframe.node.node_directory import NodeSecrets, PoolRecord
+from coframe.node.restore.reconciliation import RestoreState
+from coframe.protocol.api import KeyRotation, PoolSettings
+from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import Message, encode_message, hash_message
+from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import GateConfig, IncreaseGate, Measurements
+from coframe.protocol.members import Member, PoolIdentity, Role, Roster, Standing
+from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.restore import HeadReport
+from coframe.protocol.rounds import (
+    ZERO_DIGEST,
+    Commitment,
+    Receipt,
+    Refusal,
+    Revision,
+    RoundRecord,
+    RoundReport,
+    RoundResult,
+    Submission,
+    Verdict,
+    hash_round_secret,
+)
+from coframe.protocol.signatures import SigningKey
+from coframe.site.invitations import Invitation
+
+FORMATS_DIRECTORY = Path(__file__).parents[2] / "docs" / "formats"
+
+SEED = bytes(range(32))
+KEY = SigningKey(SEED)
+SECRET = "44" * 32
+IDENTITY = PoolIdentity(KEY.public_key, ("http://127.0.0.1:7400",), None)
+ADMINISTRATOR = Member("admin", Role.ADMINISTRATOR, "11" * 32)
+CONFIG, WEIGHTS = describe_blob(BlobKind.RECORD, 0, b"config"), describe_blob(BlobKind.REVISION, 0, b"weights")
+MODEL = ModelConfig(32, 16, 128)
+GENESIS = Revision(0, ZERO_DIGEST, 0, CONFIG, ZERO_DIGEST, 0, WEIGHTS, None)
+ROSTER = Roster({"north": KEY.public_key})
+RECORD = RoundRecord(
+    KEY.public_key,
+    1,
+    0,
+    hash_message(GENESIS),
+    0,
+    WEIGHTS,
+    0,
+    WEIGHTS,
+    CONFIG,
+    describe_blob(BlobKind.RECORD, 0, encode_message(ROSTER)),
+    2,
+    720_000,
+    hash_round_secret(SECRET),
+)
+COMMITMENT = Commitment(1, "11" * 32, 0, "north", "22" * 32, 1024, "33" * 32)
+RECEIPT = Receipt(1, "north", hash_message(COMMITMENT))
+VERDICT = Verdict(None, Measurements(65000, 9000, 1 << 24, 65536, -300, -200, 256, 12345, 70, -5))
+SKIP = Refusal(Reason.BELOW_QUORUM, "1 accepted, quorum 2")
+SUBMISSION = Submission(
+    KEY.sign_message(COMMITMENT), (describe_blob(BlobKind.SUBMISSION, 1, b"answer"),), VERDICT, 1_800_000_000_000
+)
+REPORT = RoundReport(RECORD, SECRET, (SUBMISSION,), None, SKIP, None, 0, {"south": Standing(1, 0, 1, 5)})
+RESULT = RoundResult(1, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT)), 0, hash_message(GENESIS), SKIP)
+POOL_CONFIG = PoolConfig(
+    MODEL,
+    Recipe(),
+    AuditPolicy(),
+    GateConfig(residual_limit=32768, one_step=IncreaseGate(100, 200, 3000)),
+    RoundPolicy(2),
+    describe_blob(BlobKind.RECORD, 0, b"assets"),
+)
+
+# By page and name. The files with a reader and a writer of their own are in test_format_vectors.py.
+MESSAGES: dict[tuple[str, str], Message] = {
+    ("messages", "RoundRecord"): KEY.sign_message(RECORD),
+    ("messages", "Receipt"): KEY.sign_message(RECEIPT),
+    ("messages", "Revision"): KEY.sign_message(GENESIS),
+    ("messages", "RoundResult"): KEY.sign_message(RESULT),
+    ("messages", "RoundReport"): REPORT,
+    ("messages", "Roster"): ROSTER,
+    ("messages", "PoolConfig"): POOL_CONFIG,
+    ("messages", "KeyRotation"): KEY.sign_message(KeyRotation(KEY.public_key, "north", KEY.public_key)),
+    ("messages", "round"): RoundState("ended", GENESIS),
+    ("messages", "slots/0000000000000001/north"): Slot(KEY.sign_message(COMMITMENT), 2),
+    ("messages", "members/admin"): ADMINISTRATOR,
+    ("messages", "settings"): PoolSettings(CONFIG),
+    ("node-directory", "pool.json"): PoolRecord(IDENTITY, GENESIS, ADMINISTRATOR, None),
+    ("node-directory", "keys/secrets.json"): NodeSecrets(SEED.hex(), "22" * 32),
+    ("node-directory", "initial-records.json"): InitialRecords({"read_only": "restoring"}, "read_only"),
+    ("node-directory", "GET /status"): MemberStatus("waiting", "5f", log_position=LogPosition(3, 41)),
+    ("backup", "POST /v1/restore/report"): HeadReport(ZERO_DIGEST, None, None, None),
+    ("backup", "restore/state"): RestoreState("44" * 32, 0, GENESIS, GENESIS),
+    ("bundle", "manifest.json"): KEY.sign_message(BundleManifest(PoolHistory("11" * 32, (), ()), KEY.public_key)),
+    ("credentials", "invitation.json"): Invitation(IDENTITY, "north", Role.SITE, "55" * 32),
+}
+
+
+def read_vector(page: str, name: str) -> bytes:
+    """Return the line that follows the last line ``name`` on the page."""
+    text = (FORMATS_DIRECTORY / f"{page}.md").read_text()
+    return text[text.rindex(f"\n{name}\n") :].splitlines()[2].encode()
+
+
+def read_block(page: str, name: str) -> bytes:
+    """Return the content of the code block whose opening fence ends with ``name``."""
+    text = (FORMATS_DIRECTORY / f"{page}.md").read_text()
+    (content,) = re.findall(rf"^```\w+ {re.escape(name)}\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
+    return content.encode()
