@@ -44,11 +44,15 @@ def measure_preset(preset: str, step_count: int, thread_counts: list[int]) -> No
         report_time(label, lambda count=count: train(model, recipe, weights, transitions, None, count), training_count)
     report_time("the same, unfused, 1 thread", lambda: StepwiseTrainer(model, recipe, weights).run(transitions))
 
-    network, delta = Network(model, weights), weights >> 8
+    network, delta = Network(model), weights >> 8
     features, actions = transitions.current[:ROW_COUNT], transitions.actions[:ROW_COUNT]
     latents = np.zeros((ROW_COUNT, 64), np.int16)
-    report_time("load weights + scaled delta", lambda: network.load(weights, delta, UNIT_SCALE // 2))
-    report_time(f"encode {ROW_COUNT} rows", lambda: network.encode(features), ROW_COUNT * sum(sizes[:3]))
+    network.load(weights, delta, UNIT_SCALE // 2)
+    report_time(
+        f"encode {ROW_COUNT} rows with weights + scaled delta",
+        lambda: network.encode(features),
+        ROW_COUNT * sum(sizes[:3]),
+    )
     report_time(f"predict {ROW_COUNT} rows", lambda: network.predict(latents, actions), ROW_COUNT * sum(sizes[3:]))
 
 

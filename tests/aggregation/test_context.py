@@ -60,6 +60,19 @@ def test_honest_and_rotated_sites_are_accepted(accepted):
     assert max(len(encode_message(result.verdict.measurements)) for result in accepted) < 300
 
 
+def test_threads_do_not_change_a_verdict(context, submissions, accepted, monkeypatch):
+    monkeypatch.setattr("coframe.aggregation.context._MIN_THREADED_WEIGHTS", 0)
+    commitment, payload, answers = submissions[2]
+    assert context.evaluate_submission(commitment, payload, answers, None, thread_count=3) == accepted[2].verdict
+    partial_sum, (stripe,) = context.create_partial_sum(), context.split_stripes(1)
+    forged = bytearray(payload)
+    parse_payload(context.config.model, forged).probe_embeddings[0, 0] += 1
+    for data in (payload, forged):  # The gates accept the first and refuse the second, but the audit decides.
+        verdict = context.evaluate_submission(commitment, data, submissions[3].answers, partial_sum, thread_count=3)
+        assert verdict.refusal.reason == Reason.AUDIT_FAILED
+    assert partial_sum.export_stripe(stripe) == context.create_partial_sum().export_stripe(stripe)
+
+
 def test_revision_is_independent_of_order_placement_and_stripes(context, submissions, accepted):
     update, finished = combine_sums(context, [sum_submissions(context, submissions)], accepted)
     partial_sums = [sum_submissions(context, part) for part in (submissions[:1], submissions[:0:-1], [])]

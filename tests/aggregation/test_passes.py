@@ -12,6 +12,7 @@ from coframe.aggregation.partial_sum import (
     add_exports,
     split_stripes,
 )
+from coframe.aggregation.threads import SEGMENT_LENGTH
 from coframe.aggregation.update import OuterStep, apply_update, encode_update, get_update_block_size, get_update_size
 from coframe.model.formats import MASTER_LIMIT
 from coframe.protocol.encoding import hash_bytes
@@ -25,7 +26,7 @@ def generate_values(seed, limit):
 
 
 def create_sum(values):
-    partial_sum = PartialSum(COUNT, 1)
+    partial_sum = PartialSum(COUNT)
     add_contribution(Contribution([values], 1, 0, 0), partial_sum)
     return partial_sum
 
@@ -34,7 +35,7 @@ def test_norm_is_exact_beyond_64_bits():
     values = np.full(100_000, 2 * MASTER_LIMIT, np.int32)
     squared_norm = 100_000 * (2 * MASTER_LIMIT) ** 2
     assert _native.measure_values(values, values // 2) == (2 * MASTER_LIMIT, squared_norm, squared_norm // 2)
-    assert _native.measure_values(values, -values // 2)[2] == 0
+    assert _native.measure_values(values, -values // 2)[2] == -squared_norm // 2
 
 
 def test_magnitude_of_the_most_negative_value():
@@ -46,10 +47,18 @@ def test_contribution_and_checksum_match_the_specification():
     expected = ((delta.astype(np.int64) * factor + (1 << shift - 1)) >> shift).clip(1 - 2**18, 2**18 - 1)
     mixed = (np.arange(COUNT, dtype=np.uint32) ^ np.uint32(key)) * np.uint32(0x9E3779B1)
     multipliers = (mixed ^ (mixed >> 15)) * np.uint32(0x85EBCA6B) | 1
-    partial_sum, stripe = PartialSum(COUNT, 2), Stripe(0, COUNT)
+    partial_sum, stripe = PartialSum(COUNT), Stripe(0, COUNT)
     checksum = add_contribution(Contribution([delta[:333], delta[333:]], factor, shift, key), partial_sum)
     assert checksum == int((expected * multipliers).sum()) % 2**32
     assert np.array_equal(add_exports(stripe, [partial_sum.export_stripe(stripe)])[:COUNT], expected)
+
+
+def test_segments_and_threads_do_not_change_a_contribution():
+    delta = np.resize(generate_values(0, 2**17), 2 * SEGMENT_LENGTH + 300)
+    partial_sum, stripe = PartialSum(len(delta)), Stripe(0, len(delta))
+    checksum = add_contribution(Contribution(np.split(delta, [5, SEGMENT_LENGTH]), 1, 0, 7), partial_sum, 3)
+    assert checksum == _native.compute_checksum(delta, 0, 7)
+    assert np.array_equal(add_exports(stripe, [partial_sum.export_stripe(stripe)])[: len(delta)], delta)
 
 
 @pytest.mark.parametrize("limit", [0, 1, 127, 128, 32767, 32768, 2**23 - 1, 2**23, 2**31 - 1])

@@ -4,8 +4,8 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from coframe.model.expressions import compile_expression
-from coframe.model.formats import MASTER_LIMIT, ShapeError, shift_right
-from coframe.model.kernels import PackedMatrix, multiply_matrices
+from coframe.model.formats import MASTER_LIMIT, ShapeError, quantize_weights, shift_right
+from coframe.model.kernels import MAXIMUM_BATCH_SIZE, PackedMatrix, allocate_layer_scratch, multiply_matrices
 from coframe.model.optimizer import apply_gradients, replay_histories, update_block
 from coframe.model.program import KERNEL_VARIABLE, Instruction, Opcode, Program
 from coframe.model.step_table import Elementwise, build_step_table
@@ -34,6 +34,44 @@ def test_product_is_exact_modulo_2_to_the_32(kernel, row_count, inner_count, col
     right = draw_values(generator, (inner_count, column_count), np.int16)
     np.testing.assert_array_equal(multiply_matrices(left, right), (left.astype(np.int64) @ right).astype(np.int32))
     np.testing.assert_array_equal(PackedMatrix.from_matrix(right).unpack(), right)
+
+
+def check_layer(batch_size, input_count, unit_count, density, thread_count=1):
+    generator = np.random.default_rng([batch_size, input_count, unit_count])
+    inputs = draw_values(generator, (batch_size, input_count), np.int16)
+    inputs[generator.random(inputs.shape) >= density] = 0
+    weights, delta = (draw_values(generator, (input_count, unit_count), np.int32) >> 3 for _ in range(2))
+    scale, minimum = int(generator.integers(0, 2**16, endpoint=True)), int(generator.choice([0, -32767]))
+    forward_weights = quantize_weights(weights + shift_right(delta.astype(np.int64) * scale, 16))
+    # Sums of full-range products nearly all saturate, so most rows get small inputs.
+    inputs[generator.random(batch_size) < 0.7] >>= 9
+    sums = (inputs.astype(np.float64) @ forward_weights).astype(np.int64).astype(np.int32)
+    packed, scratch = PackedMatrix(input_count, unit_count), allocate_layer_scratch(input_count)
+    for sources in [(weights, delta, None), (weights, delta, packed.panels), (None, None, packed.panels)]:
+        outputs, scratch[:] = np.zeros((batch_size, unit_count), np.int16), 0x7FFF
+        instruction = Instruction(Opcode.APPLY_LAYER, (outputs, inputs, scratch, *sources), (minimum, scale))
+        Program([instruction], thread_count).run()
+        np.testing.assert_array_equal(outputs, shift_right(sums, 12).clip(minimum, 32767))
+    np.testing.assert_array_equal(packed.unpack(), forward_weights)
+
+
+@seeded
+@given(sizes, st.integers(1, 400), st.integers(1, 3), st.sampled_from([0, 0.02, 0.5, 0.58, 1]))
+def test_layer_matches_the_definition_at_any_density(kernel, batch_size, input_count, panel_count, density):
+    check_layer(batch_size, input_count, 64 * panel_count, density)
+
+
+def test_layer_with_full_and_empty_rows_in_threads(kernel):
+    densities = np.resize([1, 0, 0.5, 0.99, 0], (MAXIMUM_BATCH_SIZE, 1))
+    check_layer(MAXIMUM_BATCH_SIZE, 513, 320, densities, thread_count=3)
+
+
+@pytest.mark.parametrize(("batch_size", "scratch_input_count"), [(MAXIMUM_BATCH_SIZE + 1, 129), (1, 128)])
+def test_layer_beyond_its_buffers_is_refused(batch_size, scratch_input_count):
+    outputs, inputs = np.zeros((batch_size, 64), np.int16), np.zeros((batch_size, 129), np.int16)
+    operands = outputs, inputs, allocate_layer_scratch(scratch_input_count), np.zeros((129, 64), np.int32)
+    with pytest.raises(ValueError, match="do not fit opcode"):
+        Program([Instruction(Opcode.APPLY_LAYER, operands)])
 
 
 @seeded

@@ -6,7 +6,7 @@ from coframe.protocol.encoding import Bytes
 _Values = NDArray[np.int32]
 
 def measure_values(values: _Values, weights: _Values = ..., /) -> tuple[int, int, int]:
-    """Return the largest magnitude, the sum of squares, and the positive part of the dot product with ``weights``.
+    """Return the largest magnitude, the sum of squares, and the dot product with ``weights``.
 
     Both sums are exact if that magnitude is below 2**28.
     """

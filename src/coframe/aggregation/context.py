@@ -1,8 +1,9 @@
 """The revision function. Nodes, replay and calibration all call it, and it depends only on its arguments."""
 
 import math
-from collections.abc import Iterable, Sequence
-from typing import Literal, NamedTuple, Protocol
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import Literal, NamedTuple, Protocol, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.gates import Gates, check_frame, describe_excess
+from coframe.aggregation.gates import GatedDelta, Gates, check_frame, describe_excess
 from coframe.aggregation.networks import Layers, borrow_network
 from coframe.aggregation.partial_sum import (
     CHECKSUM_MODULUS,
@@ -23,12 +24,13 @@ from coframe.aggregation.partial_sum import (
     split_stripes,
 )
 from coframe.aggregation.payload import Payload, parse_payload
+from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.update import OuterStep, apply_and_measure_update, encode_update, halve_update
 from coframe.aggregation.validation import draw_validation_sample, measure_network, measure_weights
 from coframe.alignment.procrustes import ROTATION_BITS, compute_mean_cosine, solve_procrustes
 from coframe.audit.verifier import verify_transcript
 from coframe.model.formats import ACTIVATION_BITS
-from coframe.model.layout import LAYER_COUNT, split_layers
+from coframe.model.layout import split_layers
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -46,7 +48,7 @@ from coframe.protocol.rounds import (
     hash_accepted_commitments,
 )
 
-_VALIDATION_THREAD_COUNT = 4  # Every site waits for validate_revision, and the evaluator threads are idle by then.
+_PUBLICATION_THREAD_COUNT = 4  # Every site waits for the revision, and the evaluator threads are idle by then.
 _MIN_THREADED_WEIGHTS = 1 << 20
 _TYPICAL_WEIGHT = 160  # Of an honest delta.
 _FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and both factors of the outer step.
@@ -122,27 +124,43 @@ class RoundContext:
             ).ratios
 
     def evaluate_submission(
-        self, commitment: Commitment, payload: Bytes, answers: Sequence[Bytes], partial_sum: PartialSum | None
+        self,
+        commitment: Commitment,
+        payload: Bytes,
+        answers: Sequence[Bytes],
+        partial_sum: PartialSum | None,
+        thread_count: int = 1,
     ) -> Verdict:
         """Audit, align and gate a delta, and add it to ``partial_sum`` if it is accepted.
 
         The caller has checked ``payload`` against the commitment's hash. No content of it or of ``answers`` raises.
+        The verdict does not depend on ``thread_count``. Above 1, the audit runs on one more thread, beside the gates.
         """
+        thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:
             parsed = parse_payload(self.config.model, payload)
             start_layers = self._gates.compute_start_layers(parsed)
-            if check_frame(parsed.frame) is None:  # The gates refuse any other frame, with the more useful reason.
-                self._audit_delta(commitment, start_layers, parsed.delta, answers)
+            steps: list[Callable[[], object]] = [
+                partial(self._audit_delta, commitment, start_layers, parsed, answers),
+                partial(self._gates.check_delta, parsed, start_layers, delta_id, thread_count),
+            ]
+            _, gated = map_in_threads(
+                lambda run_step: run_step(), steps, thread_count
+            )  # A failed audit takes precedence.
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
-        return self._gate_payload(parsed, start_layers, partial_sum, bytes.fromhex(hash_message(commitment)))
+        return self._add_gated_delta(cast(GatedDelta, gated), partial_sum, thread_count)
 
     def evaluate_without_audit(
         self, payload: Bytes, partial_sum: PartialSum | None = None, delta_id: bytes = b""
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
         parsed = parse_payload(self.config.model, payload)
-        return self._gate_payload(parsed, self._gates.compute_start_layers(parsed), partial_sum, delta_id)
+        start_layers = self._gates.compute_start_layers(parsed)
+        try:
+            return self._add_gated_delta(self._gates.check_delta(parsed, start_layers, delta_id), partial_sum)
+        except RefusalError as error:
+            return Verdict(Refusal(error.reason, error.message))
 
     def accumulate(
         self,
@@ -167,7 +185,7 @@ class RoundContext:
         if recycled is not None and recycled.parameter_count == len(self.base_weights):
             recycled.clear()
             return recycled
-        return PartialSum(len(self.base_weights), LAYER_COUNT)
+        return PartialSum(len(self.base_weights))
 
     def split_stripes(self, count: int) -> list[Stripe]:
         return split_stripes(len(self.base_weights), count)
@@ -213,8 +231,7 @@ class RoundContext:
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
         weights, update_norm = applied
-        thread_count = _VALIDATION_THREAD_COUNT if len(weights) >= _MIN_THREADED_WEIGHTS else 1
-        with borrow_network(self.config.model, thread_count) as network:
+        with borrow_network(self.config.model, self._limit_thread_count(_PUBLICATION_THREAD_COUNT)) as network:
             network.load(weights)
             embeddings, ratios = network.encode(self.assets.probes), measure_network(network, self._sample).ratios
         squared_latents = int(np.square(embeddings, dtype=np.int64).sum())
@@ -266,9 +283,14 @@ class RoundContext:
             update=update_ref,
         )
 
+    def _limit_thread_count(self, thread_count: int) -> int:
+        return thread_count if len(self.base_weights) >= _MIN_THREADED_WEIGHTS else 1
+
     def _audit_delta(
-        self, commitment: Commitment, start_layers: Layers, delta: NDArray[np.int32], answers: Sequence[Bytes]
+        self, commitment: Commitment, start_layers: Layers, payload: Payload, answers: Sequence[Bytes]
     ) -> None:
+        if check_frame(payload.frame) is not None:
+            return  # The gates refuse this frame, with the more useful reason.
         config = self.config
         blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers[:-1]]
         seeds = [derive_challenge_seed(self.secret, commitment, blobs[:index]) for index in range(len(answers))]
@@ -278,23 +300,20 @@ class RoundContext:
             config.recipe,
             config.audit,
             start_layers,
-            delta,
+            payload.delta,
             commitment.trace_root,
             context,
             seeds,
             answers,
         )
 
-    def _gate_payload(
-        self, payload: Payload, start_layers: Layers, partial_sum: PartialSum | None, delta_id: bytes
-    ) -> Verdict:
-        try:
-            verdict, layers = self._gates.check_delta(payload, start_layers, delta_id)
-        except RefusalError as error:
-            return Verdict(Refusal(error.reason, error.message))
+    def _add_gated_delta(self, gated: GatedDelta, partial_sum: PartialSum | None, thread_count: int = 1) -> Verdict:
+        verdict, layers = gated
         if verdict.refusal or not verdict.measurements:
             return verdict
-        checksum = add_contribution(self._describe_contribution(layers, verdict.measurements), partial_sum)
+        checksum = add_contribution(
+            self._describe_contribution(layers, verdict.measurements), partial_sum, thread_count
+        )
         return Verdict(None, replace(verdict.measurements, checksum=checksum))
 
     def _describe_contribution(self, layers: Layers, measurements: Measurements, sign: int = 1) -> Contribution:

@@ -11,6 +11,7 @@ from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.networks import Layers, embed_probes
 from coframe.aggregation.payload import Payload
+from coframe.aggregation.threads import Segment, map_in_threads, split_segments
 from coframe.aggregation.validation import MAX_RATIO, draw_validation_sample, measure_weights
 from coframe.alignment.frames import FRAME_ENTRY_LIMIT, FRAME_LAYERS, rotate_layers
 from coframe.alignment.procrustes import (
@@ -22,7 +23,7 @@ from coframe.alignment.procrustes import (
     solve_procrustes,
 )
 from coframe.model.formats import MASTER_LIMIT
-from coframe.model.layout import split_layers
+from coframe.model.layout import LAYER_COUNT, split_layers
 from coframe.model.optimizer import get_displacement_limits
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
@@ -42,11 +43,16 @@ class GatedDelta(NamedTuple):
 class _Extent(NamedTuple):
     magnitude: int
     squared_norm: int
-    growth: int  # The dot product with the base weights, or 0 if it is negative.
+    dot_product: int  # With the base weights.
 
 
-def _measure_layer(delta: NDArray[np.int32], base: NDArray[np.int32]) -> _Extent:
+def _measure_delta(delta: NDArray[np.int32], base: NDArray[np.int32]) -> _Extent:
     return _Extent(*_native.measure_values(delta, base))
+
+
+def _merge_extents(left: _Extent, right: _Extent) -> _Extent:
+    magnitude = max(left.magnitude, right.magnitude)
+    return _Extent(magnitude, left.squared_norm + right.squared_norm, left.dot_product + right.dot_product)
 
 
 def compute_weight(gate: IncreaseGate, increase: int) -> int:
@@ -75,7 +81,7 @@ class Gates:
     def __init__(self, config: PoolConfig, assets: PoolAssets, base_weights: NDArray[np.int32], seed: bytes) -> None:
         self._model, self._limits, self._probes, self._seed = config.model, config.gates, assets.probes, seed
         self._delta_limits = get_displacement_limits(config.model, config.recipe)[:, -1].clip(max=2 * MASTER_LIMIT)
-        self._base_layers = split_layers(config.model, base_weights)
+        self._base_weights, self._base_layers = base_weights, split_layers(config.model, base_weights)
         _, self._base_squared_norm, _ = _native.measure_values(base_weights)
         self._sample = draw_validation_sample(
             assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
@@ -106,30 +112,39 @@ class Gates:
             layers[index] -= self._base_layers[index]
         return alignment, layers
 
-    def check_delta(self, payload: Payload, start_layers: Layers, delta_id: bytes = b"") -> GatedDelta:
+    def check_delta(
+        self, payload: Payload, start_layers: Layers, delta_id: bytes = b"", thread_count: int = 1
+    ) -> GatedDelta:
         """Run every gate. A refusal that comes before the alignment is raised as ``RefusalError``.
 
         Each ``delta_id`` gets an independent validation scale.
         """
-        extents = self._check_range(payload)
-        self._check_probes(payload, start_layers)
+        extents = self._check_range(payload, thread_count)
+        self._check_probes(payload, start_layers, thread_count)
         alignment, layers = self.align_delta(payload, start_layers)
         for index in FRAME_LAYERS:
-            extents[index] = _measure_layer(layers[index], self._base_layers[index])
+            extents[index] = _measure_delta(layers[index], self._base_layers[index])
         norm = math.isqrt(sum(extent.squared_norm for extent in extents))
         clip = min(Q16_ONE, self._limits.clip_norm * Q16_ONE // max(norm, 1))
         # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
-        growth = min(MAX_RATIO, clip * sum(extent.growth for extent in extents) // max(self._base_squared_norm, 1))
+        dot_product = sum(max(extent.dot_product, 0) for extent in extents)
+        growth = min(MAX_RATIO, clip * dot_product // max(self._base_squared_norm, 1))
         measurements = Measurements(
             compute_mean_cosine(alignment.rotation), alignment.residual, norm, clip, growth=growth
         )
         if refusal := self._check_alignment(payload, alignment):
             return GatedDelta(Verdict(refusal, measurements), layers)
-        return GatedDelta(self._validate_delta(layers, measurements, delta_id), layers)
+        return GatedDelta(self._validate_delta(layers, measurements, delta_id, thread_count), layers)
 
-    def _check_range(self, payload: Payload) -> list[_Extent]:
+    def _check_range(self, payload: Payload, thread_count: int) -> list[_Extent]:
         """Return the extent of each layer of the delta. The range check makes its sums exact."""
-        extents = list(map(_measure_layer, split_layers(self._model, payload.delta), self._base_layers))
+
+        def measure_segment(segment: Segment) -> _Extent:
+            return _measure_delta(segment.values, self._base_weights[segment.offset :][: len(segment.values)])
+
+        segments, extents = split_segments(split_layers(self._model, payload.delta)), [_Extent(0, 0, 0)] * LAYER_COUNT
+        for segment, extent in zip(segments, map_in_threads(measure_segment, segments, thread_count), strict=True):
+            extents[segment.layer_index] = _merge_extents(extents[segment.layer_index], extent)
         for index, (extent, limit) in enumerate(zip(extents, self._delta_limits, strict=True)):
             if extent.magnitude > limit:
                 raise RefusalError(
@@ -138,8 +153,9 @@ class Gates:
                 )
         return extents
 
-    def _check_probes(self, payload: Payload, start_layers: Layers) -> None:
-        expected = embed_probes(self._model, self._probes, start_layers, split_layers(self._model, payload.delta))
+    def _check_probes(self, payload: Payload, start_layers: Layers, thread_count: int) -> None:
+        delta_layers = split_layers(self._model, payload.delta)
+        expected = embed_probes(self._model, self._probes, start_layers, delta_layers, thread_count)
         if mismatch_count := np.count_nonzero(expected != payload.probe_embeddings):
             raise RefusalError(
                 Reason.PROBE_MISMATCH,
@@ -153,13 +169,15 @@ class Gates:
             return Refusal(Reason.RESIDUAL_LIMIT, message)
         return check_frame(payload.frame)
 
-    def _validate_delta(self, layers: Layers, measurements: Measurements, delta_id: bytes) -> Verdict:
+    def _validate_delta(
+        self, layers: Layers, measurements: Measurements, delta_id: bytes, thread_count: int
+    ) -> Verdict:
         limits = self._limits
         # With a known scale, a coalition could make its delta harmless up to that scale and harmful beyond it.
         draw = int.from_bytes(derive_bytes("validation scale", self._seed, delta_id, length=8), "little")
         scale = limits.min_validation_scale + draw % (limits.max_validation_scale - limits.min_validation_scale + 1)
         ratios, latent_norm = measure_weights(
-            self._model, self._sample, self._base_layers, layers, measurements.clip * scale >> 16
+            self._model, self._sample, self._base_layers, layers, measurements.clip * scale >> 16, thread_count
         )
         # An honest delta's increase grows with the square of the scale.
         one_step = (ratios.one_step - self._base_ratios.one_step) * REFERENCE_SCALE**2 // scale**2

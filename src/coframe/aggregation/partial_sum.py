@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation import _native
+from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
 from coframe.aggregation.update import BLOCK_LENGTH, get_block_count
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
@@ -52,19 +53,21 @@ def _encode_export_header(stripe: Stripe) -> bytes:
 class PartialSum:
     """The sum of some contributions. Several threads may add at once."""
 
-    def __init__(self, parameter_count: int, layer_count: int) -> None:
+    def __init__(self, parameter_count: int) -> None:
         self.parameter_count = parameter_count
         self._sums = np.empty(get_block_count(parameter_count) * BLOCK_LENGTH, np.int32)
-        self._layer_locks = [threading.Lock() for _ in range(layer_count)]
+        self._segment_locks = [threading.Lock() for _ in range(0, parameter_count, SEGMENT_LENGTH)]
         self.clear()  # Touches every page now, before the round's traffic.
 
     def clear(self) -> None:
         self._sums.fill(0)
 
-    def add_layer(self, contribution: Contribution, layer_index: int, offset: int) -> int:
-        layer = contribution.layers[layer_index]
-        with self._layer_locks[layer_index]:
-            return _native.add_contribution(self._sums[offset : offset + layer.size], layer, offset, *contribution[1:])
+    def add_segment(self, contribution: Contribution, segment: Segment) -> int:
+        _, offset, values = segment
+        with self._segment_locks[offset // SEGMENT_LENGTH]:
+            return _native.add_contribution(
+                self._sums[offset : offset + len(values)], values, offset, *contribution[1:]
+            )
 
     def export_stripe(self, stripe: Stripe) -> memoryview:
         """Return the sums of ``stripe``, each block in as few bytes as its values need. No addition may be running."""
@@ -75,16 +78,15 @@ class PartialSum:
         return output[: _EXPORT_HEADER.size + _native.pack_sums(sums, output[_EXPORT_HEADER.size :])]
 
 
-def add_contribution(contribution: Contribution, partial_sum: PartialSum | None) -> int:
+def add_contribution(contribution: Contribution, partial_sum: PartialSum | None, thread_count: int = 1) -> int:
     """Return the checksum of ``contribution``, and add it to ``partial_sum`` in the same pass."""
-    checksum = offset = 0
-    for layer_index, layer in enumerate(contribution.layers):
+
+    def add_segment(segment: Segment) -> int:
         if partial_sum is None:
-            checksum += _native.add_contribution(_NO_SUMS, layer, offset, *contribution[1:])
-        else:
-            checksum += partial_sum.add_layer(contribution, layer_index, offset)
-        offset += layer.size
-    return checksum % CHECKSUM_MODULUS
+            return _native.add_contribution(_NO_SUMS, segment.values, segment.offset, *contribution[1:])
+        return partial_sum.add_segment(contribution, segment)
+
+    return sum(map_in_threads(add_segment, split_segments(contribution.layers), thread_count)) % CHECKSUM_MODULUS
 
 
 def add_exports(stripe: Stripe, exports: Iterable[Bytes]) -> NDArray[np.int32]:

@@ -67,7 +67,8 @@ def _compute_ratio(predicted: NDArray[np.int16], current: NDArray[np.int16], tar
 
 
 def measure_network(network: Network, sample: ValidationSample) -> Scores:
-    current, following, final = map(network.encode, sample[:3])
+    count = len(sample.current_frames)
+    current, following, final = np.split(network.encode(np.concatenate(sample[:3])), [count, 2 * count])
     predicted = network.predict(current, sample.first_actions)
     rollout = predicted[: len(final)]
     for actions in sample.later_actions:
@@ -84,9 +85,10 @@ def measure_weights(
     layers: Layers,
     delta_layers: Layers | None = None,
     delta_scale: int = Q16_ONE,
+    thread_count: int = 1,
 ) -> Scores:
     """Return the scores of the weights ``layers + delta_layers * delta_scale / 2**16``."""
-    with borrow_network(model) as network:
+    with borrow_network(model, thread_count) as network:
         network.load(layers, delta_layers, delta_scale)
         return measure_network(network, sample)
 

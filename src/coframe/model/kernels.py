@@ -10,6 +10,8 @@ from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, check_shap
 from coframe.model.program import Instruction, Opcode, Program
 
 PANEL_WIDTH = 64
+MAXIMUM_BATCH_SIZE = 640  # Of one APPLY_LAYER instruction.
+_BLOCK_LENGTH = 128
 _CACHE_LINE_SIZE = 64
 
 _Scalar = TypeVar("_Scalar", bound=np.generic)
@@ -28,6 +30,11 @@ def allocate_left_operand(row_count: int, width: int, has_bias: bool) -> Int16Ar
     operand = allocate_aligned((row_count, (width + has_bias + 1) // 2 * 2), np.int16)
     operand[:, width : width + has_bias] = BIAS_INPUT
     return operand
+
+
+def allocate_layer_scratch(input_count: int) -> Int16Array:
+    """Return the scratch operand of APPLY_LAYER, for any layer with up to `input_count` inputs."""
+    return allocate_aligned((-(-input_count // _BLOCK_LENGTH), MAXIMUM_BATCH_SIZE * (2 * _BLOCK_LENGTH + 1)), np.int16)
 
 
 class PackedMatrix:

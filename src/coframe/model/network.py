@@ -1,13 +1,14 @@
-"""Inference on packed int16 weights, with the same arithmetic as the training step."""
+"""Inference with the same arithmetic as the training step."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
 from coframe.model.formats import INT16_LIMIT, Int16Array, Int32Array, check_shape
-from coframe.model.kernels import PackedMatrix, allocate_left_operand
+from coframe.model.kernels import MAXIMUM_BATCH_SIZE, PackedMatrix, allocate_layer_scratch, allocate_left_operand
 from coframe.model.layout import LATENT_WIDTH, get_layer_shapes, split_layers
 from coframe.model.program import Instruction, Opcode, Program
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig
 
 SCALE_BITS = 16
@@ -18,35 +19,40 @@ Weights = Int32Array | Sequence[Int32Array]
 
 _ENCODER_LAYERS = (0, 1, 2)
 _PREDICTOR_LAYERS = (3, 4, 5)
-_ROWS_PER_PASS = 512  # Bounds the activation buffers, and is enough to hide the time to read the weights.
 
 
 class Network:
-    """The encoder and the predictor. Loading other weights reuses every buffer. Use one instance per thread."""
+    """The encoder and the predictor. Loading other weights reuses every buffer. Use one instance per thread.
+
+    Each `encode` call reads the encoder's weights again, so pass it all frames at once. A rollout needs a `predict`
+    call for each step, so the first one keeps the predictor's packed weights.
+    """
 
     def __init__(self, model: ModelConfig, weights: Weights | None = None, thread_count: int = 1) -> None:
-        self.model, self._thread_count = model, thread_count
-        self._layers = [PackedMatrix(*shape) for shape in get_layer_shapes(model)]
-        widths = [layer.row_count - 1 for layer in self._layers]
-        self._inputs = [allocate_left_operand(_ROWS_PER_PASS, width, True) for width in widths[:4]]
+        self.model, self.thread_count = model, thread_count
+        self._shapes = get_layer_shapes(model)
+        self._packed_layers = {index: PackedMatrix(*self._shapes[index]).panels for index in _PREDICTOR_LAYERS}
+        self._inputs = [allocate_left_operand(MAXIMUM_BATCH_SIZE, rows - 1, True) for rows, _ in self._shapes[:4]]
+        self._inputs[2] = self._inputs[1]  # A layer copies its inputs before it writes any output.
         self._inputs += self._inputs[1:3]  # Both halves have the same hidden width.
+        self._scratch = allocate_layer_scratch(max(rows for rows, _ in self._shapes))
+        self._sources: list[tuple[Int32Array | None, Int32Array | None]] = []
+        self._delta_scale = UNIT_SCALE
         if weights is not None:
             self.load(weights)
 
     def load(self, weights: Weights, delta: Weights | None = None, delta_scale: int = UNIT_SCALE) -> None:
-        """Quantize and pack weights + round(delta * delta_scale / 2**16) in one pass, for a scale up to UNIT_SCALE."""
-        self._load_layers(_ENCODER_LAYERS + _PREDICTOR_LAYERS, weights, delta, delta_scale)
+        """Use weights + round(delta * delta_scale / 2**16), for a scale up to UNIT_SCALE.
 
-    def load_encoder(self, weights: Weights, delta: Weights | None = None, delta_scale: int = UNIT_SCALE) -> None:
-        self._load_layers(_ENCODER_LAYERS, weights, delta, delta_scale)
+        Neither array is copied, so they must not change until the next `load` or `unload`.
+        """
+        deltas = [None] * len(self._shapes) if delta is None else self._split_weights(delta)
+        self._sources = list(zip(self._split_weights(weights), deltas, strict=True))
+        self._delta_scale = delta_scale
 
-    def load_layer(
-        self, index: int, weights: Int32Array, delta: Int32Array | None = None, delta_scale: int = UNIT_SCALE
-    ) -> None:
-        layer = self._layers[index]
-        check_shape(f"layer {index}", weights, (layer.row_count, layer.column_count))
-        operands = np.ascontiguousarray(weights), None if delta is None else np.ascontiguousarray(delta), layer.panels
-        Program([Instruction(Opcode.QUANTIZE, operands, (delta_scale,))], self._thread_count).run()
+    def unload(self) -> None:
+        """Drop the references to the loaded arrays."""
+        self._sources = []
 
     def encode(self, features: Int16Array) -> Int16Array:
         """Map frame features [..., feature] to latents [..., 64]."""
@@ -63,22 +69,30 @@ class Network:
         )
         return predictions
 
-    def _load_layers(self, indices: Sequence[int], weights: Weights, delta: Weights | None, delta_scale: int) -> None:
+    def _split_weights(self, weights: Weights) -> list[Int32Array]:
         layers = split_layers(self.model, weights) if isinstance(weights, np.ndarray) else weights
-        delta_layers = split_layers(self.model, delta) if isinstance(delta, np.ndarray) else delta
-        for index in indices:
-            self.load_layer(index, layers[index], None if delta_layers is None else delta_layers[index], delta_scale)
+        for index, (layer, shape) in enumerate(zip(layers, self._shapes, strict=True)):
+            check_shape(f"layer {index}", layer, shape)
+        return [np.ascontiguousarray(layer) for layer in layers]
 
     def _run_layers(self, indices: Sequence[int], inputs: Int16Array) -> Int16Array:
+        if not self._sources:
+            raise CoframeError("the network has no weights, expected a call of load")
         rows = inputs.reshape(-1, inputs.shape[-1])
         outputs = np.empty((len(rows), LATENT_WIDTH), np.int16)
-        for start in range(0, len(rows), _ROWS_PER_PASS):
-            batch, instructions = rows[start : start + _ROWS_PER_PASS], []
-            buffers = [self._inputs[index][: len(batch)] for index in indices] + [outputs[start : start + len(batch)]]
-            buffers[0][:, : batch.shape[1]] = batch
-            for index, source, target in zip(indices, buffers, buffers[1:], strict=False):
-                layer, minimum = self._layers[index], -INT16_LIMIT if index == indices[-1] else 0
-                operands = target[:, : layer.column_count], source, layer.panels
-                instructions.append(Instruction(Opcode.MULTIPLY, operands, (minimum,)))
-            Program(instructions, self._thread_count).run()
+        for start in range(0, len(rows), MAXIMUM_BATCH_SIZE):
+            self._run_batch(indices, *(array[start : start + MAXIMUM_BATCH_SIZE] for array in (rows, outputs)))
         return outputs.reshape(*inputs.shape[:-1], LATENT_WIDTH)
+
+    def _run_batch(self, indices: Sequence[int], inputs: Int16Array, outputs: Int16Array) -> None:
+        buffers, instructions = [self._inputs[index][: len(inputs)] for index in indices] + [outputs], []
+        buffers[0][:, : inputs.shape[1]] = inputs
+        for index, source, target in zip(indices, buffers, buffers[1:], strict=False):
+            row_count, column_count = self._shapes[index]
+            activations = target[:, :column_count], source[:, :row_count], self._scratch
+            operands = *activations, *self._sources[index], self._packed_layers.get(index)
+            minimum = -INT16_LIMIT if index == indices[-1] else 0
+            instructions.append(Instruction(Opcode.APPLY_LAYER, operands, (minimum, self._delta_scale)))
+        Program(instructions, self.thread_count).run()
+        for index in self._packed_layers.keys() & indices:
+            self._sources[index] = None, None

@@ -32,6 +32,10 @@ class Opcode(IntEnum):
     APPLY_GRADIENTS = 7  # weights, momentum, gradients; the step size
     REPLAY = 8  # weights by step with the first column set, gradients by step, step sizes by step
     GATHER = 9  # target, source, the source row of each target row by step (modulo the source's row count)
+    # outputs, inputs, scratch, weights or None, delta or None, [packed weights] or None; the outputs' minimum, the
+    # delta's Q16 scale. QUANTIZE and MULTIPLY in one pass. It writes the packed weights, or without weights reads them.
+    # The outputs may overwrite the inputs.
+    APPLY_LAYER = 10
 
 
 class Instruction(NamedTuple):

@@ -11,9 +11,11 @@
     Py_BEGIN_ALLOW_THREADS statement; \
     Py_END_ALLOW_THREADS
 
-static PyObject *build_integer(unsigned __int128 value) {
-    char digits[33];
-    snprintf(digits, sizeof digits, "%016llx%016llx", (unsigned long long)(value >> 64), (unsigned long long)value);
+static PyObject *build_integer(__int128 value) {
+    unsigned __int128 magnitude = value < 0 ? -value : value;
+    char digits[34];
+    snprintf(digits, sizeof digits, "%c%016llx%016llx", value < 0 ? '-' : '+', (unsigned long long)(magnitude >> 64),
+             (unsigned long long)magnitude);
     return PyLong_FromString(digits, NULL, 16);
 }
 
@@ -25,7 +27,7 @@ static PyObject *call_measure_values(PyObject *module, PyObject *arguments) {
     Extent extent;
     WITHOUT_GIL(extent = measure_values(values.buf, weights.buf, values.len / 4));
     return Py_BuildValue("LNN", (long long)extent.max_magnitude, build_integer(extent.squared_norm),
-                         build_integer(extent.dot_product > 0 ? extent.dot_product : 0));
+                         build_integer(extent.dot_product));
 }
 
 static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {

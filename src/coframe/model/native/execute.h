@@ -2,14 +2,13 @@
  *   TARGET           the function attribute that selects the instruction set
  *   EXECUTE          the name of the entry point
  *   multiply_tile    (const struct tile *, row_count) for the constant row counts 1, 2, 4 and 6
- *   transpose_pairs  (source, source_stride, target, target_stride) for 8 x 8 pairs */
+ *   transpose_pairs  (source, source_stride, target, target_stride) for 8 x 8 pairs
+ *   SKIPS_ZEROS      optionally, if it defines the functions of sparse_avx2.h */
 #include <string.h>
 
 #include "arithmetic.h"
 
-#define ALIGNED __attribute__((aligned(64)))
 #define TILE_ROW_COUNT 6
-#define CACHE_LINE_SIZE 64
 
 static const int16_t ZERO_ROW[PANEL_WIDTH];
 
@@ -40,6 +39,12 @@ TARGET static void pack_panel(const struct matrix *packed, const struct matrix *
     }
 }
 
+TARGET static inline void requantize_row(int16_t *restrict target, const int32_t *restrict sums, ptrdiff_t count,
+                                         int32_t minimum) {
+    for (ptrdiff_t column = 0; column < count; column++)
+        target[column] = (int16_t)requantize(sums[column], WEIGHT_BITS, minimum);
+}
+
 TARGET static void multiply_panel(const struct instruction *instruction, ptrdiff_t panel) {
     const struct matrix *output = &instruction->operands[0], *left = output + 1, *right = output + 2;
     ptrdiff_t start = panel * PANEL_WIDTH, count = get_minimum(PANEL_WIDTH, output->column_count - start);
@@ -54,9 +59,7 @@ TARGET static void multiply_panel(const struct instruction *instruction, ptrdiff
         ptrdiff_t row_count = multiply_rows(&tile, output->row_count - row);
         for (ptrdiff_t index = 0; index < row_count; index++, row++) {
             if (output->item_size == 2) {
-                int16_t *target = get_row16(output, row) + start;
-                for (ptrdiff_t column = 0; column < count; column++)
-                    target[column] = (int16_t)requantize(sums[index][column], WEIGHT_BITS, minimum);
+                requantize_row(get_row16(output, row) + start, sums[index], count, minimum);
             } else if (count == PANEL_WIDTH) {
                 memcpy(get_row32(output, row) + start, sums[index], sizeof sums[index]);
             } else {
@@ -137,6 +140,8 @@ TARGET static void quantize_block(const struct instruction *instruction, ptrdiff
         }
     }
 }
+
+#include "layer.h"
 
 TARGET static inline void apply_row(int32_t *restrict weights, int32_t *restrict momentum,
                                     const int32_t *restrict gradients, ptrdiff_t count, int32_t step_size) {
@@ -236,6 +241,7 @@ TARGET void EXECUTE(const struct instruction *instruction, ptrdiff_t step, ptrdi
         case PACK: pack_panel(output, output + 1, item); break;
         case MULTIPLY: multiply_panel(instruction, item); break;
         case MULTIPLY_TRANSPOSED: multiply_transposed_block(output, item); break;
+        case APPLY_LAYER: run_layer_item(instruction, item); break;
         case EVALUATE: evaluate_chunk(instruction, item); break;
         case QUANTIZE: quantize_block(instruction, item); break;
         case UPDATE: update_block(output, step, item); break;

@@ -9,12 +9,20 @@
  * PANEL_WIDTH pairs of int16 values: the operand order of the x86 pairwise multiply-add instructions. */
 #define PANEL_WIDTH 64
 #define PAIR_ROW_LENGTH (2 * PANEL_WIDTH)
+#define CACHE_LINE_SIZE 64
+#define ALIGNED __attribute__((aligned(CACHE_LINE_SIZE)))
 #define MAXIMUM_OPERAND_COUNT 12
 #define MAXIMUM_PARAMETER_COUNT 96
 #define EXPRESSION_CHUNK_LENGTH 512
 #define EXPRESSION_STACK_DEPTH 6
 
-enum opcode { COPY, PACK, MULTIPLY, MULTIPLY_TRANSPOSED, EVALUATE, QUANTIZE, UPDATE, APPLY_GRADIENTS, REPLAY, GATHER };
+/* APPLY_LAYER works on blocks of this many rows of one panel, which stay in the L1 cache. */
+#define BLOCK_LENGTH 128
+#define MAXIMUM_BATCH_SIZE 640
+
+enum opcode {
+    COPY, PACK, MULTIPLY, MULTIPLY_TRANSPOSED, EVALUATE, QUANTIZE, UPDATE, APPLY_GRADIENTS, REPLAY, GATHER, APPLY_LAYER
+};
 
 /* An expression is a postfix sequence of (token, argument, argument) triples. */
 enum token { CELL, REQUANTIZE, ADD, SUBTRACT, MASK_POSITIVE };
@@ -30,6 +38,7 @@ struct instruction {
     struct matrix operands[MAXIMUM_OPERAND_COUNT];
     int32_t parameters[MAXIMUM_PARAMETER_COUNT];
     ptrdiff_t item_count; /* Items write disjoint outputs, so threads can split them. */
+    ptrdiff_t setup_count; /* This many of the items come first, and finish before any other starts. */
     ptrdiff_t step_limit; /* Steps from this one on would read past an operand. */
     int64_t cost;         /* In multiply-accumulates, or their equivalent in time. */
 };
@@ -59,6 +68,13 @@ static inline ptrdiff_t get_pair_count(const struct matrix *packed) { return pac
 /* Two adjacent int16 values. */
 typedef int32_t __attribute__((may_alias, aligned(2))) pair;
 
+/* One block of an APPLY_LAYER's inputs, within its scratch operand. */
+struct input_block {
+    int16_t *values;      /* [row][BLOCK_LENGTH], or each row's nonzero values padded with a zero to an even count */
+    uint16_t *offsets;    /* For each of those values, the byte offset of its row of weights. */
+    int16_t *pair_counts; /* For each row, half its count of those values. The first is negative in a dense block. */
+};
+
 /* One product of a few rows with one panel. Pair k of row i is left[i * row_stride + k * pair_stride]. */
 struct tile {
     const pair *left;
@@ -66,6 +82,7 @@ struct tile {
     const int16_t *panel;
     const char *prefetch; /* The kernel may prefetch pair_count cache lines from here. */
     int32_t *output;      /* [row][PANEL_WIDTH] */
+    int is_accumulating;  /* Whether the product is added to the output. */
 };
 
 #endif

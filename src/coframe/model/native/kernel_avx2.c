@@ -4,10 +4,12 @@
 #ifdef __x86_64__
 #define TARGET __attribute__((target("avx2")))
 #define EXECUTE execute_avx2
+#define SKIPS_ZEROS
+#include "sparse_avx2.h"
 #include "transpose_avx2.h"
 
 /* This many pair rows of a panel stay in the L1 cache while the four column groups read them. */
-#define CHUNK_PAIR_COUNT 48
+#define CHUNK_PAIR_COUNT (BLOCK_LENGTH / 2)
 
 TARGET static inline __attribute__((always_inline)) void multiply_chunk(const struct tile *tile, const int row_count,
                                                                         ptrdiff_t first_pair, int group) {
@@ -17,8 +19,9 @@ TARGET static inline __attribute__((always_inline)) void multiply_chunk(const st
     const __m256i *end = panel + 8 * get_minimum(CHUNK_PAIR_COUNT, tile->pair_count - first_pair);
 #pragma GCC unroll 12
     for (int index = 0; index < 2 * row_count; index++)
-        sums[index / 2][index % 2] =
-            first_pair ? _mm256_loadu_si256(output + index / 2 * 8 + index % 2) : _mm256_setzero_si256();
+        sums[index / 2][index % 2] = first_pair || tile->is_accumulating
+                                         ? _mm256_loadu_si256(output + index / 2 * 8 + index % 2)
+                                         : _mm256_setzero_si256();
     for (; panel < end; left += tile->pair_stride, panel += 8) {
         __m256i columns[2] = {_mm256_loadu_si256(panel), _mm256_loadu_si256(panel + 1)};
         __builtin_prefetch(panel + 8 * CHUNK_PAIR_COUNT);

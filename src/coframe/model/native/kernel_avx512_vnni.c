@@ -10,8 +10,10 @@ TARGET static inline __attribute__((always_inline)) void multiply_tile(const str
     __m512i sums[6][4];
     const pair *left = tile->left;
     const int16_t *panel = tile->panel;
+    int32_t *output = tile->output;
 #pragma GCC unroll 24
-    for (int index = 0; index < 4 * row_count; index++) sums[index / 4][index % 4] = _mm512_setzero_si512();
+    for (int index = 0; index < 4 * row_count; index++)
+        sums[index / 4][index % 4] = _mm512_maskz_loadu_epi32(tile->is_accumulating ? 0xffff : 0, output + 16 * index);
     for (ptrdiff_t index = 0; index < tile->pair_count; index++, left += tile->pair_stride, panel += PAIR_ROW_LENGTH) {
         __m512i columns[4];
         __builtin_prefetch(tile->prefetch + 64 * index, 0, 2);
@@ -26,7 +28,6 @@ TARGET static inline __attribute__((always_inline)) void multiply_tile(const str
                 __asm__("vpdpwssd %2, %1, %0" : "+v"(sums[row][part]) : "v"(factor), "v"(columns[part]));
         }
     }
-    int32_t *output = tile->output;
 #pragma GCC unroll 24
     for (int index = 0; index < 4 * row_count; index++)
         _mm512_storeu_si512(output + 16 * index, sums[index / 4][index % 4]);

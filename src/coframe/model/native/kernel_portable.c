@@ -13,7 +13,9 @@ static inline void multiply_tile(const struct tile *tile, const int row_count) {
             for (int column = 0; column < PANEL_WIDTH; column++)
                 sums[column] += factors[0] * columns[2 * column] + factors[1] * columns[2 * column + 1];
         }
-        for (int column = 0; column < PANEL_WIDTH; column++) tile->output[row * PANEL_WIDTH + column] = sums[column];
+        int32_t *output = tile->output + row * PANEL_WIDTH;
+        for (int column = 0; column < PANEL_WIDTH; column++)
+            output[column] = sums[column] + (tile->is_accumulating ? output[column] : 0);
     }
 }
 

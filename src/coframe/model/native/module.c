@@ -2,10 +2,12 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <pthread.h>
+#include <stdatomic.h>
 
 #include "instruction.h"
 
 #define MAXIMUM_THREAD_COUNT 64
+#define CLAIMS_PER_THREAD 16
 /* Starting a thread takes about as long as a quarter of this many multiply-accumulates. */
 #define MINIMUM_THREAD_COST 32000000
 #define CAPSULE_NAME "coframe.model.program"
@@ -24,35 +26,44 @@ struct program {
     Py_buffer *views;
 };
 
+/* Threads claim items a few at a time, so one that starts late or shares its core does not delay the others. */
 struct task {
     execute_function *execute;
     const struct instruction *instruction;
-    ptrdiff_t step, first_item, end_item;
+    ptrdiff_t step, end_item, claim_length;
+    _Atomic ptrdiff_t next_item;
 };
 
 static void *run_task(void *argument) {
-    const struct task *task = argument;
-    task->execute(task->instruction, task->step, task->first_item, task->end_item);
+    struct task *task = argument;
+    for (ptrdiff_t item; (item = atomic_fetch_add(&task->next_item, task->claim_length)) < task->end_item;)
+        task->execute(task->instruction, task->step, item, get_minimum(item + task->claim_length, task->end_item));
     return NULL;
+}
+
+static void run_items(execute_function *execute, const struct instruction *instruction, ptrdiff_t step,
+                      ptrdiff_t first_item, ptrdiff_t end_item, ptrdiff_t thread_count) {
+    thread_count = get_minimum(get_minimum(thread_count, MAXIMUM_THREAD_COUNT), end_item - first_item);
+    thread_count = get_minimum(thread_count, instruction->cost / MINIMUM_THREAD_COST);
+    if (thread_count <= 1) {
+        execute(instruction, step, first_item, end_item);
+        return;
+    }
+    ptrdiff_t claim_length = divide_up(end_item - first_item, CLAIMS_PER_THREAD * thread_count);
+    struct task task = {execute, instruction, step, end_item, claim_length, first_item};
+    pthread_t threads[MAXIMUM_THREAD_COUNT];
+    int started_count = 0;
+    while (started_count + 1 < thread_count && !pthread_create(&threads[started_count], NULL, run_task, &task))
+        started_count++;
+    run_task(&task);
+    while (started_count) pthread_join(threads[--started_count], NULL);
 }
 
 static void run_instruction(execute_function *execute, const struct instruction *instruction, ptrdiff_t step,
                             ptrdiff_t thread_count) {
-    ptrdiff_t item_count = instruction->item_count;
-    thread_count = get_minimum(get_minimum(thread_count, item_count), instruction->cost / MINIMUM_THREAD_COST);
-    thread_count = thread_count < 1 ? 1 : get_minimum(thread_count, MAXIMUM_THREAD_COUNT);
-    struct task tasks[MAXIMUM_THREAD_COUNT];
-    pthread_t threads[MAXIMUM_THREAD_COUNT];
-    int started_count = 0;
-    for (ptrdiff_t index = 0; index < thread_count; index++) {
-        tasks[index] = (struct task){execute, instruction, step, item_count * index / thread_count,
-                                     item_count * (index + 1) / thread_count};
-        if (index + 1 < thread_count && !pthread_create(&threads[started_count], NULL, run_task, &tasks[index]))
-            started_count++;
-        else
-            run_task(&tasks[index]);
-    }
-    while (started_count) pthread_join(threads[--started_count], NULL);
+    ptrdiff_t setup_count = instruction->setup_count;
+    if (setup_count) run_items(execute, instruction, step, 0, setup_count, thread_count);
+    run_items(execute, instruction, step, setup_count, instruction->item_count, thread_count);
 }
 
 static void free_program(PyObject *capsule) {
@@ -82,7 +93,13 @@ static int parse_matrix(struct program *program, PyObject *object, int is_output
 
 /* Returns a bit for each operand that the opcode writes. */
 static int get_output_mask(int opcode) {
-    return opcode == QUANTIZE ? 0x0c : opcode == UPDATE ? 0x63 : opcode == APPLY_GRADIENTS ? 0x03 : 0x01;
+    switch (opcode) {
+    case QUANTIZE: return 0x0c;
+    case UPDATE: return 0x63;
+    case APPLY_GRADIENTS: return 0x03;
+    case APPLY_LAYER: return 0x25;
+    default: return 0x01;
+    }
 }
 
 static int parse_instruction(struct program *program, PyObject *item, struct instruction *instruction) {

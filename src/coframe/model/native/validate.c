@@ -32,6 +32,20 @@ static int are_strips(const struct matrix *weights, const struct matrix *forward
             (unit_count <= weights->row_count && is_packed(backward, weights->column_count, unit_count)));
 }
 
+static int is_delta_scale(int32_t scale) { return scale >= 0 && scale <= 1 << DELTA_SCALE_BITS; }
+
+static int is_layer(const struct instruction *instruction) {
+    const struct matrix *output = instruction->operands, *inputs = output + 1, *scratch = output + 2;
+    const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5;
+    ptrdiff_t batch_size = output->row_count, unit_count = output->column_count, input_count = inputs->column_count;
+    return output->item_size == 2 && batch_size > 0 && batch_size <= MAXIMUM_BATCH_SIZE && unit_count % PANEL_WIDTH == 0 &&
+           input_count > 0 && has_shape(inputs, 2, batch_size, input_count) && is_delta_scale(instruction->parameters[1]) &&
+           scratch->item_size == 2 && scratch->row_count >= instruction->setup_count &&
+           scratch->column_count >= batch_size * (2 * BLOCK_LENGTH + 1) && scratch->stride >= scratch->column_count &&
+           (weights->data ? has_shape(weights, 4, input_count, unit_count) : packed->data != NULL) &&
+           (!delta->data || is_like(delta, 4, weights)) && (!packed->data || is_packed(packed, input_count, unit_count));
+}
+
 static int is_expression(const struct instruction *instruction) {
     const struct matrix *operands = instruction->operands;
     for (int index = 0; index < instruction->operand_count; index++)
@@ -82,6 +96,11 @@ int validate_instruction(struct instruction *instruction) {
         instruction->cost = size * operands[1].column_count;
         return has_shape(&operands[1], 2, row_count, 2 * get_pair_count(&operands[2])) && operands[1].stride % 2 == 0 &&
                is_packed(&operands[2], operands[1].column_count, column_count);
+    case APPLY_LAYER:
+        instruction->setup_count = divide_up(operands[1].column_count, BLOCK_LENGTH);
+        instruction->item_count = instruction->setup_count + column_count / PANEL_WIDTH;
+        instruction->cost = size * operands[1].column_count;
+        return is_layer(instruction);
     case MULTIPLY_TRANSPOSED:
         return are_factors(output, &operands[1], &operands[2]);
     case EVALUATE:
@@ -89,8 +108,8 @@ int validate_instruction(struct instruction *instruction) {
         instruction->cost = 0;
         return is_expression(instruction);
     case QUANTIZE:
-        return output->item_size == 4 && (!operands[1].data || is_like(&operands[1], 4, output)) && parameter >= 0 &&
-               parameter <= 1 << DELTA_SCALE_BITS && operands[2].data && are_strips(output, &operands[2], &operands[3]);
+        return output->item_size == 4 && (!operands[1].data || is_like(&operands[1], 4, output)) &&
+               is_delta_scale(parameter) && operands[2].data && are_strips(output, &operands[2], &operands[3]);
     case UPDATE:
         instruction->step_limit = operands[4].column_count;
         instruction->cost += size * 2 * get_pair_count(&operands[2]);

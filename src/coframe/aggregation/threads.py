@@ -1,0 +1,40 @@
+"""Splits a pass over the weights into segments, which several threads can share."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+SEGMENT_LENGTH = 1 << 21  # Weights. Milliseconds of work, against which a call and a lock cost nothing.
+
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
+
+
+class Segment(NamedTuple):
+    """Consecutive values of one layer that do not cross a multiple of ``SEGMENT_LENGTH`` in the flat array."""
+
+    layer_index: int
+    offset: int  # In the flat array.
+    values: NDArray[np.int32]
+
+
+def split_segments(layers: Sequence[NDArray[np.int32]]) -> list[Segment]:
+    segments, offset = [], 0
+    for layer_index, layer in enumerate(layers):
+        values = layer.reshape(-1)
+        bounds = [0, *range(SEGMENT_LENGTH - offset % SEGMENT_LENGTH, layer.size, SEGMENT_LENGTH), layer.size]
+        segments += [Segment(layer_index, offset + start, values[start:end]) for start, end in pairwise(bounds)]
+        offset += layer.size
+    return segments
+
+
+def map_in_threads(function: Callable[[_Item], _Result], items: Sequence[_Item], thread_count: int) -> list[_Result]:
+    """Return the results in order, or raise the exception of the first item that has one."""
+    if min(thread_count, len(items)) <= 1:
+        return list(map(function, items))
+    with ThreadPoolExecutor(thread_count) as executor:
+        return list(executor.map(function, items))

@@ -1,0 +1,100 @@
+/* APPLY_LAYER, a part of execute.h. It quantizes each block of weights just before the block's products, and fetches
+ * the next block during them, so the products hide the time to read the weights and the delta from memory. */
+
+static inline struct input_block get_input_block(const struct matrix *scratch, ptrdiff_t block, ptrdiff_t batch_size) {
+    int16_t *values = get_row16(scratch, block), *offsets = values + batch_size * BLOCK_LENGTH;
+    return (struct input_block){values, (uint16_t *)offsets, offsets + batch_size * BLOCK_LENGTH};
+}
+
+/* Every panel then reads the block sequentially. */
+TARGET static void copy_input_block(const struct matrix *output, ptrdiff_t block) {
+    const struct matrix *inputs = output + 1;
+    struct input_block target = get_input_block(output + 2, block, inputs->row_count);
+    ptrdiff_t start = block * BLOCK_LENGTH, length = get_minimum(BLOCK_LENGTH, inputs->column_count - start);
+    if (length < BLOCK_LENGTH) memset(target.values, 0, inputs->row_count * BLOCK_LENGTH * sizeof(int16_t));
+    for (ptrdiff_t row = 0; row < inputs->row_count; row++) {
+        int16_t *values = target.values + row * BLOCK_LENGTH;
+        if (length == BLOCK_LENGTH) memcpy(values, get_row16(inputs, row) + start, BLOCK_LENGTH * sizeof(int16_t));
+        else memcpy(values, get_row16(inputs, row) + start, length * sizeof(int16_t));
+    }
+    target.pair_counts[0] = -1;
+#ifdef SKIPS_ZEROS
+    if (output->column_count > PANEL_WIDTH) compress_inputs(target, inputs->row_count); /* One panel does not repay it. */
+#endif
+}
+
+TARGET static void quantize_pairs(int16_t *target, const struct instruction *instruction, ptrdiff_t first_row,
+                                  ptrdiff_t row_count, ptrdiff_t panel) {
+    const struct matrix *weights = &instruction->operands[3], *delta = weights + 1;
+    int16_t values[2][PANEL_WIDTH] ALIGNED;
+    for (ptrdiff_t index = 0, row = first_row; index < row_count; index++, row++) {
+        quantize_row(values[index % 2], get_row32(weights, row) + panel * PANEL_WIDTH,
+                     delta->data ? get_row32(delta, row) + panel * PANEL_WIDTH : NULL, instruction->parameters[1]);
+        if (index % 2 || index + 1 == row_count)
+            interleave_rows(target + index / 2 * PAIR_ROW_LENGTH, values[0], index % 2 ? values[1] : ZERO_ROW, PANEL_WIDTH);
+    }
+}
+
+/* Rows past the last one continue in the next panel. Without always_inline, GCC drops the call as having no effect. */
+static inline __attribute__((always_inline)) void prefetch_weight_row(const struct matrix *output, ptrdiff_t row,
+                                                                      ptrdiff_t panel) {
+    const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5;
+    ptrdiff_t input_count = output[1].column_count;
+    if (row >= input_count) row -= input_count, panel++;
+    if (row >= input_count || panel * PANEL_WIDTH >= output->column_count) return;
+    /* A row that does not start on a cache line touches one more. */
+    for (int index = 0; weights->data && index <= PANEL_WIDTH; index += CACHE_LINE_SIZE / sizeof(int32_t)) {
+        __builtin_prefetch(get_row32(weights, row) + panel * PANEL_WIDTH + index, 0, 2);
+        if (delta->data) __builtin_prefetch(get_row32(delta, row) + panel * PANEL_WIDTH + index, 0, 2);
+    }
+    for (int index = 0; packed->data && index < PANEL_WIDTH; index += CACHE_LINE_SIZE / sizeof(int16_t))
+        __builtin_prefetch(get_row16(packed, panel) + row * PANEL_WIDTH + index, 0, 2);
+}
+
+/* Adds the products of one block of inputs and its packed weights to sums. */
+TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct matrix *output, const int16_t *weights,
+                                      ptrdiff_t start, ptrdiff_t length, ptrdiff_t panel) {
+    ptrdiff_t batch_size = output->row_count, prefetched_count = 0;
+    struct input_block inputs = get_input_block(output + 2, start / BLOCK_LENGTH, batch_size);
+    struct tile tile = {NULL, BLOCK_LENGTH / 2, 1, divide_up(length, 2), weights, NULL, NULL, 1};
+#ifdef SKIPS_ZEROS
+    int is_sparse = inputs.pair_counts[0] >= 0;
+    int16_t weight_rows[BLOCK_LENGTH * PANEL_WIDTH] ALIGNED;
+    if (is_sparse) split_pairs(weight_rows, weights, tile.pair_count);
+#endif
+    for (ptrdiff_t row = 0, row_count; row < batch_size; row += row_count) {
+        for (; prefetched_count * batch_size < get_minimum(row + TILE_ROW_COUNT, batch_size) * length; prefetched_count++)
+            prefetch_weight_row(output, start + BLOCK_LENGTH + prefetched_count, panel);
+#ifdef SKIPS_ZEROS
+        if (is_sparse) {
+            row_count = get_minimum(TILE_ROW_COUNT, batch_size - row);
+            add_sparse_rows(sums[row], weight_rows, &inputs, row_count);
+            continue;
+        }
+#endif
+        tile.left = (const pair *)(inputs.values + row * BLOCK_LENGTH);
+        tile.prefetch = (const char *)tile.left;
+        tile.output = sums[row];
+        row_count = multiply_rows(&tile, batch_size - row);
+    }
+}
+
+TARGET static void apply_layer_panel(const struct instruction *instruction, ptrdiff_t panel) {
+    const struct matrix *output = instruction->operands, *weights = output + 3, *packed = output + 5;
+    int32_t sums[MAXIMUM_BATCH_SIZE][PANEL_WIDTH] ALIGNED;
+    int16_t buffer[BLOCK_LENGTH * PANEL_WIDTH] ALIGNED;
+    memset(sums, 0, output->row_count * sizeof sums[0]);
+    for (ptrdiff_t start = 0; start < output[1].column_count; start += BLOCK_LENGTH) {
+        ptrdiff_t length = get_minimum(BLOCK_LENGTH, output[1].column_count - start);
+        int16_t *block = packed->data ? get_row16(packed, panel) + start * PANEL_WIDTH : buffer;
+        if (weights->data) quantize_pairs(block, instruction, start, length, panel);
+        add_block_products(sums, output, block, start, length, panel);
+    }
+    for (ptrdiff_t row = 0; row < output->row_count; row++)
+        requantize_row(get_row16(output, row) + panel * PANEL_WIDTH, sums[row], PANEL_WIDTH, instruction->parameters[0]);
+}
+
+TARGET static void run_layer_item(const struct instruction *instruction, ptrdiff_t item) {
+    if (item < instruction->setup_count) copy_input_block(instruction->operands, item);
+    else apply_layer_panel(instruction, item - instruction->setup_count);
+}
