@@ -140,6 +140,21 @@ def test_path_without_logs_is_refused(tmp_path):
         open_logs(tmp_path / "absent")
 
 
+def test_directory_without_permission_is_named(tmp_path, monkeypatch):
+    def list_children(path, list_permitted_children=Path.iterdir):
+        if path.name in ("dock", "lost+found"):
+            raise PermissionError(13, "Permission denied", str(path))
+        return list_permitted_children(path)
+
+    writers.write_aloha(tmp_path)
+    for name in ("dock", "lost+found"):
+        (tmp_path / name).mkdir()
+    monkeypatch.setattr(Path, "iterdir", list_children)  # File modes do not bind root.
+    assert open_logs(tmp_path).unreadable == [f"{tmp_path / 'dock'}: Permission denied"]
+    with pytest.raises(LogError, match="dock: Permission denied"):
+        open_logs(tmp_path / "dock")
+
+
 def test_depth_maps_are_not_camera_frames(tmp_path):
     writers.write_lerobot_v2(tmp_path)
     info = json.loads((tmp_path / "meta/info.json").read_text())

@@ -6,7 +6,16 @@ import pytest
 
 from coframe.protocol.config_files import ConfigError
 from coframe.simulation.population import draw_population, partition_sites
-from coframe.simulation.workload import Behavior, Distribution, Group, RunSpec, Workload, draw_quantity, load_workload
+from coframe.simulation.workload import (
+    Behavior,
+    Distribution,
+    Group,
+    RunSpec,
+    Traffic,
+    Workload,
+    draw_quantity,
+    load_workload,
+)
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 RUN_TABLE = "[run]\nparticipant_count = 4\nround_count = 2\n"
@@ -31,6 +40,10 @@ def test_documented_workload_is_valid(tmp_path: Path) -> None:
         ("[pool]\nnode_count = 2", "node_count"),
         ("[pool]\nqourum = 2", "did you mean 'quorum'"),
         ("[pool]\ndeadline_s = nan", "deadline_s"),
+        ("[pool]\nlocal_steps = 20000", "local_steps"),
+        ("[traffic]\nsite_transition_count = 1e9", "site_transition_count is 1000000000, expected at most 1048576"),
+        ('[traffic]\nsite_transition_count = { distribution = "pareto", min = 1e9 }', "expected at most 1048576"),
+        ('[[group]]\nbehavior = "retry_storm"\ncount = 1\nstrength = 1e9', "expected at most 1000"),
         ('[[group]]\nbehavior = "honest"\ncount = 5', "the groups hold 5 sites"),
         ('[[group]]\nbehavior = "rotated"\ncount = 1', "rotated"),
         ('[[group]]\nbehavior = "copied_delta"\ncount = 4', "a site to copy from"),
@@ -65,6 +78,12 @@ def test_distribution_has_its_median_and_bounds(distribution: Distribution) -> N
     values = [draw_quantity(distribution, generator) for _ in range(4000)]
     assert statistics.median(values) == pytest.approx(100, rel=0.05)
     assert distribution.min <= min(values) < max(values) <= distribution.max
+
+
+def test_unbounded_distribution_of_transitions_is_clamped() -> None:
+    traffic = Traffic(site_transition_count=Distribution(distribution="pareto", min=512, alpha=0.1))
+    sites = draw_population(Workload(run=RunSpec(participant_count=20), traffic=traffic))
+    assert max(site.transition_count for site in sites) == 1 << 20
 
 
 def test_groups_change_only_the_behavior_of_a_site() -> None:

@@ -65,7 +65,7 @@ def test_warning_starts_at_three_quarters_of_a_validation_limit():
 
 @pytest.mark.parametrize("fixed_frame", [True, False])
 async def test_fixed_frame_keeps_exported_latents_when_the_pool_rotates(pool, site_directory, fixed_frame):
-    path, frames = site_directory / "model.safetensors", generate_raw_episodes(3, 4).frames[:, 0]
+    path, frames = site_directory / "new" / "model.safetensors", generate_raw_episodes(3, 4).frames[:, 0]
     await run_audited_round(pool, site_directory, fixed_frame=fixed_frame, export_path=path)
     before = WorldModel.load(path).encode_frames(frames)
     publish_rotated_revision(pool)

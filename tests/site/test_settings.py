@@ -47,6 +47,13 @@ def test_relative_paths_are_relative_to_the_site_directory(tmp_path):
     assert (settings.data, settings.export_path) == (tmp_path / "logs", Path("/srv/model.safetensors"))
 
 
+def test_tilde_is_the_home_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", "/home/operator")
+    (tmp_path / "site.toml").write_text('data = "~/logs"\nexport_path = "~/model"')
+    settings = load_settings(tmp_path)
+    assert (settings.data, settings.export_path) == (Path("/home/operator/logs"), Path("/home/operator/model"))
+
+
 @pytest.mark.parametrize(
     ("configured", "no_proxy", "expected"),
     [
@@ -62,9 +69,20 @@ def test_proxy_comes_from_the_file_or_the_environment(monkeypatch, configured, n
     assert build_client_options(NetworkSettings(configured), IDENTITY, None).proxy == expected
 
 
-def test_unsupported_proxy_scheme_is_refused():
-    with pytest.raises(ConfigError, match="scheme 'socks5'"):
-        build_client_options(NetworkSettings("socks5://proxy:1080"), IDENTITY, None)
+@pytest.mark.parametrize(
+    ("proxy", "expected"),
+    [
+        ("socks5://proxy:1080", "scheme 'socks5'"),
+        ("http://[::1:3128", "invalid host or port"),
+        ("user:secret@proxy:31z8", "invalid host or port"),
+        ("http://user:secret/@proxy", "invalid host or port"),
+        ("http://", "invalid host or port"),
+    ],
+)
+def test_invalid_proxy_is_refused_without_showing_its_password(proxy, expected):
+    with pytest.raises(ConfigError, match=expected) as raised:
+        build_client_options(NetworkSettings(proxy), IDENTITY, None)
+    assert "secret" not in str(raised.value)
 
 
 @pytest.mark.parametrize("content", ['{"version": 2}', '{"head": '])

@@ -50,7 +50,7 @@ def write_workload(directory: Path, round_count: int, node_count: int = 1) -> Pa
 
 
 def build_command(*arguments: object) -> list[str]:
-    return [sys.executable, "-m", "coframe", *map(str, arguments)]
+    return [sys.executable, "-P", "-m", "coframe", *map(str, arguments)]
 
 
 def run_command(*arguments: object, **environment: str) -> str:
@@ -82,6 +82,13 @@ def test_replay_gives_the_published_hashes_with_any_threads_and_blas_kernel(tmp_
         arguments = ("replay", output_directory / "bundle", "--json", "--threads", thread_count)
         replay = json.loads(run_command(*arguments, OPENBLAS_CORETYPE=core_type))
         assert replay["revision_hashes"][1:] == [item["revision_hash"] for item in summary["rounds"]]
+
+
+def test_no_process_imports_from_the_working_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (tmp_path / "numpy.py").write_text("raise ImportError('imported from the working directory')")
+    monkeypatch.chdir(tmp_path)
+    summary = json.loads(run_command("simulate", write_workload(tmp_path, 1), "-o", "out", "--processes", 1, "--json"))
+    assert summary["rounds"][0]["accepted_count"] == 3
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])

@@ -41,7 +41,7 @@ def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None)
     if step is not None:
         if not next_path.exists():
             raise CoframeError(f"no rotation of the authority is in progress; the first step is {AuthorityStep.TRUST}")
-        next_authority = KeyPair.decode_pem(next_path.read_bytes())
+        next_authority = KeyPair.read_file(next_path)
         is_switched = authorities.node.certificate == next_authority.certificate
         if step is AuthorityStep.SWITCH:
             authorities = authorities._replace(node=next_authority)

@@ -4,7 +4,6 @@ import asyncio
 import os
 import signal
 import subprocess
-import sys
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -17,17 +16,16 @@ import psutil
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses, open_status_session
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.processes import build_parent_death_hook
+from coframe.node.processes import build_module_command, build_parent_death_hook, describe_log_tail
 from coframe.node.settings import read_settings
 from coframe.protocol.errors import CoframeError
 from coframe.site.http_session import create_session
 
-NODE_COMMAND = (sys.executable, "-P", "-m", "coframe", "node", "run")
+NODE_COMMAND = build_module_command("coframe", "node", "run")
 POLL_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 5.0
 READY_TIMEOUT_S = 120.0
 STOP_TIMEOUT_S = 10.0
-LOG_TAIL_BYTES = 2000
 
 
 class LocalCluster:
@@ -173,17 +171,23 @@ class LocalCluster:
                 await asyncio.sleep(POLL_INTERVAL_S)
 
     def describe_failure(self, node_index: int, problem: str) -> CoframeError:
-        path = self.get_log_path(node_index)
-        tail = path.read_bytes()[-LOG_TAIL_BYTES:].decode(errors="replace") if path.exists() else ""
-        return CoframeError(f"node {node_index} {problem}; {path} ends with:\n{tail}")
+        return CoframeError(f"node {node_index} {problem}; {describe_log_tail(self.get_log_path(node_index))}")
+
+
+def list_group_processes(group_ids: Sequence[int | None]) -> list[list[psutil.Process]]:
+    """Return the processes of each process group."""
+    members: dict[int | None, list[psutil.Process]] = {group_id: [] for group_id in group_ids}
+    for process_id in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            if (group_id := os.getpgid(process_id)) in members:
+                members[group_id].append(psutil.Process(process_id))
+    return [members[group_id] for group_id in group_ids]
 
 
 def _has_live_process(group_id: int) -> bool:
-    for process_id in psutil.pids():
-        with suppress(ProcessLookupError, psutil.Error):
-            if os.getpgid(process_id) == group_id:
-                process = psutil.Process(process_id)
-                # The main thread becomes a zombie while other threads may still be in a system call.
-                if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
-                    return True
+    for process in list_group_processes([group_id])[0]:
+        with suppress(psutil.Error):
+            # The main thread becomes a zombie while other threads may still be in a system call.
+            if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                return True
     return False

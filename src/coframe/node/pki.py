@@ -8,6 +8,7 @@ import ipaddress
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import Self
 
 from cryptography import x509
@@ -30,14 +31,15 @@ class KeyPair:
     private_key: ec.EllipticCurvePrivateKey
 
     @classmethod
-    def decode_pem(cls, data: bytes) -> Self:
+    def read_file(cls, path: Path) -> Self:
+        data = path.read_bytes()
         try:
             certificate = x509.load_pem_x509_certificate(data)
             private_key = serialization.load_pem_private_key(data, None)
-        except ValueError as error:
-            raise CoframeError(f"expected a PEM certificate and a PEM private key: {error}") from error
+        except (ValueError, TypeError) as error:  # TypeError: the key is encrypted.
+            raise CoframeError(f"{path}: expected a PEM certificate and an unencrypted key: {error}") from error
         if not isinstance(private_key, ec.EllipticCurvePrivateKey):
-            raise CoframeError(f"the private key is a {type(private_key).__name__}, expected an elliptic-curve key")
+            raise CoframeError(f"{path}: the key is a {type(private_key).__name__}, expected an elliptic-curve key")
         return cls(certificate, private_key)
 
     def encode_certificate(self) -> bytes:

@@ -46,7 +46,7 @@ def create_node_authority() -> KeyPair:
 
 def load_authorities(pool_directory: Path) -> Authorities:
     directory = pool_directory / AUTHORITY_DIRECTORY_NAME
-    return Authorities(*(KeyPair.decode_pem((directory / name).read_bytes()) for name in ("api.pem", "node.pem")))
+    return Authorities(*(KeyPair.read_file(directory / name) for name in ("api.pem", "node.pem")))
 
 
 def issue_node_certificates(directory: NodeDirectory, settings: NodeSettings, authorities: Authorities) -> None:

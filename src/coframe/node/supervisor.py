@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import os
-import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -15,7 +14,7 @@ from coframe.node.etcd.member import EtcdMember
 from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.initial_records import InitialRecords, import_records
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.processes import build_parent_death_hook, stop_process
+from coframe.node.processes import build_module_command, build_parent_death_hook, stop_process
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeSettings, load_settings
 from coframe.node.tasks import run_until_first
@@ -57,7 +56,7 @@ async def _supervise_worker(command: list[str], settings: NodeSettings, may_serv
     restart_delay_s = MIN_RESTART_DELAY_S
     while True:
         process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-m", *command),
+            *build_module_command(*command),
             env=environment,
             stdin=asyncio.subprocess.PIPE,
             preexec_fn=build_parent_death_hook(),

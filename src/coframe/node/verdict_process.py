@@ -15,6 +15,7 @@ import numpy as np
 
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.context import RoundContext
+from coframe.node.processes import build_module_command
 from coframe.protocol.encoding import Bytes, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
@@ -34,7 +35,7 @@ class VerdictProcess:
     """One thread at a time may use it."""
 
     def __init__(self) -> None:
-        command = [sys.executable, "-P", "-m", __name__]
+        command = build_module_command(__name__)
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pipesize=PIPE_SIZE)
         self._record: RoundRecord | None = None
 
@@ -84,9 +85,8 @@ def _serve_requests(requests: IO[bytes], replies: IO[bytes]) -> None:
         if request.new_round is not None:
             config, record, secret = request.new_round
             assets, weights = decode_assets(_read_frame(requests)), np.frombuffer(_read_frame(requests), "<i4")
-            context = RoundContext(
-                config, assets, record, secret, weights, weights
-            )  # No verdict uses the best weights.
+            # No verdict uses the best weights.
+            context = RoundContext(config, assets, record, secret, weights, weights)
         payload, *answers = (_read_frame(requests) for _ in range(1 + request.answer_count))
         _write_frames(
             replies, [encode_message(context.evaluate_submission(request.commitment, payload, answers, None))]

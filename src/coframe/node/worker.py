@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import os
-import resource
 import signal
 import sys
 from collections.abc import Callable, Coroutine
@@ -14,6 +13,7 @@ from typing import Any
 import structlog
 import uvloop
 
+from coframe.node.processes import raise_open_file_limit
 from coframe.protocol.errors import CoframeError
 
 LOG_LEVEL_VARIABLE = "COFRAME_LOG_LEVEL"
@@ -55,9 +55,7 @@ def configure_process(log_level: str, **log_fields: object) -> None:
         cache_logger_on_first_use=True,
     )
     os.umask(0o077)
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError):  # macOS refuses an unlimited soft limit.
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_open_file_limit()
 
 
 async def run_until_signal(main: Main) -> None:

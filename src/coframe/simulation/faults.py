@@ -11,6 +11,7 @@ from typing import Literal
 
 import psutil
 
+from coframe.node.local_cluster import list_group_processes
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError
 from coframe.simulation.barrier import BarrierServer
@@ -24,7 +25,6 @@ from coframe.simulation.disk_faults import (
 from coframe.simulation.history import FaultChanged, HistoryRecorder
 from coframe.simulation.local_pool import LocalPool
 from coframe.simulation.population import create_generator
-from coframe.simulation.resource_monitor import list_group_processes
 from coframe.simulation.worker_pool import UPLOAD_UNITS_PER_SITE, Stage
 from coframe.simulation.workload import Action, Fault, Trigger, Workload
 from coframe.storage.clock import get_unix_time_ms

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.signatures import SigningKey
-from coframe.simulation.workload import Behavior, Quantity, Workload, draw_quantity
+from coframe.simulation.workload import MAX_SITE_TRANSITION_COUNT, Behavior, Quantity, Workload, draw_quantity
 
 SITE_NAME_PREFIX = "simulated-"
 MIN_LINK_MBIT_S = 0.1
@@ -75,7 +75,7 @@ def _draw_profile(workload: Workload, index: int, behavior: Behavior, strength: 
         uplink_mbit_s=draw_rate("uplink", traffic.uplink_mbit_s),
         downlink_mbit_s=draw_rate("downlink", traffic.downlink_mbit_s),
         round_trip_ms=draw("round trip", traffic.round_trip_ms),
-        transition_count=round(draw("transitions", traffic.site_transition_count)),
+        transition_count=round(min(draw("transitions", traffic.site_transition_count), MAX_SITE_TRANSITION_COUNT)),
     )
 
 

@@ -11,8 +11,8 @@ from functools import partial
 
 import psutil
 
+from coframe.node.local_cluster import list_group_processes
 from coframe.node.settings import NodeAddress
-from coframe.simulation.resource_monitor import list_group_processes
 
 CHUNK_BYTES = 1 << 20
 

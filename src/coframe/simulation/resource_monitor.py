@@ -3,23 +3,15 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psutil
 
+from coframe.node.local_cluster import list_group_processes
+
 SAMPLE_INTERVAL_S = 0.2
 SAMPLES_PER_SCAN = 10  # Finding new processes reads the whole process table, so it is done less often.
-
-
-def list_group_processes(group_ids: Sequence[int | None]) -> list[list[psutil.Process]]:
-    """Return the processes of each process group."""
-    members: dict[int | None, list[psutil.Process]] = {group_id: [] for group_id in group_ids}
-    for process_id in psutil.pids():
-        with contextlib.suppress(OSError, psutil.Error):
-            if (group_id := os.getpgid(process_id)) in members:
-                members[group_id].append(psutil.Process(process_id))
-    return [members[group_id] for group_id in group_ids]
 
 
 def list_files(directory: Path) -> Iterator[tuple[Path, os.stat_result]]:

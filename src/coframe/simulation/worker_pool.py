@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import os
-import resource
 import shutil
-import sys
 import tempfile
 from collections.abc import AsyncIterator, Sequence
 from enum import StrEnum
@@ -16,6 +14,7 @@ import psutil
 
 from coframe.aggregation.payload import get_payload_size
 from coframe.audit.commitment import get_trace_size
+from coframe.node.processes import build_module_command, describe_log_tail, raise_open_file_limit
 from coframe.node.settings import count_available_cores
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.errors import CoframeError
@@ -26,7 +25,6 @@ from coframe.simulation.workload import Workload
 
 UPLOAD_UNITS_PER_SITE = 16
 MEMORY_DIRECTORY = Path("/dev/shm")
-LOG_TAIL_BYTES = 3000
 
 
 class Stage(StrEnum):
@@ -78,9 +76,8 @@ class WorkerPool:
 
         async def check_exit_code(process: asyncio.subprocess.Process) -> None:
             if exit_code := await process.wait():
-                path = self.log_paths[process]
-                tail = path.read_bytes()[-LOG_TAIL_BYTES:].decode(errors="replace")
-                raise CoframeError(f"a site worker exited with code {exit_code}; {path} ends with:\n{tail}")
+                log_tail = describe_log_tail(self.log_paths[process])
+                raise CoframeError(f"a site worker exited with code {exit_code}; {log_tail}")
 
         await asyncio.gather(*map(check_exit_code, self.log_paths))
 
@@ -101,7 +98,7 @@ async def start_workers(
     scratch_directory = options.scratch_directory or select_scratch_directory(workload, len(sites), output_directory)
     scratch_directory.mkdir(parents=True, exist_ok=True)
     (output_directory / "logs").mkdir(parents=True, exist_ok=True)
-    _raise_open_file_limit()
+    raise_open_file_limit()  # Each site holds sockets, a directory lock and mapped files.
     pool = WorkerPool()
     with tempfile.TemporaryDirectory(prefix="coframe-sites-", dir=scratch_directory) as site_directory:
         try:
@@ -122,7 +119,7 @@ async def start_workers(
 async def _start_worker(pool: WorkerPool, spec: WorkerSpec, log_path: Path) -> None:
     with log_path.open("wb") as log:
         process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "coframe.simulation.site_worker"),
+            *build_module_command("coframe.simulation.site_worker"),
             stdin=asyncio.subprocess.PIPE,
             stdout=log,
             stderr=log,
@@ -132,10 +129,3 @@ async def _start_worker(pool: WorkerPool, spec: WorkerSpec, log_path: Path) -> N
     pool.log_paths[process] = log_path
     assert process.stdin is not None
     process.stdin.write(msgspec.json.encode(spec) + b"\n")
-
-
-def _raise_open_file_limit() -> None:
-    """Each site holds sockets, a directory lock and mapped files. The workers inherit the limit."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -10,10 +10,13 @@ import msgspec
 
 from coframe.protocol.config_files import load_config, suggest_nearest
 from coframe.protocol.encoding import Count, PositiveCount
+from coframe.protocol.model_config import MAX_LOCAL_STEPS
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.storage.crash_points import CrashPoint
 
 MAX_PARTICIPANT_COUNT = 20_000
+MAX_SITE_TRANSITION_COUNT = 1 << 20  # The features alone take 640 MB.
+MAX_STORM_CONCURRENCY = 1000
 MAX_DURATION_S = 7 * 86_400
 TARGET_NAMES = ("leader", "follower", "etcd_leader", "any", "all")
 
@@ -122,7 +125,7 @@ class PoolSpec(Table, frozen=True, kw_only=True):
     preset: Literal["small", "full"] = "small"
     node_count: Literal[1, 3, 5, 7] = 3
     quorum: PositiveCount = 1
-    local_steps: PositiveCount = 500
+    local_steps: Annotated[int, msgspec.Meta(ge=1, le=MAX_LOCAL_STEPS)] = 500
     deadline_s: PositiveSeconds = 120.0
     extension_s: Seconds | None = None  # Default: deadline_s, at most 30.
     challenge_timeout_s: PositiveSeconds | None = None  # Default: deadline_s, from 15 to 60.
@@ -163,12 +166,22 @@ class Traffic(Table, frozen=True, kw_only=True):
         for name in ("uplink_mbit_s", "downlink_mbit_s", "site_transition_count"):
             if getattr(self, name) == 0:
                 raise ValueError(f"{name} is 0, expected a positive number")
+        count = self.site_transition_count
+        typical_count = max(count.min, count.median or 0) if isinstance(count, Distribution) else count
+        if typical_count > MAX_SITE_TRANSITION_COUNT:
+            raise ValueError(
+                f"site_transition_count is {typical_count:.0f}, expected at most {MAX_SITE_TRANSITION_COUNT}"
+            )
 
 
 class Group(Table, frozen=True, kw_only=True):
     behavior: Behavior
     count: Count
     strength: Number | None = None  # None selects the default of the behavior.
+
+    def __post_init__(self) -> None:
+        if self.behavior is Behavior.RETRY_STORM and (self.strength or 0) > MAX_STORM_CONCURRENCY:
+            raise ValueError(f"strength of retry_storm is {self.strength}, expected at most {MAX_STORM_CONCURRENCY}")
 
 
 class Fault(Table, frozen=True, kw_only=True):

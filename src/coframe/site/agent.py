@@ -198,6 +198,7 @@ class SiteAgent:
             if self._settings.fixed_frame:
                 alignment = align_to_site_frame(self._directory, config.model, assets, weights)
                 weights, metadata["frame"] = fold_rotation(config.model, weights, alignment.rotation), "site"
+            path.parent.mkdir(parents=True, exist_ok=True)
             write_file_atomically(path, export_model(config.model, assets.stem, weights, metadata))
 
         await asyncio.to_thread(write_export)

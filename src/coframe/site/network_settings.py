@@ -47,6 +47,18 @@ def _select_proxy(configured: str | None, identity: PoolIdentity) -> str | None:
     if not proxy:
         return None
     proxy = proxy if "://" in proxy else f"http://{proxy}"
-    if (scheme := urlsplit(proxy).scheme) not in ("http", "https"):
-        raise ConfigError(f"the proxy URL has scheme {scheme!r}, expected 'http' or 'https'")
+    _check_proxy_url(proxy)
     return proxy
+
+
+def _check_proxy_url(proxy: str) -> None:
+    """The messages omit the URL, which may hold a password."""
+    try:
+        url = urlsplit(proxy)
+        is_valid = bool(url.hostname) and url.port != 0
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        raise ConfigError("the proxy URL has an invalid host or port; percent-encode any / ? or # in its password")
+    if url.scheme not in ("http", "https"):
+        raise ConfigError(f"the proxy URL has scheme {url.scheme!r}, expected 'http' or 'https'")

@@ -6,9 +6,10 @@ from contextlib import aclosing
 
 import psutil
 import pytest
+from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, Encoding, PrivateFormat
 
 from coframe.node.key_rotation import AuthorityStep, rotate_certificates, write_replacement_node
-from coframe.node.pool_directory import create_pool
+from coframe.node.pool_directory import create_pool, load_authorities
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
@@ -70,3 +71,12 @@ def test_rotation_steps_out_of_order_are_refused(pool_path):
         rotate_certificates(pool_path, AuthorityStep.RETIRE)
     with pytest.raises(CoframeError, match="the node index is 3, expected 0 to 2"):
         write_replacement_node(pool_path, 3, pool_path / "replacement")
+
+
+def test_an_encrypted_authority_key_is_named(pool_path):
+    create_pool(pool_path, build_untrained_definition(), 1)
+    authority = load_authorities(pool_path).node
+    key = authority.private_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, BestAvailableEncryption(b"password"))
+    (pool_path / "authority" / "node.pem").write_bytes(authority.encode_certificate() + key)
+    with pytest.raises(CoframeError, match=r"node\.pem.*unencrypted"):
+        rotate_certificates(pool_path)

@@ -165,3 +165,20 @@ async def test_a_damaged_or_foreign_backup_is_refused(pool_path):
     manifest_path.write_text(manifest_path.read_text().replace('"admin"', '"admim"'))
     with pytest.raises(IntegrityError, match="is damaged"):
         Backup(backup.directory)
+
+
+async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorable(pool_path):
+    backup_directory = pool_path.parent / "backup"
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            previous, _ = await write_backup(pool.administrator, backup_directory)
+            await pool.run_round(1)
+            weights = (await pool.administrator.get_head()).message.weights
+        for path in list(pool_path.rglob(f"*{weights.digest}*")):
+            path.unlink()
+        async with LocalCluster(pool_path):
+            with pytest.raises(CoframeError, match=f"could not be restored.*{weights.digest}"):
+                await write_backup(pool.administrator, backup_directory)
+        assert Backup(backup_directory).manifest == previous
+        restore_cluster(pool)

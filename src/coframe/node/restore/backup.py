@@ -49,17 +49,11 @@ class _ManifestFile(Message, frozen=True):
 
 
 class Backup:
-    """A backup whose manifest and chain are intact."""
+    """A backup whose manifest and chain are intact. ``manifest`` replaces the one in ``directory``."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, manifest: BackupManifest | None = None) -> None:
         self.directory = directory
-        path = directory / MANIFEST_NAME
-        stored = read_message_file(path, _ManifestFile)
-        if (actual_hash := hash_message(stored.manifest)) != stored.manifest_hash:
-            raise IntegrityError(f"{path} is damaged: it has hash {actual_hash}, expected {stored.manifest_hash}")
-        with locate_errors(str(path)):
-            check_chain(stored.manifest.history)
-        self.manifest = stored.manifest
+        self.manifest = manifest or _read_manifest(directory / MANIFEST_NAME)
 
     def read_blob(self, blob: BlobRef) -> bytes:
         return _read_verified_blob(self.directory, blob)
@@ -73,21 +67,33 @@ class Backup:
         revert_to = self.manifest.settings.revert_to
         return self.manifest.history.revisions[-1 if revert_to is None else revert_to].message
 
-    def list_blobs(self) -> list[BlobRef]:
-        """Return the blobs in the backup. Raises ``IntegrityError`` if one that the next round needs is missing."""
+    def list_required_blobs(self) -> list[BlobRef]:
+        """Return the blobs without which a restored pool could not run its next round."""
         history, settings, last_report = self.manifest.history, self.manifest.settings, self.read_last_report()
         genesis = history.revisions[0].message
         numbers = [0, self.get_base_revision().number, last_report.best_revision if last_report else 0]
-        required = [history.revisions[number].message.weights for number in numbers]
-        required += [genesis.config, decode_message(self.read_blob(genesis.config), PoolConfig).assets, settings.config]
-        optional: list[BlobRef] = []
-        for result in history.results:
-            required.append(result.message.report)
-            optional += decode_message(self.read_blob(result.message.report), RoundReport).list_blobs()
-        for blob in required:
+        blobs = [history.revisions[number].message.weights for number in numbers]
+        blobs += [genesis.config, decode_message(self.read_blob(genesis.config), PoolConfig).assets, settings.config]
+        return blobs + [result.message.report for result in history.results]
+
+    def list_blobs(self) -> list[BlobRef]:
+        """Return the blobs in the backup. Raises ``IntegrityError`` if a required one is missing."""
+        blobs = self.list_required_blobs()
+        for blob in blobs:
             if not (path := get_blob_path(self.directory, blob)).exists():
                 raise IntegrityError(f"{path} is missing from the backup")
-        return [blob for blob in dict.fromkeys(required + optional) if get_blob_path(self.directory, blob).exists()]
+        for result in self.manifest.history.results:
+            blobs += decode_message(self.read_blob(result.message.report), RoundReport).list_blobs()
+        return [blob for blob in dict.fromkeys(blobs) if get_blob_path(self.directory, blob).exists()]
+
+
+def _read_manifest(path: Path) -> BackupManifest:
+    stored = read_message_file(path, _ManifestFile)
+    if (actual_hash := hash_message(stored.manifest)) != stored.manifest_hash:
+        raise IntegrityError(f"{path} is damaged: it has hash {actual_hash}, expected {stored.manifest_hash}")
+    with locate_errors(str(path)):
+        check_chain(stored.manifest.history)
+    return stored.manifest
 
 
 def _read_verified_blob(directory: Path, blob: BlobRef) -> bytes:
@@ -116,7 +122,7 @@ async def write_backup(
 ) -> tuple[BackupManifest, int]:
     """Create or update a backup. Returns its manifest, and how many blobs of the new rounds the pool no longer has.
 
-    The manifest is replaced last, so an interrupted update leaves the previous backup intact.
+    The manifest is replaced last, so an interrupted or failed update leaves the previous backup intact.
     """
     members, settings = await client.list_members(), await client.get_settings()
     history, record = await fetch_history(client), (await client.get_round()).record
@@ -155,6 +161,13 @@ async def write_backup(
             on_progress(index + 1, len(new_results))
     opened_round = record.message.round_number if record else 0
     manifest = BackupManifest(history, tuple(members), settings, opened_round, has_submissions)
+    required_blobs = Backup(directory, manifest).list_required_blobs()
+    await save_blobs(required_blobs)
+    if lost_blob := next((blob for blob in required_blobs if blob in missing_blobs), None):
+        raise IntegrityError(
+            f"this backup could not be restored, because the pool has lost the weights of round "
+            f"{lost_blob.round_number} (blob {lost_blob.digest}); any earlier backup in {directory} is unchanged"
+        )
     stored = _ManifestFile(manifest, hash_message(manifest))
     write_file_atomically(directory / MANIFEST_NAME, encode_message(stored), PRIVATE_FILE_MODE)
     return manifest, len(missing_blobs)

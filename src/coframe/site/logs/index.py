@@ -88,19 +88,25 @@ class Logs:
         return replace(self, episodes=episodes, unreadable=unreadable)
 
 
-def _find_recordings(path: Path, visited: set[Path]) -> Iterator[tuple[str, Path]]:
-    """Yield (reader module, path) in recording order, following each symbolic link to a directory once."""
-    if not path.is_dir():
-        if module := _READER_MODULES.get(path.suffix.lower()):
-            yield module, path
-    elif (resolved := path.resolve()) not in visited:
-        visited.add(resolved)
-        if os.path.isfile(path / "meta" / "info.json"):
-            yield "lerobot", path
-        elif os.access(path, os.R_OK | os.X_OK):
+def _find_recordings(path: Path, visited: set[Path], unreadable: list[str]) -> Iterator[tuple[str, Path]]:
+    """Yield (reader module, path) in recording order, following each symbolic link to a directory once.
+
+    Adds a message to `unreadable` for each directory that cannot be listed.
+    """
+    try:
+        if not path.is_dir():
+            if module := _READER_MODULES.get(path.suffix.lower()):
+                yield module, path
+        elif (resolved := path.resolve()) not in visited:
+            visited.add(resolved)
+            if os.path.isfile(path / "meta" / "info.json"):
+                yield "lerobot", path
+                return
             for child in sorted(path.iterdir(), key=lambda child: (len(child.name), child.name)):
-                if not child.name.startswith("."):
-                    yield from _find_recordings(child, visited)
+                if not child.name.startswith(".") and child.name != "lost+found":
+                    yield from _find_recordings(child, visited, unreadable)
+    except OSError as error:
+        unreadable.append(f"{path}: {error.strerror}")
 
 
 def _index_recording(module_name: str, path: Path, options: LogOptions, allow_any_camera: bool) -> Recording:
@@ -126,14 +132,15 @@ def open_logs(path: Path, options: LogOptions | None = None, *, allow_any_camera
     if not path.exists():
         raise LogError(f"{path} does not exist")
     recordings: dict[Path, Recording] = {}
-    unreadable, episodes, missing, matched_patterns = [], [], [], set()
+    unreadable: list[str] = []
+    episodes, missing, matched_patterns = [], [], set()
 
     def is_selected(name: str) -> bool:
         patterns = {pattern for pattern in options.episodes if fnmatchcase(name, str(pattern))}
         matched_patterns.update(patterns)
         return bool(patterns) or not options.episodes
 
-    for module_name, recording_path in _find_recordings(path, set()):
+    for module_name, recording_path in _find_recordings(path, set(), unreadable):
         try:
             recordings[recording_path] = _index_recording(module_name, recording_path, options, allow_any_camera)
         except ChoiceError:
