@@ -3,10 +3,13 @@
 import asyncio
 import os
 import time
+from types import SimpleNamespace
 
 import psutil
+import pytest
 
-from coframe.node.round_view import CONTACT_TIMEOUT_S
+from coframe.node import round_view
+from coframe.node.round_view import CONTACT_TIMEOUT_S, RoundView
 from coframe.site.node_monitor import NodeMonitor
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.metadata import MAX_STALL_S
@@ -51,3 +54,30 @@ async def test_node_without_a_majority_is_not_treated_as_slow(tmp_path):
                 await asyncio.sleep(0.1)
         finally:
             await monitor.close()
+
+
+@pytest.mark.parametrize("iteration_count", range(8))
+async def test_probes_continue_if_a_ping_and_the_read_end_together(monkeypatch, iteration_count):
+    monkeypatch.setattr(round_view, "PROBE_INTERVAL_S", 0)
+    monkeypatch.setattr(round_view, "PING_INTERVAL_S", 0)
+    state, reads, is_pinged = SimpleNamespace(position=0), asyncio.Queue(), asyncio.Event()
+
+    async def get_state():
+        reads.put_nowait(None)
+        await is_pinged.wait()
+        is_pinged.clear()
+        return state
+
+    async def ping_majority():
+        is_pinged.set()
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        return True
+
+    probes = asyncio.create_task(RoundView(SimpleNamespace(get_state=get_state), state)._probe_store(ping_majority))
+    try:
+        async with asyncio.timeout(CONTACT_TIMEOUT_S):
+            for _ in range(3):
+                await reads.get()
+    finally:
+        probes.cancel()

@@ -1,6 +1,8 @@
 """Failover, resumption and verification in ``PoolClient``."""
 
 import asyncio
+import itertools
+import socket
 import time
 from collections import Counter
 
@@ -247,3 +249,13 @@ async def test_revisions_are_listed_across_pages(pool, client, monkeypatch):
     pool.publish_revisions(5)
     assert [revision.message.number for revision in await client.list_revisions(1)] == [1, 2, 3, 4, 5]
     assert [revision.message.number for revision in await client.list_revisions(1, 3)] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("uplink_mbit_s", [None, 8])
+async def test_capped_upload_limits_the_unsent_bytes_in_the_kernel(credentials, uplink_mbit_s):
+    async with PoolClient(credentials, ClientOptions(link=Link(uplink_mbit_s))) as client:
+        session = client.connection.get_session()
+        await client.get_head()
+        ((protocol, _),) = itertools.chain(*session.connector._conns.values())
+        limit = protocol.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT)
+    assert limit == (0 if uplink_mbit_s is None else 500_000)

@@ -20,6 +20,7 @@ from coframe.node.round_view import RoundView
 from coframe.node.runtime import open_runtime, run_worker
 from coframe.node.tasks import run_until_first
 from coframe.node.transfers import TransferMonitor
+from coframe.storage.congestion import replace_bbr
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 75.0
@@ -58,6 +59,8 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             ssl=runtime.api_ssl_context,
             ssl_handshake_timeout=ANONYMOUS_TIMEOUT_S if runtime.api_ssl_context else None,
         )
+        for listener in server.sockets:
+            replace_bbr(listener)
         try:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),

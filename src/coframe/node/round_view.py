@@ -11,9 +11,10 @@ from coframe.node.tasks import Notifier, run_until_first
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import MAX_STALL_S
 
-PROBE_INTERVAL_S = 0.5
+PROBE_INTERVAL_S = 1.0
 CONTACT_TIMEOUT_S = 2.5
 PING_INTERVAL_S = 0.25
+PING_TIMEOUT_S = 1.25
 RETRY_DELAY_S = 0.05
 
 
@@ -23,6 +24,7 @@ class RoundView:
         self.state = state
         self.changes = Notifier()
         self.round_seen_at = self._contact_at = time.monotonic()
+        self._failed_at = -math.inf
         self._slow_until = -math.inf  # Until then, a pending read shows a slow store and not a node that is cut off.
 
     @classmethod
@@ -76,22 +78,24 @@ class RoundView:
             try:
                 await run_until_first(self.refresh(), self._supervise_read(ping_majority))
             except UnavailableError:
-                self._slow_until = -math.inf
+                self._failed_at, self._slow_until = time.monotonic(), -math.inf
                 self.changes.notify()
             await asyncio.sleep(PROBE_INTERVAL_S if self.has_contact else RETRY_DELAY_S)
 
     async def _supervise_read(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
-        """Extend the contact while a majority answers pings, until cancelled.
+        """Extend the contact while a majority answers pings and no read has failed. Runs until it is cancelled.
 
         On a saturated disk, each fsync of etcd blocks reads for seconds. Sites that then left this node would send
         their uploads again, to disks that are just as busy.
         """
-        await asyncio.sleep(PROBE_INTERVAL_S)
-        while self.has_contact:
+        while True:
+            await asyncio.sleep(PING_INTERVAL_S)
             started_at = time.monotonic()
             with suppress(TimeoutError):
-                if await asyncio.wait_for(ping_majority(), CONTACT_TIMEOUT_S) and self.has_contact:
+                # Not wait_for: in Python 3.11 it drops a cancellation that coincides with the result.
+                async with asyncio.timeout(PING_TIMEOUT_S):
+                    is_slow = self._failed_at < self._contact_at and await ping_majority()
+                if is_slow:
                     self._slow_until = min(started_at + CONTACT_TIMEOUT_S, self._contact_at + MAX_STALL_S)
-            await asyncio.sleep(PING_INTERVAL_S)
-        self.changes.notify()
-        await asyncio.Event().wait()
+            if not self.has_contact:
+                self.changes.notify()

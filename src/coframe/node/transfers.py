@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
-from coframe.node.tasks import start_task
+from coframe.node.tasks import Notifier, start_task
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs import BodyReader
@@ -56,11 +56,13 @@ class TransferMonitor:
     settings: NodeSettings
     _has_failed: bool = False
     _transfers: set[Transfer] = field(default_factory=set)
+    _changes: Notifier = field(default_factory=Notifier)
 
     @contextmanager
     def track_transfer(self, participant: str) -> Iterator[Transfer]:
         transfer = Transfer(participant)
         self._transfers.add(transfer)
+        self._changes.notify()
         try:
             yield transfer
         except RefusalError as error:
@@ -72,6 +74,7 @@ class TransferMonitor:
 
     async def run(self) -> None:
         while True:
+            await self._changes.wait_until(lambda: self._transfers or self._has_failed)
             for _ in range(SAMPLES_PER_REPORT):
                 started_at = time.monotonic()
                 await asyncio.sleep(SAMPLE_INTERVAL_S)

@@ -234,7 +234,9 @@ class Connection:
 
     def get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
-            self._session = create_session(self.credentials.identity, self.options.proxy)
+            self._session = create_session(
+                self.credentials.identity, self.options.proxy, self.options.link.max_unsent_bytes
+            )
         return self._session
 
     def select_node(self, rank: int) -> None:

@@ -8,6 +8,9 @@ MAX_TLS_CHUNK_BYTES = 1 << 18  # See journal/site-client.md.
 MIN_CHUNK_BYTES = 1 << 10
 CHUNK_DURATION_S = 0.05
 BURST_DURATION_S = 0.05
+UNSENT_DURATION_S = 0.5
+MIN_UNSENT_BYTES = 1 << 16
+MAX_UNSENT_BYTES = 16 << 20
 
 
 class RateLimiter:
@@ -40,6 +43,11 @@ class Link:
         self.uplink = RateLimiter(uplink_mbit_s)
         self.downlink = RateLimiter(downlink_mbit_s)
         self._one_way_delay_s = round_trip_ms / 2000
+        # A capped upload would otherwise fill the send buffer for many seconds before it notices a dead node.
+        self.max_unsent_bytes: int | None = None
+        if uplink_mbit_s is not None:
+            byte_count = int(uplink_mbit_s * 1e6 / 8 * UNSENT_DURATION_S)
+            self.max_unsent_bytes = min(max(byte_count, MIN_UNSENT_BYTES), MAX_UNSENT_BYTES)
 
     async def wait_for_propagation(self) -> None:
         if self._one_way_delay_s:

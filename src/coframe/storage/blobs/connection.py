@@ -11,6 +11,7 @@ import msgspec
 from coframe.protocol.encoding import Bytes
 from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.layout import STRIPE_SIZE
+from coframe.storage.congestion import replace_bbr
 
 MAX_HEADER_SIZE = 32 << 20  # A listing of 200,000 pieces.
 FRAME_TIMEOUT_S = 60.0
@@ -37,6 +38,7 @@ class Connection(asyncio.BufferedProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        replace_bbr(transport.get_extra_info("socket"))
         if self._on_connected is not None:
             self._on_connected(self)
 

@@ -22,7 +22,7 @@ from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 from coframe.storage.clock import get_unix_time_ms
 
-PASS_INTERVAL_S = 0.5
+PASS_INTERVAL_S = 1.0
 COLLECTION_INTERVAL_S = 10.0
 PASS_DURATION_S = 2.0  # After this long, a pass over many rounds looks for newer work.
 RETRY_DELAY_FACTOR = 10  # Listing unfinished rounds again takes at most a tenth of the time.

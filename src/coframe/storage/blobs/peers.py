@@ -175,8 +175,18 @@ class PeerGroup:
         return replies
 
     async def ping_majority(self) -> bool:
-        """Return whether a majority of the nodes, this one included, answers a ping."""
-        return len(await self.query_nodes(Ping())) > self.fault_tolerance
+        """Return whether a majority of the nodes, this one included, answers a ping. It waits for no further node."""
+        pings = [asyncio.create_task(self.query_nodes(Ping(), [index])) for index in range(self.node_count)]
+        reply_count = 0
+        try:
+            for ping in asyncio.as_completed(pings):
+                reply_count += len(await ping)
+                if reply_count > self.fault_tolerance:
+                    return True
+            return False
+        finally:
+            for task in pings:
+                task.cancel()
 
     async def close(self) -> None:
         for peer in self._peers.values():
