@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.read_tokens import create_read_token
-from coframe.simulation.runner import SimulationOptions, open_simulation
+from coframe.simulation.options import SimulationOptions
+from coframe.simulation.runner import open_simulation
 from coframe.simulation.workload import Workload
 from coframe.site.credentials import Credentials
 from tests.administration.browser import log_in, open_browser

@@ -19,7 +19,8 @@ from coframe.protocol.errors import CoframeError
 from coframe.simulation.campaigns import LOCAL_STEPS, build_crash_point_workload, draw_fault_workload
 from coframe.simulation.history import HISTORY_FILE_NAME, read_history
 from coframe.simulation.observations import Observations
-from coframe.simulation.runner import SimulationOptions, run_simulation
+from coframe.simulation.options import SimulationOptions
+from coframe.simulation.runner import run_simulation
 from coframe.simulation.summary import Summary
 from coframe.simulation.workload import (
     Action,

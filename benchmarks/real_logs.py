@@ -12,7 +12,8 @@ from coframe.model.data import EpisodeSource
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
-from coframe.simulation.genesis import PublicData, create_pool_definition
+from coframe.simulation.genesis import create_pool_definition
+from coframe.simulation.public_data import PublicData
 from coframe.site.logs import LogOptions, Logs, LogSource, open_logs, public, read_public_data
 
 # Indices of the public episodes, of each site's episode, and of the held-out episode.

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from coframe.aggregation.assets import decode_assets
+from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import compute_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import Episodes, EpisodeSource
@@ -15,7 +16,7 @@ from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite
-from coframe.simulation.genesis import PoolDefinition, create_pool_definition, get_cache_directory
+from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.simulation.warehouse import create_stem, generate_episodes
 

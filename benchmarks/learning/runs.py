@@ -22,7 +22,7 @@ from coframe.alignment import IDENTITY, generate_frame
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate
 from coframe.simulation.audited_site import AuditedSite
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, create_plain_average
-from coframe.simulation.forgers.behaviors import FORGING_BEHAVIORS, create_forger
+from coframe.simulation.forgers.behaviors import FORGERIES_BY_BEHAVIOR, create_forger
 from coframe.simulation.forgers.catalog import list_narrow_forgeries
 from coframe.simulation.forgers.delta_forgeries import RandomGradient
 from coframe.simulation.forgers.operation_forgeries import ScaledTensor
@@ -101,7 +101,7 @@ def create_poisoners(strength: float) -> Minority:
 
 
 def create_forgers() -> list[FederatedSite]:
-    forgers = [create_forger(behavior, None, 1) for behavior in FORGING_BEHAVIORS][:BAD_SITE_COUNT]
+    forgers = [create_forger(behavior, None, 1) for behavior in FORGERIES_BY_BEHAVIOR][:BAD_SITE_COUNT]
     return [
         AuditedSite(get_site_source(index), commit=forger.train_and_commit, create_prover=forger.create_prover)
         for index, forger in enumerate(forgers, HONEST_SITE_COUNT)

@@ -14,8 +14,9 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.alignment import generate_frame
-from coframe.node.bundle import MANIFEST_NAME, Bundle, BundleManifest, PoolHistory, get_blob_path, list_genesis_blobs
+from coframe.node.bundle import MANIFEST_NAME, Bundle, BundleManifest, get_blob_path
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.pool_history import PoolHistory, list_genesis_blobs
 from coframe.node.replay import ReplaySummary, replay_bundle, replay_history
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_message

@@ -8,7 +8,7 @@ import pytest
 from coframe.audit.layout import LATENT_COPY, build_trace_layout
 from coframe.audit.transcript import AuditError
 from coframe.protocol.errors import CoframeError
-from coframe.simulation.forgers.behaviors import FORGING_BEHAVIORS, create_forger
+from coframe.simulation.forgers.behaviors import FORGERIES_BY_BEHAVIOR, create_forger
 from coframe.simulation.forgers.delta_forgeries import RandomGradient, ReplacedDelta, WeightJump
 from coframe.simulation.forgers.detection import measure_detection
 from coframe.simulation.forgers.operation_forgeries import (
@@ -70,7 +70,7 @@ def test_forgery_fails_its_check(forgery: Forgery, check: str) -> None:
 
 
 @pytest.mark.parametrize("step_count", [2, 20])
-@pytest.mark.parametrize("behavior", FORGING_BEHAVIORS)
+@pytest.mark.parametrize("behavior", FORGERIES_BY_BEHAVIOR)
 def test_behavior_is_refused_through_the_real_prover(tmp_path: Path, behavior: str, step_count: int) -> None:
     run, forger, seeds = Run(tmp_path, step_count), create_forger(behavior, None, 1), derive_seeds(behavior)
     run.trained = forger.train_and_commit(*run.arguments)

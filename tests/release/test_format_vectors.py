@@ -15,7 +15,7 @@ import pytest
 
 from coframe.aggregation.partial_sum import Contribution, PartialSum, Stripe, add_contribution, add_exports
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
-from coframe.node.bundle import PoolHistory
+from coframe.node.pool_history import PoolHistory
 from coframe.node.restore.backup import Backup, BackupManifest
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings

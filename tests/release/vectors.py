@@ -3,12 +3,13 @@
 import re
 from pathlib import Path
 
-from coframe.node.bundle import BundleManifest, PoolHistory
+from coframe.node.bundle import BundleManifest
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.write_ahead_log import LogPosition
 from coframe.node.initial_records import InitialRecords
 from coframe.node.ledger import RoundState, Slot
 from coframe.node.node_directory import NodeSecrets, PoolRecord
+from coframe.node.pool_history import PoolHistory
 from coframe.node.restore.reconciliation import RestoreState
 from coframe.protocol.api import KeyRotation, PoolSettings
 from coframe.protocol.audit_policy import AuditPolicy

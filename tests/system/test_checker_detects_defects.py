@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from coframe.simulation.checker import check_output_directory
-from coframe.simulation.runner import SimulationOptions, run_simulation
+from coframe.simulation.options import SimulationOptions
+from coframe.simulation.runner import run_simulation
 from coframe.simulation.summary import Summary
 from coframe.simulation.workload import Behavior, Group
 from tests.system.workloads import build_workload

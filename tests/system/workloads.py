@@ -5,7 +5,8 @@ from typing import Any
 
 from coframe.protocol.encoding import MAX_INTEGER
 from coframe.simulation.campaigns import LOCAL_STEPS, NODE_OPTIONS
-from coframe.simulation.runner import SimulationOptions, run_simulation
+from coframe.simulation.options import SimulationOptions
+from coframe.simulation.runner import run_simulation
 from coframe.simulation.summary import Summary
 from coframe.simulation.workload import Fault, Group, PoolSpec, RunSpec, Traffic, Workload
 

@@ -17,9 +17,10 @@ from coframe.node.ledger import Ledger
 from coframe.node.membership import Membership
 from coframe.node.records import Records
 from coframe.node.round_view import RoundView
-from coframe.node.runtime import open_runtime, run_worker
+from coframe.node.runtime import open_runtime
 from coframe.node.tasks import run_until_first
 from coframe.node.transfers import TransferMonitor
+from coframe.node.worker import run_worker
 from coframe.storage.congestion import replace_bbr
 
 LISTEN_BACKLOG = 4096

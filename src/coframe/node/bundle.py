@@ -3,15 +3,17 @@
 import asyncio
 import mmap
 import os
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from coframe.node.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost, list_genesis_blobs
+from coframe.node.tasks import map_concurrently
 from coframe.protocol.blobs import BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, Message, decode_message, encode_message
-from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Revision, RoundReport, RoundResult
+from coframe.protocol.rounds import RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.site.transport import PoolClient
 from coframe.storage.files import write_file_atomically
@@ -21,17 +23,6 @@ BLOB_DIRECTORY_NAME = "blobs"
 DOWNLOAD_CONCURRENCY = 8
 
 T = TypeVar("T")
-ResultT = TypeVar("ResultT")
-ProgressCallback = Callable[[int, int], None]
-"""Receives the completed and the total number of rounds."""
-
-
-class PoolHistory(Message, frozen=True):
-    """The results of consecutive rounds, and every revision from the genesis to the head after the last of them."""
-
-    pool: Digest
-    revisions: tuple[Signed[Revision], ...]
-    results: tuple[Signed[RoundResult], ...]
 
 
 class BundleManifest(Message, frozen=True):
@@ -71,54 +62,6 @@ def get_blob_path(directory: Path, blob: BlobRef) -> Path:
     return directory / BLOB_DIRECTORY_NAME / f"{blob.round_number:06d}" / blob.digest
 
 
-def list_genesis_blobs(history: PoolHistory) -> list[BlobRef]:
-    genesis = history.revisions[0].message
-    return [genesis.config, genesis.weights]
-
-
-def is_round_lost(result: RoundResult) -> bool:
-    """Return whether the round ran after the backup that the pool was restored from. Its report is a placeholder."""
-    return result.skip is not None and result.skip.reason == Reason.ROUND_LOST
-
-
-async def map_concurrently(
-    function: Callable[[T], Awaitable[ResultT]], items: Sequence[T], concurrency: int
-) -> list[ResultT]:
-    """Return the results in the order of ``items``. After a failure no item starts, and the first error is raised."""
-    results: dict[int, ResultT] = {}
-    errors: dict[int, Exception] = {}
-    pending = enumerate(items)
-
-    async def run_worker() -> None:
-        for index, item in pending:
-            if errors:
-                return
-            try:
-                results[index] = await function(item)
-            except Exception as error:
-                errors[index] = error
-
-    await asyncio.gather(*(run_worker() for _ in range(concurrency)))
-    if errors:
-        raise errors[min(errors)]
-    return [results[index] for index in range(len(items))]
-
-
-async def fetch_history(client: PoolClient, first_round: int = 1, last_round: int | None = None) -> PoolHistory:
-    """Return the ended rounds from ``first_round`` to ``last_round``; None means the newest."""
-    if last_round is not None and last_round < first_round:
-        raise CoframeError(f"the last round, {last_round}, is before the first round, {first_round}")
-    results = await client.list_results(first_round, None if last_round is None else last_round - first_round + 1)
-    required_round = last_round or (first_round if first_round > 1 else 0)
-    if (results[-1].message.round_number if results else 0) < required_round:
-        raise CoframeError(f"round {required_round} has not ended")
-    revision_count = 1 + (results[-1].message.head_revision if results else 0)
-    revisions = await client.list_revisions(0, revision_count)
-    if len(revisions) < revision_count:
-        raise UnavailableError(f"the node has {len(revisions)} revisions, expected {revision_count}")
-    return PoolHistory(client.credentials.identity.public_key, tuple(revisions), tuple(results))
-
-
 async def export_bundle(
     client: PoolClient,
     directory: Path,
@@ -131,7 +74,7 @@ async def export_bundle(
 
     A blob with an intact copy under ``link_directories`` is hard-linked instead of downloaded.
     """
-    if directory.exists() and any(path.name != BLOB_DIRECTORY_NAME for path in directory.glob("[!.]*")):
+    if has_unrelated_files(directory):
         raise CoframeError(f"{directory} is not empty; choose a new directory for the bundle")
     history = await fetch_history(client, first_round, last_round)
     link_sources = await asyncio.to_thread(_index_files_by_digest, link_directories)
@@ -165,6 +108,11 @@ async def export_bundle(
     manifest = key.sign_message(BundleManifest(history, key.public_key))
     write_file_atomically(directory / MANIFEST_NAME, encode_message(manifest), 0o644)
     return history
+
+
+def has_unrelated_files(directory: Path) -> bool:
+    """Return whether ``directory`` holds more than the blobs of an interrupted export or backup."""
+    return any(path.name != BLOB_DIRECTORY_NAME for path in directory.glob("[!.]*"))
 
 
 def _read_manifest(path: Path) -> BundleManifest:

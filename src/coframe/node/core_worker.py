@@ -20,9 +20,10 @@ from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
-from coframe.node.runtime import open_runtime, run_worker
+from coframe.node.runtime import open_runtime
 from coframe.node.tasks import Notifier, run_until_first
 from coframe.node.transfers import TRANSFER_PATH, TransferReport
+from coframe.node.worker import run_worker
 from coframe.protocol.encoding import decode_message
 
 GIL_SWITCH_INTERVAL_S = 0.0005  # The default of 5 ms would delay the event loop after each of its system calls.

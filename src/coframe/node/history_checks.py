@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from coframe.node.bundle import PoolHistory, is_round_lost
+from coframe.node.pool_history import PoolHistory, is_round_lost
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from coframe.protocol.members import Roster

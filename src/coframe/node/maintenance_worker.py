@@ -5,7 +5,8 @@ from functools import partial
 from pathlib import Path
 
 from coframe.node.ledger import Ledger
-from coframe.node.runtime import open_runtime, run_worker
+from coframe.node.runtime import open_runtime
+from coframe.node.worker import run_worker
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.rounds import RoundReport

@@ -1,4 +1,4 @@
-"""Enrolment, invitations, key rotation and the lookup of a member by its key."""
+"""Enrollment, invitations, key rotation and the lookup of a member by its key."""
 
 from collections.abc import Sequence
 
@@ -40,7 +40,7 @@ class Membership:
     async def authenticate_key(self, public_key: str) -> Member:
         member = self._by_name.get(self._names_by_key.get(public_key, ""))
         if member is None or member.is_revoked or member.public_key != public_key:
-            # The copy may lag behind an enrolment on another node, so only the store can justify a refusal.
+            # The copy may lag behind an enrollment on another node, so only the store can justify a refusal.
             self._lookup_budget.consume_token("requests with unknown or revoked keys")
             member = await self._ledger.find_member(public_key)
         if member is None:

@@ -1,7 +1,6 @@
 """Runs the revision function of an ended round on this machine, for replay and for ``pool explain``."""
 
 import asyncio
-import os
 import threading
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +12,7 @@ import psutil
 from coframe.aggregation.assets import PoolAssets, decode_assets
 from coframe.aggregation.context import FinishedRevision, RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe
+from coframe.node.settings import count_available_cores
 from coframe.node.verdict_process import VerdictProcess
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
@@ -36,7 +36,7 @@ def list_accepted(report: RoundReport) -> list[Submission]:
 
 
 def _choose_thread_count() -> int:
-    return max(1, min(len(os.sched_getaffinity(0)), psutil.virtual_memory().available // MEMORY_PER_THREAD))
+    return max(1, min(count_available_cores(), psutil.virtual_memory().available // MEMORY_PER_THREAD))
 
 
 class Recomputer:

@@ -2,9 +2,10 @@
 
 from typing import Literal
 
-from coframe.node.bundle import ProgressCallback, map_concurrently
 from coframe.node.explanation import average_ratios
+from coframe.node.pool_history import ProgressCallback
 from coframe.node.recomputation import Recomputer, list_accepted
+from coframe.node.tasks import map_concurrently
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.rounds import RoundReport, Submission

@@ -7,15 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from coframe.node.bundle import (
-    Bundle,
-    PoolHistory,
-    ProgressCallback,
-    fetch_history,
-    is_round_lost,
-    list_genesis_blobs,
-    map_concurrently,
-)
+from coframe.node.bundle import Bundle
 from coframe.node.history_checks import (
     check_chain,
     check_commitment,
@@ -24,7 +16,9 @@ from coframe.node.history_checks import (
     locate_errors,
     require_equal,
 )
+from coframe.node.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost, list_genesis_blobs
 from coframe.node.recomputation import BlobReader, Recomputer, RoundComputation, list_accepted
+from coframe.node.tasks import map_concurrently
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message

@@ -8,7 +8,6 @@ from pathlib import Path
 
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, load_settings
-from coframe.node.worker import run_worker
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import SigningKey
@@ -17,8 +16,6 @@ from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 from coframe.storage.metadata.sqlite import SqliteStore
-
-__all__ = ["NodeRuntime", "open_metadata", "open_runtime", "run_worker"]
 
 
 @dataclass(frozen=True)

@@ -2,12 +2,13 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Sequence
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
 K = TypeVar("K", bound=Hashable)
 T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 
 class Notifier:
@@ -78,3 +79,26 @@ async def run_until_first(*awaitables: Awaitable[T]) -> T:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def map_concurrently(
+    function: Callable[[T], Awaitable[ResultT]], items: Sequence[T], concurrency: int
+) -> list[ResultT]:
+    """Return the results in the order of ``items``. After a failure no item starts, and the first error is raised."""
+    results: dict[int, ResultT] = {}
+    errors: dict[int, Exception] = {}
+    pending = enumerate(items)
+
+    async def run_worker() -> None:
+        for index, item in pending:
+            if errors:
+                return
+            try:
+                results[index] = await function(item)
+            except Exception as error:
+                errors[index] = error
+
+    await asyncio.gather(*(run_worker() for _ in range(concurrency)))
+    if errors:
+        raise errors[min(errors)]
+    return [results[index] for index in range(len(items))]

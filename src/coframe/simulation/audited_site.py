@@ -4,7 +4,7 @@ import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
@@ -13,13 +13,10 @@ from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.encoding import derive_bytes, hash_bytes, hash_message
+from coframe.protocol.encoding import Bytes, derive_bytes, hash_bytes, hash_message
 from coframe.protocol.rounds import Commitment, Verdict, derive_challenge_seed, derive_trace_context
 from coframe.simulation.federation import TrainingSite
-
-
-class AnswerSource(Protocol):
-    def answer(self, exchange_index: int, seed: bytes) -> bytes: ...
+from coframe.site.contributor import AuditResponder
 
 
 class PreparedSubmission(NamedTuple):
@@ -27,7 +24,7 @@ class PreparedSubmission(NamedTuple):
 
     commitment: Commitment
     payload: memoryview
-    answers: list[bytes]
+    answers: list[Bytes]
 
 
 @dataclass(frozen=True)
@@ -35,7 +32,7 @@ class AuditedSite(TrainingSite):
     """A forger supplies its own ``commit``, ``create_prover`` or ``tamper``, which edits the payload before signing."""
 
     commit: Callable[..., TrainedDelta] = train_and_commit
-    create_prover: Callable[[Path], AnswerSource] = Prover
+    create_prover: Callable[[Path], AuditResponder] = Prover
     tamper: Callable[[memoryview], None] | None = None
 
     def prepare_submission(self, context: RoundContext, seed: bytes) -> PreparedSubmission:
@@ -68,7 +65,7 @@ class AuditedSite(TrainingSite):
                 trace_root=trained.trace_root,
             )
             prover = self.create_prover(directory)
-            answers: list[bytes] = []
+            answers: list[Bytes] = []
             blobs: list[BlobRef] = []
             for exchange_index in range(EXCHANGE_COUNT):
                 answers.append(prover.answer(exchange_index, derive_challenge_seed(context.secret, commitment, blobs)))

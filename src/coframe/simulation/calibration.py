@@ -13,7 +13,7 @@ from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate, Meas
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.simulation.federation import FederatedSite, Federation
 
-ProgressCallback = Callable[[str, int, int], None]
+StageCallback = Callable[[str, int, int], None]
 """Receives the name of a stage, the number of completed units and their total."""
 
 LIMIT_FACTOR = 2
@@ -77,7 +77,7 @@ def calibrate_gates(
     round_count: int,
     seed: int,
     thread_count: int,
-    progress: ProgressCallback,
+    progress: StageCallback,
 ) -> tuple[GateConfig, float, float]:
     """Return calibrated gates, and the 1-step validation ratio before and after the simulation.
 

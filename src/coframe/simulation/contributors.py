@@ -3,12 +3,8 @@
 import shutil
 from pathlib import Path
 
-import numpy as np
-from numpy.typing import NDArray
-
 from coframe.aggregation.assets import PoolAssets
 from coframe.alignment import generate_frame
-from coframe.audit.commitment import TrainedDelta
 from coframe.model.data import Episodes, EpisodeSource, TransitionSource
 from coframe.protocol.encoding import derive_bytes
 from coframe.simulation.forgers.behaviors import create_forger
@@ -26,20 +22,7 @@ class ForgingContributor(Contributor):
     def __init__(self, source: TransitionSource, profile: SiteProfile, thread_count: int) -> None:
         super().__init__(source, None, thread_count)
         self._forger = create_forger(profile.behavior, profile.strength, profile.data_seed)
-
-    def train_delta(self, job: TrainingJob, start_weights: NDArray[np.int32]) -> TrainedDelta:
-        config = job.config
-        return self._forger.train_and_commit(
-            config.model,
-            config.recipe,
-            config.audit,
-            start_weights,
-            self.sample_transitions(job),
-            job.secret,
-            job.context,
-            job.directory,
-            self.thread_count,
-        )
+        self.train_and_commit = self._forger.train_and_commit
 
     def create_prover(self, directory: Path) -> AuditResponder:
         return self._forger.create_prover(directory, self.thread_count)

@@ -1,6 +1,5 @@
 """The demo: a real pool, and beside it the same sites with a plain average as the control."""
 
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -15,12 +14,14 @@ from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.status import RoundSummary
+from coframe.simulation.calibration import StageCallback
 from coframe.simulation.contributors import create_contributor, generate_site_episodes
 from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
+from coframe.simulation.options import SimulationOptions
 from coframe.simulation.population import draw_population
 from coframe.simulation.progress import ProgressEvent, RoundFinished
 from coframe.simulation.public_data import generate_held_out_episodes
-from coframe.simulation.runner import SimulationOptions, run_simulation
+from coframe.simulation.runner import run_simulation
 from coframe.simulation.workload import Behavior, Workload
 
 PLOT_NAME = "held-out-error.png"
@@ -32,8 +33,6 @@ STAGE_NAMES = {
     "nodes": "Starting the nodes",
     "replay": "Replaying the history",
 }
-
-StageCallback = Callable[[str, int, int], None]
 
 
 class DemoRound(Struct, frozen=True):

@@ -25,7 +25,7 @@ def copy_data_directory(node: NodeDirectory, destination: Path) -> None:
 
     def copy_file(source: str, target: str) -> None:
         with suppress(FileNotFoundError):
-            if PIECES_DIRECTORY_NAME in Path(source).parts:
+            if PIECES_DIRECTORY_NAME in Path(source).relative_to(node.data_directory).parts:
                 os.link(source, target)
             else:
                 shutil.copy2(source, target)

@@ -26,7 +26,7 @@ from coframe.simulation.history import FaultChanged, HistoryRecorder
 from coframe.simulation.local_pool import LocalPool
 from coframe.simulation.population import create_generator
 from coframe.simulation.worker_pool import UPLOAD_UNITS_PER_SITE, Stage
-from coframe.simulation.workload import Action, Fault, Trigger, Workload
+from coframe.simulation.workload import DATA_LOSS_ACTIONS, Action, Fault, Trigger, Workload
 from coframe.storage.clock import get_unix_time_ms
 
 CRASH_POINT_POLL_S = 0.005
@@ -92,7 +92,7 @@ class FaultInjector:
         else:
             await self._wait_for_trigger(fault)
         async with contextlib.AsyncExitStack() as stack:
-            if fault.action in (Action.WIPE_DISK, Action.RESTORE_OLD_DISK, Action.CORRUPT_BLOB):
+            if fault.action in DATA_LOSS_ACTIONS:
                 if stopped_process is not None and (self._data_loss_lock.locked() or self._repair_errors):
                     # The repair can take minutes, and may need the stopped process.
                     await _resume_process(stopped_process)

@@ -1,6 +1,5 @@
 """Rounds in one process, through the same ``RoundContext`` that nodes use, with no network or disk."""
 
-import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -19,6 +18,7 @@ from coframe.alignment import IDENTITY, Rotation, fold_rotation
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
+from coframe.node.settings import count_available_cores
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import derive_bytes, encode_message
 from coframe.protocol.errors import Reason
@@ -74,10 +74,6 @@ def _store_revision(number: int, weights: NDArray[np.int32]) -> _StoredRevision:
 
 def _list_accepted(verdicts: Sequence[Verdict]) -> list[SiteResult]:
     return [SiteResult(verdict) for verdict in verdicts if verdict.refusal is None]
-
-
-def count_available_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def create_plain_average(gates: GateConfig) -> GateConfig:

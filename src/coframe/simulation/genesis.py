@@ -14,24 +14,22 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.networks import embed_probes
-from coframe.aggregation.validation import compute_held_out_ratios
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count, initialize_weights, split_layers
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
+from coframe.node.settings import count_available_cores
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import decode_message, derive_bytes, encode_message, hash_bytes
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.simulation.calibration import CalibrationError, ProgressCallback, calibrate_gates, scale_weight_decay
-from coframe.simulation.federation import TrainingSite, count_available_cores
+from coframe.simulation.calibration import CalibrationError, StageCallback, calibrate_gates, scale_weight_decay
+from coframe.simulation.federation import TrainingSite
 from coframe.simulation.public_data import PublicData, generate_public_split, split_public_data
 from coframe.storage.files import write_file_atomically
-
-__all__ = ["PoolDefinition", "PublicData", "compute_held_out_ratios", "create_pool_definition", "get_cache_directory"]
 
 # Budgets count parameters times training steps.
 _PRETRAINING_BUDGET = 4 * 10**9
@@ -44,7 +42,7 @@ _CACHE_SOURCES = (
     "model/*.py",
     "alignment/*.py",
     "aggregation/*.py",
-    "protocol/gate_config.py",
+    *(f"protocol/{name}.py" for name in ("audit_policy", "gate_config", "model_config", "pool_config")),
     *(f"simulation/{name}.py" for name in ("calibration", "federation", "genesis", "public_data", "warehouse")),
 )
 
@@ -56,7 +54,7 @@ class _Request(NamedTuple):
     recipe: Recipe
     seed: int
     public: PublicData | None
-    progress: ProgressCallback
+    progress: StageCallback
     thread_count: int
 
 
@@ -66,7 +64,7 @@ def get_cache_directory() -> Path:
 
 
 def pretrain_genesis(
-    model: ModelConfig, episodes: Episodes, seed: int, thread_count: int, progress: ProgressCallback
+    model: ModelConfig, episodes: Episodes, seed: int, thread_count: int, progress: StageCallback
 ) -> NDArray[np.int32]:
     """Train from random weights with the default recipe, for as many steps as the budget allows."""
     step_count = min(_MAX_PRETRAINING_STEPS, _PRETRAINING_BUDGET // get_parameter_count(model))
@@ -143,7 +141,7 @@ def create_pool_definition(
     round_policy: RoundPolicy,
     seed: int,
     public: PublicData | None = None,
-    progress: ProgressCallback | None = None,
+    progress: StageCallback | None = None,
     *,
     thread_count: int | None = None,
     cache_directory: Path | None = None,

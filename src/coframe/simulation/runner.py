@@ -41,8 +41,6 @@ from coframe.simulation.workload import Workload
 from coframe.site.credentials import load_credentials
 from coframe.site.transport import ClientOptions, PoolClient
 
-__all__ = ["SimulationOptions", "finish_simulation", "open_simulation", "run_shard", "run_simulation"]
-
 POOL_DIRECTORY_NAME = "pool"
 START_TIMEOUT_S = 180.0
 READ_TIMEOUT_S = 60.0

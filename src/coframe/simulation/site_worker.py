@@ -21,7 +21,6 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.protocol.api import RoundOutcome
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, RefusalError
-from coframe.protocol.pool_config import PoolConfig
 from coframe.simulation.barrier import BarrierClient, derive_barrier_token
 from coframe.simulation.behaviors import CopyingSite, SimulatedSite, create_site
 from coframe.simulation.contributors import create_contributor, generate_site_episodes, select_canaries
@@ -82,7 +81,7 @@ class SiteWorker:
             link = Link(profile.uplink_mbit_s, profile.downlink_mbit_s, profile.round_trip_ms)
             observer = self._recorder.create_observer(profile.name)
             options = SiteOptions(ClientOptions(None, link=link, observer=observer, monitor=monitor), cache, executor)
-            client = await asyncio.to_thread(self._create_client, profile, administrator, config, assets, options)
+            client = await asyncio.to_thread(self._create_client, profile, administrator, assets, options)
             self._sites[profile.index] = create_site(profile, await stack.enter_async_context(client))
             self._barrier.add(Stage.CREATED)
         for site in self._sites.values():
@@ -90,12 +89,7 @@ class SiteWorker:
                 self._sites[site.profile.original_index].copiers.append(site)
 
     def _create_client(
-        self,
-        profile: SiteProfile,
-        administrator: Credentials,
-        config: PoolConfig,
-        assets: PoolAssets,
-        options: SiteOptions,
+        self, profile: SiteProfile, administrator: Credentials, assets: PoolAssets, options: SiteOptions
     ) -> SiteClient:
         episodes = generate_site_episodes(profile, assets)
         self._recorder.record_event(CanaryDeclared(time_s=0, client=profile.name, patterns=select_canaries(episodes)))

@@ -76,6 +76,9 @@ class Action(StrEnum):
     CORRUPT_BLOB = "corrupt_blob"
 
 
+DATA_LOSS_ACTIONS = frozenset((Action.WIPE_DISK, Action.RESTORE_OLD_DISK, Action.CORRUPT_BLOB))
+
+
 class Trigger(StrEnum):
     UPLOAD_FRACTION = "upload_fraction"
     ANSWER_FRACTION = "answer_fraction"
@@ -229,8 +232,7 @@ class Workload(Table, frozen=True, kw_only=True):
                 raise ValueError(f"fault[{index}].target is {fault.target}, expected 0 to {self.pool.node_count - 1}")
             if self.pool.node_count == 1 and (fault.target == "follower" or fault.action is Action.PARTITION):
                 raise ValueError(f"fault[{index}] needs a second node, but node_count is 1")
-            is_data_loss = fault.action in (Action.WIPE_DISK, Action.RESTORE_OLD_DISK, Action.CORRUPT_BLOB)
-            if is_data_loss and (fault.target == "all" or self.pool.node_count == 1):
+            if fault.action in DATA_LOSS_ACTIONS and (fault.target == "all" or self.pool.node_count == 1):
                 raise ValueError(f"fault[{index}] applies {fault.action} to every node; expected a minority of nodes")
 
 

@@ -1,5 +1,6 @@
 """The computation behind one submission. Every method blocks, and ``SiteClient`` calls it in a thread."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
@@ -49,6 +50,7 @@ class Contributor:
         self.source = source
         self.frame = frame
         self.thread_count = thread_count
+        self.train_and_commit: Callable[..., TrainedDelta] = train_and_commit
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
         frame, start_weights = IDENTITY, job.base_weights
@@ -64,7 +66,7 @@ class Contributor:
 
     def train_delta(self, job: TrainingJob, start_weights: NDArray[np.int32]) -> TrainedDelta:
         config = job.config
-        return train_and_commit(
+        return self.train_and_commit(
             config.model,
             config.recipe,
             config.audit,

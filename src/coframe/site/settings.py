@@ -1,7 +1,6 @@
 """``site.toml``: what an operator chooses for one site. ``docs/site.md`` describes each key."""
 
 import json
-import os
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -37,8 +36,8 @@ def load_settings(directory: Path) -> SiteSettings:
     settings = load_config(path, SiteSettings) if path.exists() else SiteSettings()
     return replace(
         settings,
-        data=settings.data and directory / os.path.expanduser(settings.data),
-        export_path=settings.export_path and directory / os.path.expanduser(settings.export_path),
+        data=settings.data and directory / settings.data,
+        export_path=settings.export_path and directory / settings.export_path,
     )
 
 

@@ -24,8 +24,7 @@ def align_to_site_frame(
 ) -> Alignment:
     """Return the rotation that brings the latents of ``weights`` closest to the site's anchor.
 
-    The first call for ``directory`` makes ``weights`` the anchor. The anchor keeps its own copy of the probes, so it
-    stays valid if the pool replaces them.
+    The first call for ``directory`` makes ``weights`` the anchor. The anchor keeps its own copy of the probes.
     """
     path, layers = directory / ANCHOR_FILE_NAME, split_layers(model, weights)
     if not path.exists():

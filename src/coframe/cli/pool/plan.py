@@ -17,7 +17,7 @@ from coframe.protocol.encoding import Count, Message, PositiveCount
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.simulation.calibration import ProgressCallback
+from coframe.simulation.calibration import StageCallback
 from coframe.simulation.genesis import create_pool_definition
 from coframe.simulation.public_data import PublicData
 from coframe.site.logs import LogOptions, open_logs, read_public_data
@@ -73,7 +73,7 @@ def load_plan(path: Path | None, overrides: dict[str, Any]) -> PoolPlan:
     return replace(plan, public_logs=path.parent / plan.public_logs) if path and plan.public_logs else plan
 
 
-def build_definition(plan: PoolPlan, progress: ProgressCallback) -> PoolDefinition:
+def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
     model = plan.model or MODEL_PRESETS[plan.preset]
     # Validates every table before the slow part starts.
     no_assets = describe_blob(BlobKind.RECORD, 0, b"")

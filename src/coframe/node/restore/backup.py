@@ -5,16 +5,10 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
-from coframe.node.bundle import (
-    BLOB_DIRECTORY_NAME,
-    DOWNLOAD_CONCURRENCY,
-    PoolHistory,
-    ProgressCallback,
-    fetch_history,
-    get_blob_path,
-    map_concurrently,
-)
+from coframe.node.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.node.history_checks import check_chain, locate_errors
+from coframe.node.pool_history import PoolHistory, ProgressCallback, fetch_history
+from coframe.node.tasks import map_concurrently
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
@@ -107,7 +101,7 @@ def _read_verified_blob(directory: Path, blob: BlobRef) -> bytes:
 def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: bool) -> int:
     """Return how many rounds an earlier backup in ``directory`` has completed."""
     if not (directory / MANIFEST_NAME).exists():
-        if directory.exists() and any(path.name != BLOB_DIRECTORY_NAME for path in directory.glob("[!.]*")):
+        if has_unrelated_files(directory):
             raise CoframeError(f"{directory} is neither empty nor a backup; choose another directory")
         return 0
     previous = Backup(directory).manifest

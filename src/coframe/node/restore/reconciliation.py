@@ -9,7 +9,6 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from coframe.node.bundle import map_concurrently
 from coframe.node.ledger import (
     READ_ONLY_KEY,
     RESULT_PREFIX,
@@ -22,6 +21,7 @@ from coframe.node.ledger import (
 )
 from coframe.node.records import Records
 from coframe.node.runtime import NodeRuntime
+from coframe.node.tasks import map_concurrently
 from coframe.protocol.blobs import BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
@@ -93,10 +93,8 @@ class Reconciliation:
                     if (revision.number, revision.parent_hash) != (head.number + 1, hash_message(head)):
                         message = f"revision {revision.number} is not the child of the head, revision {head.number}"
                         raise RefusalError(Reason.CONFLICT, message)
-                    head, puts[format_numbered_key(REVISION_PREFIX, revision.number)] = (
-                        revision,
-                        encode_message(revision),
-                    )
+                    head = revision
+                    puts[format_numbered_key(REVISION_PREFIX, revision.number)] = encode_message(revision)
             if not puts or await self._swap_state(state, replace(state, head=head), puts):
                 return
 

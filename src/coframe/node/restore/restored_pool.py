@@ -7,7 +7,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.node import ledger
-from coframe.node.bundle import ProgressCallback
 from coframe.node.initial_records import InitialRecords
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.pool_directory import (
@@ -18,6 +17,7 @@ from coframe.node.pool_directory import (
     load_authorities,
     write_node_directory,
 )
+from coframe.node.pool_history import ProgressCallback
 from coframe.node.restore.backup import Backup
 from coframe.node.restore.reconciliation import RESTORE_KEY, RestoreState
 from coframe.node.settings import read_settings

@@ -1,0 +1,46 @@
+"""A pool's signed revisions and round results, which bundles, backups and replay start from."""
+
+from collections.abc import Callable
+
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import Digest, Message
+from coframe.protocol.errors import CoframeError, Reason, UnavailableError
+from coframe.protocol.rounds import Revision, RoundResult
+from coframe.protocol.signatures import Signed
+from coframe.site.transport import PoolClient
+
+ProgressCallback = Callable[[int, int], None]
+"""Receives the completed and the total number of rounds, blobs or deltas."""
+
+
+class PoolHistory(Message, frozen=True):
+    """The results of consecutive rounds, and every revision from the genesis to the head after the last of them."""
+
+    pool: Digest
+    revisions: tuple[Signed[Revision], ...]
+    results: tuple[Signed[RoundResult], ...]
+
+
+def list_genesis_blobs(history: PoolHistory) -> list[BlobRef]:
+    genesis = history.revisions[0].message
+    return [genesis.config, genesis.weights]
+
+
+def is_round_lost(result: RoundResult) -> bool:
+    """Return whether the round ran after the backup that the pool was restored from. Its report is a placeholder."""
+    return result.skip is not None and result.skip.reason == Reason.ROUND_LOST
+
+
+async def fetch_history(client: PoolClient, first_round: int = 1, last_round: int | None = None) -> PoolHistory:
+    """Return the ended rounds from ``first_round`` to ``last_round``; None means the newest."""
+    if last_round is not None and last_round < first_round:
+        raise CoframeError(f"the last round, {last_round}, is before the first round, {first_round}")
+    results = await client.list_results(first_round, None if last_round is None else last_round - first_round + 1)
+    required_round = last_round or (first_round if first_round > 1 else 0)
+    if (results[-1].message.round_number if results else 0) < required_round:
+        raise CoframeError(f"round {required_round} has not ended")
+    revision_count = 1 + (results[-1].message.head_revision if results else 0)
+    revisions = await client.list_revisions(0, revision_count)
+    if len(revisions) < revision_count:
+        raise UnavailableError(f"the node has {len(revisions)} revisions, expected {revision_count}")
+    return PoolHistory(client.credentials.identity.public_key, tuple(revisions), tuple(results))
