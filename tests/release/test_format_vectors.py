@@ -31,6 +31,7 @@ from coframe.simulation.summary import Summary, write_summary
 from coframe.simulation.workload import Action, RunSpec, Workload
 from coframe.site import evidence
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
+from coframe.site.invitations import load_invitation, save_invitations
 from coframe.site.logs import LogOptions
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.state import History, HistoryEntry, SiteState, SiteStore, read_history, read_state
@@ -153,6 +154,15 @@ def test_site_copies_of_the_pool_records(tmp_path: Path) -> None:
     assert (tmp_path / "roster.json").read_bytes() == read_vector("messages", "Roster")
 
 
+def test_invitation_file(tmp_path: Path) -> None:
+    path, invitation = tmp_path / "north.json", MESSAGES["credentials", "invitation.json"]
+    path.touch(0o644)
+    save_invitations(tmp_path, {path.name: invitation})
+    assert json.loads(path.read_bytes()) == json.loads(read_vector("credentials", "invitation.json"))
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert load_invitation(path) == invitation
+
+
 def test_backup_manifest(tmp_path: Path) -> None:
     path, vector = tmp_path / "backup.json", read_vector("backup", "backup.json")
     path.write_bytes(vector)
@@ -214,7 +224,7 @@ def test_read_token() -> None:
 
 
 def test_partial_sum_stripe() -> None:
-    values, stripe, partial_sum = np.arange(-150, 150, dtype=np.int32), Stripe(0, 300), PartialSum(300, 1)
+    values, stripe, partial_sum = np.arange(-150, 150, dtype=np.int32), Stripe(0, 300), PartialSum(300)
     add_contribution(Contribution([values], factor=2, shift=1, checksum_key=0), partial_sum)
     export = bytes(partial_sum.export_stripe(stripe))
     description = f"{len(export)} bytes, first {export[:32].hex()}, BLAKE3 {hash_bytes(export)}"

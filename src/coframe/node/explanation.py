@@ -9,8 +9,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from coframe.model.formats import MASTER_BITS
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Ratios
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, Submission
 from coframe.protocol.status import RoundSummary
 
@@ -132,7 +131,7 @@ def _convert_submission(submission: Submission) -> Contribution:
         contribution,
         rotation_degrees=measured.rotation_degrees,
         residual=measured.residual / Q16_ONE,
-        norm=measured.norm / (1 << MASTER_BITS),
+        norm=measured.norm / Q24_ONE,
         growth=measured.growth / Q16_ONE,
         weight=measured.weight / FULL_WEIGHT,
         one_step_increase=None if measured.one_step_increase is None else measured.one_step_increase / Q16_ONE,

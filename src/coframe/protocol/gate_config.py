@@ -8,6 +8,7 @@ import msgspec
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message, PositiveCount
 
 Q16_ONE = 1 << 16
+Q24_ONE = 1 << 24
 FULL_WEIGHT = 256
 
 SignedQ16 = Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]

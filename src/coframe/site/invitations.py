@@ -1,5 +1,6 @@
 """The file that ``pool enroll`` writes and ``site join`` redeems."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -9,7 +10,12 @@ from coframe.protocol.config_files import MAX_CONFIG_BYTES, ConfigError, read_te
 from coframe.protocol.encoding import Digest, Message, decode_message, encode_message
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import MemberName, PoolIdentity, Role
-from coframe.storage.files import write_file_atomically
+from coframe.storage.files import (
+    PRIVATE_DIRECTORY_MODE,
+    PRIVATE_FILE_MODE,
+    create_directory,
+    write_files,
+)
 
 
 class Invitation(Message, frozen=True):
@@ -20,8 +26,11 @@ class Invitation(Message, frozen=True):
     version: Literal[1] = 1
 
 
-def save_invitation(path: Path, invitation: Invitation) -> None:
-    write_file_atomically(path, msgspec.json.format(encode_message(invitation)) + b"\n", 0o600)
+def save_invitations(directory: Path, invitations: Mapping[str, Invitation]) -> None:
+    """Durably write each invitation to an owner-only file, whose name is its key."""
+    contents = {name: msgspec.json.format(encode_message(item)) + b"\n" for name, item in invitations.items()}
+    create_directory(directory, PRIVATE_DIRECTORY_MODE)
+    write_files(directory, contents, PRIVATE_FILE_MODE)
 
 
 def load_invitation(path: Path) -> Invitation:

@@ -2,6 +2,8 @@
 
 import os
 import secrets
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -10,13 +12,18 @@ from coframe.protocol.errors import IntegrityError, RefusalError
 
 PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
+FSYNC_THREAD_COUNT = 16  # Concurrent fsyncs share one commit of the file system's journal.
 
 T = TypeVar("T")
 
 
 def fsync_directory(directory: Path) -> None:
     """Make the creations, renames and deletions of the entries of ``directory`` durable."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    _fsync_path(directory, os.O_DIRECTORY)
+
+
+def _fsync_path(path: Path, flags: int = 0) -> None:
+    descriptor = os.open(path, os.O_RDONLY | flags)
     try:
         os.fsync(descriptor)
     finally:
@@ -48,6 +55,17 @@ def write_file_atomically(path: Path, data: Bytes, mode: int = 0o666) -> None:
         temporary_path.unlink(missing_ok=True)
         raise
     fsync_directory(path.parent)
+
+
+def write_files(directory: Path, contents: Mapping[str, Bytes], mode: int) -> None:
+    """Durably write many small files, by name. After a crash, any of them may be missing or torn."""
+    for name, data in contents.items():
+        (directory / name).unlink(missing_ok=True)  # An existing file would keep its permissions.
+        with open(os.open(directory / name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+            file.write(data)
+    with ThreadPoolExecutor(FSYNC_THREAD_COUNT) as executor:
+        list(executor.map(_fsync_path, (directory / name for name in contents)))
+    fsync_directory(directory)
 
 
 def read_message_file(path: Path, message_type: type[T]) -> T:

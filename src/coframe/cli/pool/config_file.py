@@ -7,11 +7,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from coframe.model.formats import MASTER_BITS
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.config_files import ConfigError, convert_config
 from coframe.protocol.encoding import MAX_INTEGER
-from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.gate_config import Q16_ONE, Q24_ONE
 from coframe.protocol.pool_config import PoolConfig
 
 
@@ -30,11 +29,11 @@ SETTINGS: dict[str, dict[str, Setting]] = {
     },
     "recipe": {
         "local_steps": Setting(("recipe", "local_steps")),
-        "step_size": Setting(("recipe", "step_size"), 1 << MASTER_BITS),
+        "step_size": Setting(("recipe", "step_size"), Q24_ONE),
     },
     "gates": {
         "residual_limit": Setting(("gates", "residual_limit"), Q16_ONE),
-        "clip_norm": Setting(("gates", "clip_norm"), 1 << MASTER_BITS),
+        "clip_norm": Setting(("gates", "clip_norm"), Q24_ONE),
         **{
             f"{gate}_{limit}": Setting(("gates", gate, limit), Q16_ONE)
             for gate in ("one_step", "five_step", "growth", "shrinkage")

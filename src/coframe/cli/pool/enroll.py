@@ -3,7 +3,6 @@
 import re
 import secrets
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
@@ -16,11 +15,8 @@ from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, Role
-from coframe.site.invitations import Invitation, save_invitation
+from coframe.site.invitations import Invitation, save_invitations
 from coframe.site.transport import PoolClient
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE
-
-WRITER_THREAD_COUNT = 16  # Concurrent fsyncs share one commit of the file system's journal.
 
 
 class Enrollment(Struct, frozen=True):
@@ -73,7 +69,7 @@ async def _enroll_entries(
         _check_entry(entry, existing.get(entry.name.casefold()), is_reissue)
 
     changes: list[Member] = []
-    invitations: dict[Path, Invitation] = {}
+    invitations: dict[str, Invitation] = {}
     enrollments: list[Enrollment] = []
     for entry in entries:
         previous, path, invitation_hash = existing.get(entry.name.casefold()), None, None
@@ -84,16 +80,14 @@ async def _enroll_entries(
             continue
         if entry.public_key is None:
             token, path = secrets.token_bytes(32), output_directory / _format_file_name(entry.name)
-            invitations[path] = Invitation(client.credentials.identity, entry.name, role, token.hex())
+            invitations[path.name] = Invitation(client.credentials.identity, entry.name, role, token.hex())
             invitation_hash = hash_bytes(token)
         reinstated_round = previous.reinstated_round if previous else 0
         changes.append(Member(entry.name, role, entry.public_key, invitation_hash, False, reinstated_round))
         outcome, invitation = ("invited", str(path)) if path else ("enrolled", None)
         enrollments.append(Enrollment(entry.name, role, outcome, invitation))
     if invitations:  # The files come first: a member whose token was lost could not join.
-        output_directory.mkdir(mode=PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
-        with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
-            list(executor.map(save_invitation, invitations.keys(), invitations.values()))
+        save_invitations(output_directory, invitations)
     if changes:
         await client.put_members(changes)
     return enrollments
