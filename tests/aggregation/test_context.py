@@ -82,6 +82,13 @@ def test_revision_is_independent_of_order_placement_and_stripes(context, submiss
     assert decode_message(encode_message(finished.metrics), RoundMetrics) == finished.metrics
 
 
+def test_revision_is_independent_of_the_parts_of_a_stripe(context, submissions, accepted, monkeypatch):
+    partial_sums = [sum_submissions(context, part) for part in (submissions[:1], submissions[1:])]
+    expected, _ = combine_sums(context, partial_sums, accepted)
+    monkeypatch.setattr("coframe.aggregation.partial_sum._PART_LENGTH", 768)
+    assert combine_sums(context, partial_sums, accepted, stripe_count=2)[0] == expected
+
+
 def test_single_delta_in_any_frame_gives_the_same_revision(context, submissions):
     """Expressing one trained model in another frame changes nothing but rounding."""
     model, frame = context.config.model, generate_frame(b"c")

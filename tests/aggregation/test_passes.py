@@ -1,5 +1,7 @@
 """The native passes against a NumPy statement of docs/formats/aggregation.md."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -13,7 +15,14 @@ from coframe.aggregation.partial_sum import (
     split_stripes,
 )
 from coframe.aggregation.threads import SEGMENT_LENGTH
-from coframe.aggregation.update import OuterStep, apply_update, encode_update, get_update_block_size, get_update_size
+from coframe.aggregation.update import (
+    OuterStep,
+    apply_and_measure_update,
+    apply_update,
+    encode_update,
+    get_update_block_size,
+    get_update_size,
+)
 from coframe.model.formats import MASTER_LIMIT
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError
@@ -39,11 +48,15 @@ def test_norm_is_exact_beyond_64_bits():
 
 
 def test_magnitude_of_the_most_negative_value():
-    assert _native.measure_values(np.array([5, -(2**31)], np.int32))[0] == 2**31
+    values = np.array([5, -(2**31)], np.int32)
+    assert _native.measure_values(values, values)[0] == 2**31
 
 
-def test_contribution_and_checksum_match_the_specification():
-    delta, factor, shift, key = generate_values(0, 2**23), 200 * 60_000, 28, 0xDEADBEEF
+@pytest.mark.parametrize("factor", [0, 1, 3001, 200 * 60_000, 2**24])
+@pytest.mark.parametrize("shift", [1, 24, 28, 33, 40])
+def test_contribution_and_checksum_match_the_specification(factor, shift):
+    delta, key = generate_values(0, 2**31 - 1) >> np.arange(COUNT, dtype=np.int32) % 31, 0xDEADBEEF
+    delta[:2] = -(2**31), 2**31 - 1
     expected = ((delta.astype(np.int64) * factor + (1 << shift - 1)) >> shift).clip(1 - 2**18, 2**18 - 1)
     mixed = (np.arange(COUNT, dtype=np.uint32) ^ np.uint32(key)) * np.uint32(0x9E3779B1)
     multipliers = (mixed ^ (mixed >> 15)) * np.uint32(0x85EBCA6B) | 1
@@ -105,6 +118,15 @@ def test_update_applies_in_place_by_slices():
     apply_update(base[:512], update[: 2 * size], out=base[:512])
     apply_update(base[512:], update[2 * size :], out=base[512:])
     assert np.array_equal(base, expected)
+
+
+@pytest.mark.parametrize(("bits", "limit"), [(4, 2**10), (4, 2**26), (8, 2**19), (9, 2**10)])
+def test_update_norm_is_exact_across_segments_and_threads(bits, limit):
+    sums = np.resize(generate_values(7, limit), SEGMENT_LENGTH + 300)
+    base, weights = np.zeros_like(sums), np.empty_like(sums)
+    norm = apply_and_measure_update(base, encode_update(sums, base, OuterStep(1 << 24, 0, bits)), weights, 2)
+    assert np.abs(weights - sums).max() <= limit / (2**bits - 2) + 2
+    assert norm == math.isqrt(sum(np.square(weights, dtype=np.int64).tolist()))
 
 
 def test_updated_weights_stay_in_range():

@@ -5,7 +5,7 @@ from coframe.protocol.encoding import Bytes
 
 _Values = NDArray[np.int32]
 
-def measure_values(values: _Values, weights: _Values = ..., /) -> tuple[int, int, int]:
+def measure_values(values: _Values, weights: _Values, /) -> tuple[int, int, int]:
     """Return the largest magnitude, the sum of squares, and the dot product with ``weights``.
 
     Both sums are exact if that magnitude is below 2**28.
@@ -19,6 +19,9 @@ def add_contribution(
 def compute_checksum(values: _Values, offset: int, key: int, /) -> int: ...
 def pack_sums(sums: _Values, output: Bytes, /) -> int:
     """Return the number of bytes written."""
+
+def measure_packed_sums(block_count: int, packed: Bytes, /) -> int:
+    """Return the size of the first ``block_count`` blocks, or -1 if they are malformed."""
 
 def add_packed_sums(sums: _Values, packed: Bytes, /) -> int:
     """Return the number of bytes consumed, or -1 if ``packed`` is malformed."""

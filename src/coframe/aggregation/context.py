@@ -20,7 +20,8 @@ from coframe.aggregation.partial_sum import (
     PartialSum,
     Stripe,
     add_contribution,
-    add_exports,
+    add_packed_sums,
+    split_export,
     split_stripes,
 )
 from coframe.aggregation.payload import Payload, parse_payload
@@ -48,7 +49,7 @@ from coframe.protocol.rounds import (
     hash_accepted_commitments,
 )
 
-_PUBLICATION_THREAD_COUNT = 4  # Every site waits for the revision, and the evaluator threads are idle by then.
+_PUBLICATION_THREAD_COUNT = 8  # Every site waits for the revision, and the evaluator threads are idle by then.
 _MIN_THREADED_WEIGHTS = 1 << 20
 _TYPICAL_WEIGHT = 160  # Of an honest delta.
 _FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and both factors of the outer step.
@@ -194,10 +195,19 @@ class RoundContext:
         self, stripe: Stripe, exported_buffers: Iterable[Bytes], accepted: Sequence[Decided]
     ) -> tuple[memoryview, int]:
         """Return the part of the update blob for ``stripe``, and the checksum of the total of the exports."""
-        sums = add_exports(stripe, exported_buffers)
-        step = self.compute_outer_step(_sum_weights(accepted))
-        update = encode_update(sums, self.base_weights[stripe.start : stripe.end], step)
-        return update, _native.compute_checksum(sums, stripe.start, self._checksum_key)
+        parts, step = stripe.split_parts(), self.compute_outer_step(_sum_weights(accepted))
+        exports = [split_export(stripe, export, parts) for export in exported_buffers]
+
+        def combine_part(index: int) -> tuple[memoryview, int]:
+            start, end = parts[index]
+            sums = add_packed_sums(parts[index], [export[index] for export in exports])
+            checksum = _native.compute_checksum(sums, start, self._checksum_key)
+            return encode_update(sums, self.base_weights[start:end], step), checksum
+
+        updates, checksums = zip(
+            *map_in_threads(combine_part, range(len(parts)), _PUBLICATION_THREAD_COUNT), strict=True
+        )
+        return memoryview(b"".join(updates)), sum(checksums) % CHECKSUM_MODULUS
 
     def finish_revision(
         self,
@@ -226,7 +236,9 @@ class RoundContext:
                 f"the partial sums have checksum {actual}, expected {expected} from {len(accepted)} accepted verdicts"
             )
         weights = np.empty(len(self.base_weights), np.int32) if out is None else out
-        return AppliedRevision(weights, apply_and_measure_update(self.base_weights, update, weights))
+        return AppliedRevision(
+            weights, apply_and_measure_update(self.base_weights, update, weights, _PUBLICATION_THREAD_COUNT)
+        )
 
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""

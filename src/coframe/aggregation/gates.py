@@ -82,7 +82,7 @@ class Gates:
         self._model, self._limits, self._probes, self._seed = config.model, config.gates, assets.probes, seed
         self._delta_limits = get_displacement_limits(config.model, config.recipe)[:, -1].clip(max=2 * MASTER_LIMIT)
         self._base_weights, self._base_layers = base_weights, split_layers(config.model, base_weights)
-        _, self._base_squared_norm, _ = _native.measure_values(base_weights)
+        self._base_squared_norm = _measure_delta(base_weights, base_weights).squared_norm
         self._sample = draw_validation_sample(
             assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
         )
@@ -91,7 +91,7 @@ class Gates:
 
     def compute_start_layers(self, payload: Payload) -> Layers:
         """Return the base weights in the payload's frame. Raises ``RefusalError`` if an entry is too large to fold."""
-        magnitude, _, _ = _native.measure_values(payload.frame)
+        magnitude = int(np.abs(payload.frame, dtype=np.int64).max())
         if magnitude > FRAME_ENTRY_LIMIT:
             message = f"the starting frame has an entry of magnitude {magnitude}, limit {FRAME_ENTRY_LIMIT} (Q24)"
             raise RefusalError(Reason.INVALID_FRAME, message)

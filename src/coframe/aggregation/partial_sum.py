@@ -19,6 +19,7 @@ from coframe.protocol.errors import IntegrityError
 MAX_CONTRIBUTION_COUNT = 1 << 13
 CHECKSUM_MODULUS = 1 << 32
 _EXPORT_HEADER = struct.Struct("<4sIQQ")  # Magic, version, start, end.
+_PART_LENGTH = 1 << 19
 _NO_SUMS = np.empty(0, np.int32)
 
 
@@ -27,6 +28,11 @@ class Stripe(NamedTuple):
 
     start: int
     end: int
+
+    def split_parts(self) -> list["Stripe"]:
+        """Return at least one part, each small enough for its sums to stay in the cache."""
+        bounds = [self.start, *range(self.start + _PART_LENGTH, self.end, _PART_LENGTH), self.end]
+        return [Stripe(start, end) for start, end in pairwise(bounds)]
 
 
 class Contribution(NamedTuple):
@@ -89,12 +95,27 @@ def add_contribution(contribution: Contribution, partial_sum: PartialSum | None,
     return sum(map_in_threads(add_segment, split_segments(contribution.layers), thread_count)) % CHECKSUM_MODULUS
 
 
-def add_exports(stripe: Stripe, exports: Iterable[Bytes]) -> NDArray[np.int32]:
-    """Return the total of the ``export_stripe`` results in ``exports``, padded with zeros to whole blocks."""
-    sums = np.zeros(get_block_count(stripe.end - stripe.start) * BLOCK_LENGTH, np.int32)
-    for export in exports:
-        data = memoryview(export)
-        header, blocks = data[: _EXPORT_HEADER.size], data[_EXPORT_HEADER.size :]
-        if header != _encode_export_header(stripe) or _native.add_packed_sums(sums, blocks) != len(blocks):
-            raise IntegrityError(f"an exported partial sum of {len(data)} bytes is not a valid encoding of {stripe}")
+def split_export(stripe: Stripe, export: Bytes, parts: Sequence[Stripe]) -> list[memoryview]:
+    """Return the packed sums of each of ``parts``, which partition ``stripe``, from an ``export_stripe`` result."""
+    data, bounds = memoryview(export), [_EXPORT_HEADER.size]
+    is_valid = data[: _EXPORT_HEADER.size] == _encode_export_header(stripe)
+    for part in parts:
+        size = _native.measure_packed_sums(get_block_count(part.end - part.start), data[bounds[-1] :])
+        is_valid &= size >= 0
+        bounds.append(bounds[-1] + size)
+    if not is_valid or bounds[-1] != len(data):
+        raise IntegrityError(f"an exported partial sum of {len(data)} bytes is not a valid encoding of {stripe}")
+    return [data[start:end] for start, end in pairwise(bounds)]
+
+
+def add_packed_sums(part: Stripe, packed_sums: Iterable[Bytes]) -> NDArray[np.int32]:
+    """Return the total of the ``split_export`` results for ``part``, padded with zeros to whole blocks."""
+    sums = np.zeros(get_block_count(part.end - part.start) * BLOCK_LENGTH, np.int32)
+    for packed in packed_sums:
+        _native.add_packed_sums(sums, packed)
     return sums
+
+
+def add_exports(stripe: Stripe, exports: Iterable[Bytes]) -> NDArray[np.int32]:
+    """Return the total of the ``export_stripe`` results in ``exports``, as one part."""
+    return add_packed_sums(stripe, [split_export(stripe, export, [stripe])[0] for export in exports])

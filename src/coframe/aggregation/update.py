@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation import _native
+from coframe.aggregation.threads import SEGMENT_LENGTH, map_in_threads
 from coframe.model.formats import MASTER_LIMIT
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
@@ -63,10 +64,19 @@ def halve_update(update: Bytes, weight_count: int) -> memoryview:
     return halved.data
 
 
-def apply_and_measure_update(base_weights: NDArray[np.int32], update: Bytes, out: NDArray[np.int32]) -> int:
+def apply_and_measure_update(
+    base_weights: NDArray[np.int32], update: Bytes, out: NDArray[np.int32], thread_count: int = 1
+) -> int:
     """Write the updated weights to ``out``, which may be ``base_weights``. Return the Q24 norm of the update."""
-    bits = _find_update_bits(len(base_weights), memoryview(update).nbytes)
-    return math.isqrt(_native.apply_update(base_weights, update, bits, MASTER_LIMIT, out))
+    blocks = memoryview(update).cast("B")
+    bits = _find_update_bits(len(base_weights), len(blocks))
+
+    def apply_segment(start: int) -> int:
+        end = start + SEGMENT_LENGTH
+        segment_blocks = blocks[get_update_size(start, bits) : get_update_size(end, bits)]
+        return _native.apply_update(base_weights[start:end], segment_blocks, bits, MASTER_LIMIT, out[start:end])
+
+    return math.isqrt(sum(map_in_threads(apply_segment, range(0, len(base_weights), SEGMENT_LENGTH), thread_count)))
 
 
 def apply_update(

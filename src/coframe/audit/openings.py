@@ -42,6 +42,7 @@ class Openings:
             self._add_jobs(keys, (source, item_size, tensor.width, tensor.row_count), tensor.get_units(keys), outputs)
             self._add_jobs(keys, (_BLINDING_SOURCE, 4, 1, 1), keys & LEAF_MASK, outputs + tensor.row_count)
         self.strips: dict[str, Int16Array] = {}
+        self.start_strips: dict[str, Int16Array] = {}  # The same units before step 0, if the trace has read them.
         for source, matmul in enumerate(matmuls, _FIRST_TENSOR_SOURCE + len(tensors)):
             keys, pair_count = plan.strip_keys[matmul.name], matmul.strip_word_count
             pairs, outputs = self._allocate_rows(len(keys), pair_count)

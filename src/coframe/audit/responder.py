@@ -191,7 +191,9 @@ class Responder:
     def _pack_strips(self) -> Iterator[bytes]:
         for name, matmul in self.layout.matmuls.items():
             strips = self.openings.strips[name]
-            if matmul.layer is not None:
+            if name in self.openings.start_strips:
+                strips = strips - self.openings.start_strips[name]
+            elif matmul.layer is not None:
                 units = matmul.get_units(self.plan.strip_keys[name])
                 strips = strips - matmul.select_strips(self.run.start_layers[matmul.layer], units, np.int16)
             yield pack_rows(strips)

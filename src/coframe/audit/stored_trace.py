@@ -85,6 +85,7 @@ class _StripReplayer:
         self._weights = self._pad_strips(matmul.select_strips(start_layers[matmul.layer], self._units, np.int32))
         self._momentum = np.zeros(self._weights.shape, np.int32)
         self._step_sizes = step_sizes[matmul.layer].tolist()
+        openings.start_strips[matmul.name] = self._get_strips({}, self._strips.units)[:, : matmul.strip_length]
 
     def _pad_strips(self, strips: NDArray[Any]) -> NDArray[Any]:
         padding = self._operand.shape[1] - strips.shape[1]

@@ -11,8 +11,7 @@ from coframe.model.program import Instruction, Opcode, Program
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig
 
-SCALE_BITS = 16
-UNIT_SCALE = 1 << SCALE_BITS
+UNIT_SCALE = 1 << 16
 
 Weights = Int32Array | Sequence[Int32Array]
 """A flat parameter array or its six matrices."""

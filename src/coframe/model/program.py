@@ -24,17 +24,17 @@ class Opcode(IntEnum):
 
     COPY = 0  # target, source
     PACK = 1  # [target], source
-    MULTIPLY = 2  # product, left, [right]; an int16 product is requantized, with the parameter as its minimum
+    MULTIPLY = 2  # product, left, [right]
     MULTIPLY_TRANSPOSED = 3  # product, [left], [right]: left.T @ right
     EVALUATE = 4  # output, inputs..., each a single row; the postfix code of an expression
-    QUANTIZE = 5  # weights, delta or None, [forward strips], [backward strips] or None; the delta's Q16 scale
+    QUANTIZE = 5  # weights, [forward strips], [backward strips] or None
     UPDATE = 6  # weights, momentum, [inputs], [output gradients], step sizes, [forward] or None, [backward] or None
     APPLY_GRADIENTS = 7  # weights, momentum, gradients; the step size
     REPLAY = 8  # weights by step with the first column set, gradients by step, step sizes by step
     GATHER = 9  # target, source, the source row of each target row by step (modulo the source's row count)
     # outputs, inputs, scratch, weights or None, delta or None, [packed weights] or None; the outputs' minimum, the
-    # delta's Q16 scale. QUANTIZE and MULTIPLY in one pass. It writes the packed weights, or without weights reads them.
-    # The outputs may overwrite the inputs.
+    # delta's Q16 scale. It quantizes weights + scaled delta, multiplies and requantizes. It writes the packed weights,
+    # or reads them if weights is None. The outputs may overwrite the inputs.
     APPLY_LAYER = 10
 
 

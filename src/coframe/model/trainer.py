@@ -58,7 +58,7 @@ class Trainer:
     def refresh_strips(self) -> None:
         """Quantize `weights` into the forward and backward strips."""
         layers = enumerate(split_layers(self.model, self.weights))
-        instructions = [Instruction(Opcode.QUANTIZE, (layer, None, *self._get_panels(i))) for i, layer in layers]
+        instructions = [Instruction(Opcode.QUANTIZE, (layer, *self._get_panels(i))) for i, layer in layers]
         Program(instructions, self.thread_count).run()
 
     def run(self, transitions: TrainingExamples, observer: Observer | None = None) -> Int32Array:

@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -96,6 +97,10 @@ class WeightsFile:
         try:
             # Without allocated blocks, a store to the mapping raises SIGBUS when the disk is full.
             os.posix_fallocate(descriptor, 0, size)
-            self._buffer = memoryview(mmap.mmap(descriptor, size, mmap.MAP_SHARED | mmap.MAP_POPULATE))
+            mapping = mmap.mmap(descriptor, size)
+            # After each writeback, the first store to a page faults. Some kernels and file systems can use 2 MB pages.
+            with suppress(OSError):
+                mapping.madvise(mmap.MADV_HUGEPAGE)
+            self._buffer = memoryview(mapping)
         finally:
             os.close(descriptor)

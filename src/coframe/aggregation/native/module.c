@@ -22,8 +22,8 @@ static PyObject *build_integer(__int128 value) {
 static PyObject *call_measure_values(PyObject *module, PyObject *arguments) {
     BUFFER(values);
     BUFFER(weights);
-    if (!PyArg_ParseTuple(arguments, "y*|y*", &values, &weights)) return NULL;
-    REQUIRE(weights.buf == NULL || weights.len == values.len);
+    if (!PyArg_ParseTuple(arguments, "y*y*", &values, &weights)) return NULL;
+    REQUIRE(weights.len == values.len);
     Extent extent;
     WITHOUT_GIL(extent = measure_values(values.buf, weights.buf, values.len / 4));
     return Py_BuildValue("LNN", (long long)extent.max_magnitude, build_integer(extent.squared_norm),
@@ -36,7 +36,7 @@ static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {
     unsigned int offset, key, checksum;
     int factor, shift, sign;
     if (!PyArg_ParseTuple(arguments, "w*y*IiiIi", &sums, &delta, &offset, &factor, &shift, &key, &sign)) return NULL;
-    REQUIRE((sums.len == 0 || sums.len == delta.len) && shift >= 0 && shift < 63);
+    REQUIRE((sums.len == 0 || sums.len == delta.len) && factor >= 0 && factor <= 1 << 24 && shift >= 0 && shift <= 40);
     WITHOUT_GIL(checksum = add_contribution(sums.len ? sums.buf : NULL, delta.buf, delta.len / 4, offset, factor, shift, key, sign));
     return PyLong_FromUnsignedLong(checksum);
 }
@@ -57,6 +57,13 @@ static PyObject *call_pack_sums(PyObject *module, PyObject *arguments) {
     REQUIRE(sums.len % (4 * BLOCK_LENGTH) == 0 && output.len >= sums.len + block_count);
     WITHOUT_GIL(size = pack_sums(sums.buf, block_count, output.buf));
     return PyLong_FromSsize_t(size);
+}
+
+static PyObject *call_measure_packed_sums(PyObject *module, PyObject *arguments) {
+    BUFFER(input);
+    Py_ssize_t block_count;
+    if (!PyArg_ParseTuple(arguments, "ny*", &block_count, &input)) return NULL;
+    return PyLong_FromSsize_t(measure_packed_sums(block_count, input.buf, input.len));
 }
 
 static PyObject *call_add_packed_sums(PyObject *module, PyObject *arguments) {
@@ -101,6 +108,7 @@ static PyMethodDef methods[] = {
     {"add_contribution", call_add_contribution, METH_VARARGS, NULL},
     {"compute_checksum", call_compute_checksum, METH_VARARGS, NULL},
     {"pack_sums", call_pack_sums, METH_VARARGS, NULL},
+    {"measure_packed_sums", call_measure_packed_sums, METH_VARARGS, NULL},
     {"add_packed_sums", call_add_packed_sums, METH_VARARGS, NULL},
     {"encode_update", call_encode_update, METH_VARARGS, NULL},
     {"apply_update", call_apply_update, METH_VARARGS, NULL},

@@ -4,11 +4,24 @@
 
 #include "alignment/native/dispatch.h"
 
+enum { PREFETCH_LENGTH = 4 * BLOCK_LENGTH };
+
 static inline size_t get_block_length(size_t start, size_t count) {
     return count - start < BLOCK_LENGTH ? count - start : BLOCK_LENGTH;
 }
 
 static inline uint32_t get_magnitude(int32_t value) { return value < 0 ? -(uint32_t)value : (uint32_t)value; }
+
+static inline int32_t clamp_int32(int32_t value, int32_t minimum, int32_t maximum) {
+    value = value < minimum ? minimum : value;
+    return value > maximum ? maximum : value;
+}
+
+/* The low 32 bits of shift_right, for a shift below 63 and a magnitude below 2**62. AVX2 shifts only unsigned int64. */
+static inline int32_t shift_to_int32(int64_t value, int shift) {
+    uint64_t bias = (uint64_t)1 << 63;
+    return (uint32_t)((value + (bias + ((uint64_t)1 << shift >> 1))) >> shift) - (uint32_t)(bias >> shift);
+}
 
 static inline uint32_t find_max_magnitude(const int32_t *values, size_t count) {
     uint32_t maximum = 0;
@@ -26,6 +39,11 @@ static inline int64_t multiply_blocks(const int32_t *left, const int32_t *right,
     return sum;
 }
 
+/* The hardware prefetcher stops at each page, and cannot follow a loop that alternates with others on one block. */
+static inline __attribute__((always_inline)) void prefetch_later_block(const int32_t *block) {
+    for (int index = 0; index < BLOCK_LENGTH; index += 16) __builtin_prefetch(block + PREFETCH_LENGTH + index, 0, 2);
+}
+
 /* The multiplier is odd, so a change of any single value changes the checksum. */
 static inline uint32_t get_checksum_multiplier(uint32_t index, uint32_t key) {
     uint32_t mixed = (index ^ key) * 0x9E3779B1u;
@@ -36,10 +54,19 @@ CPU_CLONES Extent measure_values(const int32_t *values, const int32_t *weights, 
     Extent extent = {0, 0, 0};
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
         size_t length = get_block_length(start, count);
-        uint32_t maximum = find_max_magnitude(values + start, length);
+        uint32_t maximum = 0;
+        int64_t squared_norm = 0, dot_product = 0;
+        prefetch_later_block(values + start);
+        prefetch_later_block(weights + start);
+        for (size_t index = start; index < start + length; index++) {
+            uint32_t magnitude = get_magnitude(values[index]);
+            maximum = magnitude > maximum ? magnitude : maximum;
+            squared_norm += (int64_t)values[index] * values[index];
+            dot_product += (int64_t)values[index] * weights[index];
+        }
         if (maximum > extent.max_magnitude) extent.max_magnitude = maximum;
-        extent.squared_norm += (uint64_t)multiply_blocks(values + start, values + start, length);
-        if (weights) extent.dot_product += multiply_blocks(values + start, weights + start, length);
+        extent.squared_norm += (uint64_t)squared_norm;
+        extent.dot_product += dot_product;
     }
     return extent;
 }
@@ -52,12 +79,19 @@ CPU_CLONES uint32_t compute_checksum(const int32_t *values, size_t count, uint32
 
 CPU_CLONES uint32_t add_contribution(int32_t *restrict sums, const int32_t *restrict delta, size_t count, uint32_t offset,
                                      int32_t factor, int shift, uint32_t key, int32_t sign) {
+    /* Any larger magnitude gives the same clamped contribution, so every quotient fits 32 bits. */
+    int64_t saturating_value = factor ? ((int64_t)(CONTRIBUTION_LIMIT + 1) << shift) / factor + 1 : 0;
+    int32_t maximum = saturating_value > INT32_MAX ? INT32_MAX : saturating_value;
     uint32_t checksum = 0;
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
         size_t length = get_block_length(start, count);
         int32_t contribution[BLOCK_LENGTH];
-        for (size_t index = 0; index < length; index++)
-            contribution[index] = clamp_magnitude(shift_right((int64_t)delta[start + index] * factor, shift), CONTRIBUTION_LIMIT);
+        prefetch_later_block(delta + start);
+        if (sums) prefetch_later_block(sums + start);
+        for (size_t index = 0; index < length; index++) {
+            int32_t value = clamp_int32(delta[start + index], -maximum - 1, maximum);
+            contribution[index] = clamp_int32(shift_to_int32((int64_t)value * factor, shift), -CONTRIBUTION_LIMIT, CONTRIBUTION_LIMIT);
+        }
         for (size_t index = 0; index < length; index++) checksum += (uint32_t)contribution[index] * get_checksum_multiplier(offset++, key);
         if (sums)
             for (size_t index = 0; index < length; index++) sums[start + index] += sign * contribution[index];
@@ -78,12 +112,24 @@ CPU_CLONES size_t pack_sums(const int32_t *restrict sums, size_t block_count, ui
     return size;
 }
 
-CPU_CLONES ptrdiff_t add_packed_sums(int32_t *restrict sums, size_t block_count, const uint8_t *restrict input, size_t size) {
+ptrdiff_t measure_packed_sums(size_t block_count, const uint8_t *input, size_t size) {
     size_t offset = 0;
-    for (size_t block = 0; block < block_count; block++, sums += BLOCK_LENGTH) {
+    for (size_t block = 0; block < block_count; block++) {
         if (offset == size) return -1;
         size_t width = input[offset++];
         if (width > 4 || size - offset < width * BLOCK_LENGTH) return -1;
+        offset += width * BLOCK_LENGTH;
+    }
+    return offset;
+}
+
+CPU_CLONES ptrdiff_t add_packed_sums(int32_t *restrict sums, size_t block_count, const uint8_t *restrict input, size_t size) {
+    size_t offset = 0;
+    for (size_t block = 0; block < block_count; block++, sums += BLOCK_LENGTH) {
+        ptrdiff_t block_size = measure_packed_sums(1, input + offset, size - offset);
+        if (block_size < 0) return -1;
+        size_t width = block_size / BLOCK_LENGTH;
+        offset++;
         for (size_t plane = 0; plane < width; plane++, offset += BLOCK_LENGTH) {
             int32_t sign_bit = plane + 1 == width ? 0x80 : 0;
             for (int index = 0; index < BLOCK_LENGTH; index++)
@@ -112,8 +158,9 @@ static inline void pack_codes(const uint32_t *codes, int bits, uint8_t *output) 
     }
 }
 
-static inline void unpack_codes(const uint8_t *input, int bits, uint32_t *codes) {
+static inline __attribute__((always_inline)) void unpack_codes(const uint8_t *input, int bits, uint32_t *codes) {
     const Lanes *words = (const Lanes *)input;
+#pragma GCC unroll 32
     for (int row = 0; row < CODES_PER_LANE; row++) {
         int word = row * bits / 32, bit = row * bits % 32;
         Lanes code = words[word] >> bit;
@@ -135,30 +182,40 @@ CPU_CLONES void encode_update(const int32_t *restrict sums, const int32_t *restr
         }
         int32_t scale = (find_max_magnitude(values, BLOCK_LENGTH) + code_limit - 1) / code_limit;
         int64_t reciprocal = ((int64_t)1 << 44) / (scale ? scale : 1); /* Each product is at most code_limit * 2**44. */
-        for (int index = 0; index < BLOCK_LENGTH; index++) codes[index] = shift_right(values[index] * reciprocal, 44) + code_limit;
+        for (int index = 0; index < BLOCK_LENGTH; index++) codes[index] = shift_to_int32(values[index] * reciprocal, 44) + code_limit;
         memcpy(output, &scale, 4);
         pack_codes(codes, step.bits, output + 4);
     }
 }
 
-CPU_CLONES unsigned __int128 apply_update(const int32_t *base, const uint8_t *update, int32_t *weights, size_t count, int bits,
-                                          int32_t limit) {
+static inline __attribute__((always_inline)) unsigned __int128 apply_blocks(const int32_t *base, const uint8_t *update, int32_t *weights,
+                                                                            size_t count, int bits, int32_t limit) {
     int32_t code_limit = (1 << (bits - 1)) - 1;
     unsigned __int128 squared_norm = 0;
     for (size_t start = 0; start < count; start += BLOCK_LENGTH, update += get_update_block_size(bits)) {
         size_t length = get_block_length(start, count);
-        int32_t scale, values[BLOCK_LENGTH];
+        int32_t scale, values[BLOCK_LENGTH], code_norm = 0;
         uint32_t codes[BLOCK_LENGTH];
+        prefetch_later_block(base + start);
         memcpy(&scale, update, 4);
         unpack_codes(update + 4, bits, codes);
-        for (int index = 0; index < BLOCK_LENGTH; index++) values[index] = ((int32_t)codes[index] - code_limit) * scale;
-        squared_norm += (uint64_t)multiply_blocks(values, values, length);
-#pragma GCC ivdep /* weights is either base or disjoint from it. */
         for (size_t index = 0; index < length; index++) {
-            int32_t weight = base[start + index] + values[index];
-            weight = weight < -limit ? -limit : weight;
-            weights[start + index] = weight > limit ? limit : weight;
+            int32_t code = codes[index] - code_limit;
+            values[index] = code * scale;
+            code_norm += code * code;
         }
+        /* With few bits, code_norm fits 32 bits; and with a small scale, no value wraps. */
+        if (bits <= 8 && get_magnitude(scale) < 1u << (28 - bits)) squared_norm += (uint64_t)((int64_t)scale * scale * code_norm);
+        else squared_norm += (uint64_t)multiply_blocks(values, values, length);
+#pragma GCC ivdep /* weights is either base or disjoint from it. */
+        for (size_t index = 0; index < length; index++)
+            weights[start + index] = clamp_int32(base[start + index] + values[index], -limit, limit);
     }
     return squared_norm;
+}
+
+CPU_CLONES unsigned __int128 apply_update(const int32_t *base, const uint8_t *update, int32_t *weights, size_t count, int bits,
+                                          int32_t limit) {
+    /* The default width gets a copy with constant shifts. */
+    return bits == 4 ? apply_blocks(base, update, weights, count, 4, limit) : apply_blocks(base, update, weights, count, bits, limit);
 }

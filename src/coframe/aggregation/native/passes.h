@@ -21,15 +21,17 @@ typedef struct {
 static inline size_t get_block_count(size_t count) { return (count + BLOCK_LENGTH - 1) / BLOCK_LENGTH; }
 static inline size_t get_update_block_size(int bits) { return 4 + BLOCK_LENGTH / 8 * bits; }
 
-/* The dot product is with weights, which are below 2**27 in magnitude, or 0 if weights is NULL. */
+/* The dot product is with weights, which are below 2**27 in magnitude. */
 Extent measure_values(const int32_t *values, const int32_t *weights, size_t count);
-/* Add sign times the contribution of delta to sums, unless sums is NULL, and return its checksum. */
+/* Add sign times the contribution of delta to sums, unless sums is NULL, and return its checksum.
+ * factor is 0 to 2**24, and shift is 0 to 40. */
 uint32_t add_contribution(int32_t *sums, const int32_t *delta, size_t count, uint32_t offset, int32_t factor, int shift, uint32_t key,
                           int32_t sign);
 uint32_t compute_checksum(const int32_t *values, size_t count, uint32_t offset, uint32_t key);
 /* Return the size of the output, at most 1 + 4 * BLOCK_LENGTH bytes a block. */
 size_t pack_sums(const int32_t *sums, size_t block_count, uint8_t *output);
-/* Return the number of bytes consumed, or -1 if the input is malformed. */
+/* Both return the size of the first block_count blocks of input, or -1 if they are malformed. */
+ptrdiff_t measure_packed_sums(size_t block_count, const uint8_t *input, size_t size);
 ptrdiff_t add_packed_sums(int32_t *sums, size_t block_count, const uint8_t *input, size_t size);
 void encode_update(const int32_t *sums, const int32_t *base, size_t count, OuterStep step, uint8_t *output);
 /* Return the squared norm of the update. weights may be base. */

@@ -6,8 +6,8 @@
 
 enum { WIDTH = 64, CELL_COUNT = WIDTH * WIDTH, ROTATION_BITS = 24 };
 
-CPU_CLONES static void multiply(const int32_t *restrict left, const int32_t *restrict right, int64_t *restrict product,
-                                size_t row_count, size_t inner_count) {
+CPU_CLONES static void multiply_rows(const int32_t *restrict left, const int32_t *restrict right, int64_t *restrict product,
+                                     size_t row_count, size_t inner_count) {
     for (size_t row = 0; row < row_count; row++) {
         int64_t sums[WIDTH] = {0};
         for (size_t inner = 0; inner < inner_count; inner++) {
@@ -24,10 +24,10 @@ CPU_CLONES static void apply_newton_schulz_step(int32_t *estimate, int damping_s
     int64_t product[CELL_COUNT];
     for (int row = 0; row < WIDTH; row++)
         for (int column = 0; column < WIDTH; column++) operand[row * WIDTH + column] = estimate[column * WIDTH + row];
-    multiply(operand, estimate, product, WIDTH, WIDTH);
+    multiply_rows(operand, estimate, product, WIDTH, WIDTH);
     for (int index = 0; index < WIDTH; index++) product[index * (WIDTH + 1)] -= (int64_t)1 << 2 * ROTATION_BITS;
     for (int index = 0; index < CELL_COUNT; index++) operand[index] = shift_right(-product[index], ROTATION_BITS + damping_shift);
-    multiply(estimate, operand, product, WIDTH, WIDTH);
+    multiply_rows(estimate, operand, product, WIDTH, WIDTH);
     for (int index = 0; index < CELL_COUNT; index++) estimate[index] += shift_right(product[index], ROTATION_BITS);
 }
 
@@ -38,7 +38,7 @@ static PyObject *multiply_matrices(PyObject *module, PyObject *arguments) {
     int is_valid = right.len % (4 * WIDTH) == 0 && product.len % (8 * WIDTH) == 0 && (size_t)left.len == 4 * row_count * inner_count;
     if (is_valid) {
         Py_BEGIN_ALLOW_THREADS
-        multiply(left.buf, right.buf, product.buf, row_count, inner_count);
+        multiply_rows(left.buf, right.buf, product.buf, row_count, inner_count);
         Py_END_ALLOW_THREADS
     } else {
         PyErr_Format(PyExc_ValueError, "buffers of %zd, %zd and %zd bytes do not form a 64-column product", left.len, right.len, product.len);

@@ -39,16 +39,10 @@ TARGET static void pack_panel(const struct matrix *packed, const struct matrix *
     }
 }
 
-TARGET static inline void requantize_row(int16_t *restrict target, const int32_t *restrict sums, ptrdiff_t count,
-                                         int32_t minimum) {
-    for (ptrdiff_t column = 0; column < count; column++)
-        target[column] = (int16_t)requantize(sums[column], WEIGHT_BITS, minimum);
-}
-
-TARGET static void multiply_panel(const struct instruction *instruction, ptrdiff_t panel) {
-    const struct matrix *output = &instruction->operands[0], *left = output + 1, *right = output + 2;
+TARGET static void multiply_panel(const struct matrix *output, ptrdiff_t panel) {
+    const struct matrix *left = output + 1, *right = output + 2;
     ptrdiff_t start = panel * PANEL_WIDTH, count = get_minimum(PANEL_WIDTH, output->column_count - start);
-    int32_t sums[TILE_ROW_COUNT][PANEL_WIDTH] ALIGNED, minimum = instruction->parameters[0];
+    int32_t sums[TILE_ROW_COUNT][PANEL_WIDTH] ALIGNED;
     struct tile tile = {NULL, left->stride / 2, 1, get_pair_count(right), get_row16(right, panel), NULL, sums[0]};
     /* The first four tiles each prefetch a quarter of the next panel. */
     ptrdiff_t quarter = panel + 1 < right->row_count ? 0 : 4;
@@ -58,13 +52,8 @@ TARGET static void multiply_panel(const struct instruction *instruction, ptrdiff
                                     : (const char *)tile.panel;
         ptrdiff_t row_count = multiply_rows(&tile, output->row_count - row);
         for (ptrdiff_t index = 0; index < row_count; index++, row++) {
-            if (output->item_size == 2) {
-                requantize_row(get_row16(output, row) + start, sums[index], count, minimum);
-            } else if (count == PANEL_WIDTH) {
-                memcpy(get_row32(output, row) + start, sums[index], sizeof sums[index]);
-            } else {
-                memcpy(get_row32(output, row) + start, sums[index], count * sizeof(int32_t));
-            }
+            if (count == PANEL_WIDTH) memcpy(get_row32(output, row) + start, sums[index], sizeof sums[index]);
+            else memcpy(get_row32(output, row) + start, sums[index], count * sizeof(int32_t));
         }
     }
 }
@@ -112,32 +101,16 @@ static inline void prefetch_next_panel(const int32_t *row) {
         __builtin_prefetch(row + PANEL_WIDTH + column, 0, 2);
 }
 
-TARGET static inline void quantize_row(int16_t *restrict target, const int32_t *restrict weights,
-                                       const int32_t *restrict delta, int32_t scale) {
-    if (!delta)
-        for (int column = 0; column < PANEL_WIDTH; column++) target[column] = quantize_weight(weights[column]);
-    else
-        for (int column = 0; column < PANEL_WIDTH; column++)
-            target[column] = quantize_weight(add_scaled_delta(weights[column], delta[column], scale));
+TARGET static inline void quantize_row(int16_t *restrict target, const int32_t *restrict weights) {
+    for (int column = 0; column < PANEL_WIDTH; column++) target[column] = quantize_weight(weights[column]);
 }
 
-TARGET static void quantize_block(const struct instruction *instruction, ptrdiff_t block) {
-    const struct matrix *weights = &instruction->operands[0], *delta = weights + 1, *forward = weights + 2;
-    const struct matrix *backward = weights + 3;
+TARGET static void quantize_block(const struct matrix *weights, ptrdiff_t block) {
     ptrdiff_t first_row = block * PANEL_WIDTH, row_count = get_minimum(PANEL_WIDTH, weights->row_count - first_row);
     int16_t values[PANEL_WIDTH][PANEL_WIDTH] ALIGNED;
-    /* Without a transposed copy, one pair of rows at a time reads the inputs sequentially. */
-    ptrdiff_t group_size = backward->data ? row_count : 2;
-    for (ptrdiff_t group = 0; group < row_count; group += group_size) {
-        ptrdiff_t count = get_minimum(group_size, row_count - group);
-        struct matrix target = *forward;
-        target.data = (int16_t *)forward->data + group * PANEL_WIDTH;
-        for (ptrdiff_t start = 0; start < weights->column_count; start += PANEL_WIDTH) {
-            for (ptrdiff_t index = 0, row = first_row + group; index < count; index++, row++)
-                quantize_row(values[index], get_row32(weights, row) + start,
-                             delta->data ? get_row32(delta, row) + start : NULL, instruction->parameters[0]);
-            store_strips(values, count, &target, backward, block, start / PANEL_WIDTH);
-        }
+    for (ptrdiff_t start = 0; start < weights->column_count; start += PANEL_WIDTH) {
+        for (ptrdiff_t row = 0; row < row_count; row++) quantize_row(values[row], get_row32(weights, first_row + row) + start);
+        store_strips(values, row_count, weights + 1, weights + 2, block, start / PANEL_WIDTH);
     }
 }
 
@@ -172,7 +145,7 @@ TARGET static void update_block(const struct matrix *weights, ptrdiff_t step, pt
                 prefetch_next_panel(weight_row);
                 prefetch_next_panel(momentum_row);
                 apply_row(weight_row, momentum_row, sums[index], PANEL_WIDTH, step_size);
-                quantize_row(values[row], weight_row, NULL, 0);
+                quantize_row(values[row], weight_row);
             }
         }
         if (forward->data) store_strips(values, row_count, forward, forward + 1, block, start / PANEL_WIDTH);
@@ -239,11 +212,11 @@ TARGET void EXECUTE(const struct instruction *instruction, ptrdiff_t step, ptrdi
         case COPY: copy_row(output, item, item); break;
         case GATHER: copy_row(output, item, (uint32_t)get_row32(output + 2, step)[item] % output[1].row_count); break;
         case PACK: pack_panel(output, output + 1, item); break;
-        case MULTIPLY: multiply_panel(instruction, item); break;
+        case MULTIPLY: multiply_panel(output, item); break;
         case MULTIPLY_TRANSPOSED: multiply_transposed_block(output, item); break;
         case APPLY_LAYER: run_layer_item(instruction, item); break;
         case EVALUATE: evaluate_chunk(instruction, item); break;
-        case QUANTIZE: quantize_block(instruction, item); break;
+        case QUANTIZE: quantize_block(output, item); break;
         case UPDATE: update_block(output, step, item); break;
         case APPLY_GRADIENTS:
             apply_row(get_row32(output, item), get_row32(output + 1, item), get_row32(output + 2, item),

@@ -23,13 +23,22 @@ TARGET static void copy_input_block(const struct matrix *output, ptrdiff_t block
 #endif
 }
 
+TARGET static inline void quantize_scaled_row(int16_t *restrict target, const int32_t *restrict weights,
+                                              const int32_t *restrict delta, int32_t scale) {
+    for (int column = 0; column < PANEL_WIDTH; column++)
+        target[column] = quantize_weight(add_scaled_delta(weights[column], delta[column], scale));
+}
+
+/* Writes row_count weight rows of a panel, from first_row on, in the packed order. */
 TARGET static void quantize_pairs(int16_t *target, const struct instruction *instruction, ptrdiff_t first_row,
                                   ptrdiff_t row_count, ptrdiff_t panel) {
     const struct matrix *weights = &instruction->operands[3], *delta = weights + 1;
     int16_t values[2][PANEL_WIDTH] ALIGNED;
+    int32_t scale = instruction->parameters[1];
     for (ptrdiff_t index = 0, row = first_row; index < row_count; index++, row++) {
-        quantize_row(values[index % 2], get_row32(weights, row) + panel * PANEL_WIDTH,
-                     delta->data ? get_row32(delta, row) + panel * PANEL_WIDTH : NULL, instruction->parameters[1]);
+        const int32_t *source = get_row32(weights, row) + panel * PANEL_WIDTH;
+        if (!delta->data) quantize_row(values[index % 2], source);
+        else quantize_scaled_row(values[index % 2], source, get_row32(delta, row) + panel * PANEL_WIDTH, scale);
         if (index % 2 || index + 1 == row_count)
             interleave_rows(target + index / 2 * PAIR_ROW_LENGTH, values[0], index % 2 ? values[1] : ZERO_ROW, PANEL_WIDTH);
     }
@@ -90,8 +99,12 @@ TARGET static void apply_layer_panel(const struct instruction *instruction, ptrd
         if (weights->data) quantize_pairs(block, instruction, start, length, panel);
         add_block_products(sums, output, block, start, length, panel);
     }
-    for (ptrdiff_t row = 0; row < output->row_count; row++)
-        requantize_row(get_row16(output, row) + panel * PANEL_WIDTH, sums[row], PANEL_WIDTH, instruction->parameters[0]);
+    int32_t minimum = instruction->parameters[0];
+    for (ptrdiff_t row = 0; row < output->row_count; row++) {
+        int16_t *target = get_row16(output, row) + panel * PANEL_WIDTH;
+        for (int column = 0; column < PANEL_WIDTH; column++)
+            target[column] = (int16_t)requantize(sums[row][column], WEIGHT_BITS, minimum);
+    }
 }
 
 TARGET static void run_layer_item(const struct instruction *instruction, ptrdiff_t item) {

@@ -8,6 +8,7 @@
 
 #define MAXIMUM_THREAD_COUNT 64
 #define CLAIMS_PER_THREAD 16
+#define THREAD_STACK_SIZE (1 << 20) /* APPLY_LAYER needs 200 kB, and the default of musl is 128 kB. */
 /* Starting a thread takes about as long as a quarter of this many multiply-accumulates. */
 #define MINIMUM_THREAD_COST 32000000
 #define CAPSULE_NAME "coframe.model.program"
@@ -52,9 +53,13 @@ static void run_items(execute_function *execute, const struct instruction *instr
     ptrdiff_t claim_length = divide_up(end_item - first_item, CLAIMS_PER_THREAD * thread_count);
     struct task task = {execute, instruction, step, end_item, claim_length, first_item};
     pthread_t threads[MAXIMUM_THREAD_COUNT];
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, THREAD_STACK_SIZE);
     int started_count = 0;
-    while (started_count + 1 < thread_count && !pthread_create(&threads[started_count], NULL, run_task, &task))
+    while (started_count + 1 < thread_count && !pthread_create(&threads[started_count], &attributes, run_task, &task))
         started_count++;
+    pthread_attr_destroy(&attributes);
     run_task(&task);
     while (started_count) pthread_join(threads[--started_count], NULL);
 }
@@ -94,7 +99,7 @@ static int parse_matrix(struct program *program, PyObject *object, int is_output
 /* Returns a bit for each operand that the opcode writes. */
 static int get_output_mask(int opcode) {
     switch (opcode) {
-    case QUANTIZE: return 0x0c;
+    case QUANTIZE: return 0x06;
     case UPDATE: return 0x63;
     case APPLY_GRADIENTS: return 0x03;
     case APPLY_LAYER: return 0x25;

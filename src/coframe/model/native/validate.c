@@ -70,7 +70,6 @@ int validate_instruction(struct instruction *instruction) {
     const struct matrix *operands = instruction->operands, *output = &operands[0];
     ptrdiff_t row_count = output->row_count, column_count = output->column_count;
     int64_t size = (int64_t)row_count * column_count;
-    int32_t parameter = instruction->parameters[0];
     instruction->step_limit = PTRDIFF_MAX;
     instruction->item_count = divide_up(row_count, PANEL_WIDTH);
     instruction->cost = size * ELEMENT_COST;
@@ -94,8 +93,8 @@ int validate_instruction(struct instruction *instruction) {
     case MULTIPLY:
         instruction->item_count = operands[2].row_count;
         instruction->cost = size * operands[1].column_count;
-        return has_shape(&operands[1], 2, row_count, 2 * get_pair_count(&operands[2])) && operands[1].stride % 2 == 0 &&
-               is_packed(&operands[2], operands[1].column_count, column_count);
+        return output->item_size == 4 && has_shape(&operands[1], 2, row_count, 2 * get_pair_count(&operands[2])) &&
+               operands[1].stride % 2 == 0 && is_packed(&operands[2], operands[1].column_count, column_count);
     case APPLY_LAYER:
         instruction->setup_count = divide_up(operands[1].column_count, BLOCK_LENGTH);
         instruction->item_count = instruction->setup_count + column_count / PANEL_WIDTH;
@@ -108,8 +107,7 @@ int validate_instruction(struct instruction *instruction) {
         instruction->cost = 0;
         return is_expression(instruction);
     case QUANTIZE:
-        return output->item_size == 4 && (!operands[1].data || is_like(&operands[1], 4, output)) &&
-               is_delta_scale(parameter) && operands[2].data && are_strips(output, &operands[2], &operands[3]);
+        return output->item_size == 4 && operands[1].data && are_strips(output, &operands[1], &operands[2]);
     case UPDATE:
         instruction->step_limit = operands[4].column_count;
         instruction->cost += size * 2 * get_pair_count(&operands[2]);
