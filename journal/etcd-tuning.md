@@ -31,6 +31,23 @@ Elections without a fault, with 16 writers of fsynced 80 MB files and 8 busy loo
 500 ms gains about half a second, and is not free of spurious elections: in the second run, its longest pause was 2.6 s against
 1.3 s at 1,000 ms. A spurious election costs time only.
 
+### Resending large writes
+
+With 8 test workers on 4 busy cores, two tests that write 2 MB and 4 MB values timed out, one of them after 90 s of retries. The
+client resent each write every 0.3 s. etcd decodes every copy and replicates those that arrive whole, so the copies took the CPU
+that the first attempt needed. A resend interval that grows with the elapsed time was not enough. The interval now also grows by
+1 s for each MB of the request, up to 2.5 s; a slot's write waits a few milliseconds longer.
+
+Three 2 MB writes and reads, with three members and 8 busy loops on one core, alternated three times:
+
+| Interval | Time | Raft entries |
+|---|---|---|
+| 0.3 s, growing with the elapsed time | over 40 s, 19.5 s, 19.8 s | 10, 8, 6 |
+| Also growing with the size | 6.9 s, 5.2 s, 4.3 s | 4, 4, 4 |
+
+That run had no upper bound, so the interval was 3.0 s instead of 2.8 s. Without the bound, a 4 MB write would reach the operation
+timeout before its first resend.
+
 ## CPU
 
 Over TLS, the JSON gateway decrypts a request, encrypts it again, and passes it to its own gRPC server through Go's generic

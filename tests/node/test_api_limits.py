@@ -34,7 +34,7 @@ async def send_once(session, client, method, target, body=b"", signed_body=None)
 
 async def test_flooding_site_is_limited_and_a_site_at_the_same_address_is_not(tmp_path):
     async with start_api_pool(tmp_path) as pool:
-        flooder, site = await pool.enroll_members("flooder", "site")
+        flooder, fast_sender, site = await pool.enroll_members("flooder", "fast-sender", "site")
         record = await pool.open_round()
         async with create_session(site.credentials.identity, None) as session:
             polls = [
@@ -46,8 +46,13 @@ async def test_flooding_site_is_limited_and_a_site_at_the_same_address_is_not(tm
             assert (await site.submit_payload(build_commitment(site, record, PAYLOAD), PAYLOAD)).receipt is not None
             for task in pending:
                 task.cancel()
-            replies = {await send_once(session, flooder, "GET", "/v1/member") for _ in range(1000)}
-            assert replies == {(200, None), (429, Reason.RATE_LIMITED)}
+
+            async def send_requests():
+                return {await send_once(session, fast_sender, "GET", "/v1/member") for _ in range(100)}
+
+            # On a busy machine, one connection stays below the limit of requests per second.
+            replies = await asyncio.gather(*(send_requests() for _ in range(CONCURRENT_REQUESTS[Role.SITE] - 1)))
+            assert set().union(*replies) == {(200, None), (429, Reason.RATE_LIMITED)}
 
 
 async def test_idle_and_trickling_connections_do_not_block_a_site(tmp_path):

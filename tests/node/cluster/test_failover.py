@@ -67,6 +67,26 @@ async def test_a_call_succeeds_if_only_its_first_or_only_a_late_attempt_is_answe
         assert await client.call("kv/txn", {}) == {"index": answered_index}
 
 
+async def test_a_large_write_is_not_resent_as_early_as_a_small_one(monkeypatch):
+    value_sizes = []
+
+    async def answer_slowly(_gateway, _method, request, _timeout_s):
+        value_sizes.append(len(request["value"]))
+        await is_released.wait()
+        return {}
+
+    is_released = asyncio.Event()
+    monkeypatch.setattr(gateway, "RESEND_INTERVAL_S", 0.001)
+    monkeypatch.setattr(gateway.EtcdGateway, "call_once", answer_slowly)
+    async with aclosing(gateway.EtcdGateway.connect_tls("", ssl.create_default_context())) as client:
+        calls = asyncio.gather(*(client.call("kv/put", {"value": bytes(size)}) for size in (3_000_000, 1)))
+        while value_sizes.count(1) < 5:
+            await asyncio.sleep(0.001)
+        is_released.set()
+        await calls
+    assert value_sizes.count(3_000_000) == 1
+
+
 async def test_deleted_records_are_compacted_and_the_file_shrinks(pool_path):
     async with MetadataCluster(pool_path, 3) as cluster, cluster.open_gateway(0) as client:
         for index in range(MIN_FREE_BYTES_TO_DEFRAGMENT // 2_000_000 + 4):

@@ -20,6 +20,7 @@ from coframe.storage.metadata.store import MAX_STALL_S
 OPERATION_TIMEOUT_S = 5.0
 # etcd drops a request that it had forwarded to a failed leader and reports that only after 5 s or more.
 RESEND_INTERVAL_S = 0.3
+RESEND_DELAY_S_PER_BYTE = 1e-6  # Early copies of a large write would slow its first attempt until it timed out.
 RESEND_BACKOFF_FRACTION = 0.15  # Of the time that a call has taken; it exceeds the interval after 2 s.
 ERROR_BACKOFF_S = 0.05
 MAX_PENDING_ATTEMPT_COUNT = 4
@@ -87,6 +88,8 @@ class EtcdGateway:
         The oldest attempts stay pending, so a disk that is slower than ``RESEND_INTERVAL_S`` still makes progress.
         """
         loop = asyncio.get_running_loop()
+        size_delay_s = RESEND_DELAY_S_PER_BYTE * len(msgspec.json.encode(request))
+        min_interval_s = RESEND_INTERVAL_S + min(size_delay_s, OPERATION_TIMEOUT_S / 2)
         started_at = silent_at = loop.time()
         failure: BaseException = UnavailableError(f"etcd call {method} got no reply within {MAX_STALL_S:g} s")
         attempts: list[asyncio.Task[Reply]] = []
@@ -96,7 +99,7 @@ class EtcdGateway:
                     _abandon_attempt(attempts.pop())
                 attempts.append(asyncio.create_task(self.call_once(method, request, MAX_STALL_S)))
                 # Every copy of a write is a Raft entry, so a stalled disk gets ever fewer of them.
-                interval_s = max(RESEND_INTERVAL_S, RESEND_BACKOFF_FRACTION * (loop.time() - started_at))
+                interval_s = max(min_interval_s, RESEND_BACKOFF_FRACTION * (loop.time() - started_at))
                 finished, _ = await asyncio.wait(
                     attempts, timeout=min(interval_s, remaining_s), return_when=asyncio.FIRST_COMPLETED
                 )
