@@ -15,7 +15,8 @@ from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.model.data import EpisodeSource
 from coframe.node.explanation import average_ratios, compute_outlier_threshold
-from coframe.protocol.gate_config import MAX_INTEGER, Q16_ONE, IncreaseGate
+from coframe.protocol.encoding import MAX_INTEGER
+from coframe.protocol.gate_config import Q16_ONE, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Verdict

@@ -33,3 +33,10 @@ Sites send only messages that the pool signed. A lying site can withhold its hea
 
 `test_restore.py` restores a backup of revision 1 on three nodes after revisions 2 and 3, with a delta saved in round 4 and a site
 that the backup does not know. Round 5 publishes revision 4 on the old revision 3, and no site records evidence of a fork.
+
+## A backup that could not be restored
+
+`pool backup` tolerated every missing blob except a record, because retention deletes deltas. A pool that had lost its newest
+weights, and so needed a restore, therefore replaced the last restorable manifest with one that `pool restore` refused. A scheduled
+backup would have done this unattended. A code review found it. The command now checks the blobs that a restore requires before it
+replaces the manifest.
