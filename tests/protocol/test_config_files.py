@@ -78,4 +78,6 @@ def test_invalid_path_is_refused(value):
 
 
 def test_path_of_an_unknown_user_is_kept():
-    assert convert_config({"data": "~no-such-user/a"}, dict[str, Path], "site.toml") == {"data": Path("~no-such-user/a")}
+    assert convert_config({"data": "~no-such-user/a"}, dict[str, Path], "site.toml") == {
+        "data": Path("~no-such-user/a")
+    }
