@@ -29,6 +29,7 @@ from aiohttp import web
 from blake3 import blake3
 
 from coframe.node.api.bodies import RequestBody, close_bypassed_connection
+from coframe.node.api_worker import READ_BUFFER_SIZE
 from coframe.node.pki import create_authority, issue_certificate
 from coframe.node.ports import allocate_loopback_address
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -37,7 +38,6 @@ from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import open_descriptor, write_range
 from coframe.storage.blobs.space import measure_directory_size
 
-READ_BUFFER_SIZE = 128 << 10
 PAYLOAD_SIZE = 80_000_000
 app = typer.Typer(add_completion=False)
 

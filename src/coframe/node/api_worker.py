@@ -25,7 +25,7 @@ from coframe.storage.congestion import replace_bbr
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 75.0
-READ_BUFFER_SIZE = 128 << 10  # Reading pauses at twice this, so 1,000 uploads buffer about 0.5 GB over all workers.
+READ_BUFFER_SIZE = 32 << 10  # Reading pauses at twice this. It is what each waiting upload holds.
 
 
 async def run_api_worker(node_directory: Path, worker_index: int) -> None:

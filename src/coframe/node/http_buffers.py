@@ -8,6 +8,7 @@ from coframe.protocol.encoding import Bytes, encode_message
 from coframe.storage.blobs.buffers import allocate_buffer
 
 WRITE_SIZE = 1 << 20
+TLS_WRITE_SIZE = 1 << 18  # Each connection holds an encrypted copy of this much.
 SLOW_READER_GRACE_S = 5.0
 
 
@@ -26,12 +27,13 @@ async def send_buffer(
     view, response = memoryview(data), web.StreamResponse(status=status, headers=headers)
     response.content_length = len(view)
     await response.prepare(request)
+    write_size = TLS_WRITE_SIZE if request.secure else WRITE_SIZE
     started_at = asyncio.get_running_loop().time()
     try:
-        for offset in range(0, len(view), WRITE_SIZE):
+        for offset in range(0, len(view), write_size):
             deadline = started_at + SLOW_READER_GRACE_S + offset / min_bytes_per_s if min_bytes_per_s else None
             async with asyncio.timeout_at(deadline):
-                await response.write(view[offset : offset + WRITE_SIZE])
+                await response.write(view[offset : offset + write_size])
     except TimeoutError:
         if request.transport is not None:
             request.transport.abort()

@@ -18,8 +18,8 @@ SETTINGS_FILE_NAME = "node.toml"
 LOOPBACK_HOST = "127.0.0.1"
 NODE_COUNTS = (1, 3, 5, 7)
 PORTS_PER_NODE = 5
-MAX_DEFAULT_API_WORKER_COUNT = 4
-MAX_DEFAULT_EVALUATOR_THREAD_COUNT = 4  # Each holds 130 MB with the full preset.
+MAX_DEFAULT_API_WORKER_COUNT = 3  # Each holds up to 300 MB.
+MAX_DEFAULT_EVALUATOR_THREAD_COUNT = 4  # Each holds 120 MB with the full preset.
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -118,10 +118,14 @@ def count_available_cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
+def count_node_cores(settings: NodeSettings, core_count: int) -> int:
+    """Nodes that have the same host share its ``core_count`` cores."""
+    return -(-core_count // sum(address.host == settings.address.host for address in settings.nodes))
+
+
 def resolve_worker_counts(settings: NodeSettings, core_count: int) -> NodeSettings:
-    """Replace each count of 0 with a default. Nodes that have the same host share ``core_count`` cores."""
-    colocated_count = sum(address.host == settings.address.host for address in settings.nodes)
-    node_core_count = -(-core_count // colocated_count)
+    """Replace each count of 0 with a default."""
+    node_core_count = count_node_cores(settings, core_count)
     return replace(
         settings,
         api_worker_count=settings.api_worker_count or min(-(-node_core_count // 3), MAX_DEFAULT_API_WORKER_COUNT),

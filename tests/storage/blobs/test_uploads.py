@@ -5,6 +5,7 @@ from contextlib import AsyncExitStack
 
 import pytest
 
+from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.ingest import RECEIVE_SLOT_COUNT
 from coframe.storage.blobs.layout import STRIPE_SIZE
@@ -36,6 +37,7 @@ async def test_upload_resumes_in_another_process(start_cluster, size):
     async with cluster.create_store(0) as store:
         assert await store.get_upload_offset("upload") == size
         await store.receive_upload("upload", BLOB, size, stream_bytes(DATA[size:]))
+        assert bytes(store.working_copies.read_blob(BLOB)) == DATA
     cluster.check_invariant(BLOB, DATA)
 
 
@@ -66,6 +68,17 @@ async def test_damaged_start_of_upload_is_retryable(start_cluster, damage):
     damage(next(cluster.directory.glob("0/working-v1/uploads/*/0")))
     reason = await get_reason(store.receive_upload("upload", BLOB, 100, stream_bytes(DATA[100:])))
     assert (reason, await store.get_upload_offset("upload")) == (Reason.OFFSET_MISMATCH, 0)
+
+
+@pytest.mark.parametrize("name", ["0", "2", "state"])
+async def test_damaged_working_copy_is_rebuilt_from_the_pieces(start_cluster, name):
+    cluster = await start_cluster(3)
+    store = cluster.stores[0]
+    await store.receive_upload("upload", BLOB, 0, stream_bytes(DATA))
+    [path] = cluster.directory.glob(f"0/working-v1/complete/*/{name}")
+    flip_byte(path, path.stat().st_size - 1)
+    assert store.working_copies.read_blob(BLOB) is None
+    assert bytes(await store.get(BLOB)) == DATA
 
 
 async def test_displaced_stream_cannot_change_the_upload(start_cluster):
@@ -115,7 +128,7 @@ async def test_capacity_refuses_payloads_and_keeps_the_reserve(start_cluster):
     assert await store.has_capacity(35_000_000)
     assert not await store.has_capacity(37_000_000)
     for node_store in cluster.stores.values():
-        await node_store.put_local(*create_blob(17_900_000))
+        await node_store.put_local(BlobKind.REVISION, 1, bytes(17_900_000))
     blob, data = create_blob(500_000)
     assert await get_reason(store.receive_upload("upload", blob, 0, stream_bytes(data))) is Reason.STORAGE_FULL
     await store.receive_answer(blob, stream_bytes(data))
@@ -130,7 +143,7 @@ async def test_interrupted_answer_leaves_no_working_copy(start_cluster):
 
 async def test_full_peer_is_left_out(start_cluster):
     cluster = await start_cluster(3, capacity_bytes=40_000_000)
-    await cluster.stores[1].put_local(*create_blob(35_900_000))
+    await cluster.stores[1].put_local(BlobKind.REVISION, 1, bytes(35_900_000))
     await cluster.stores[0].receive_upload("upload", BLOB, 0, stream_bytes(DATA))
     assert cluster.get_holdings(BLOB) == {0: [1], 2: [1]}
 

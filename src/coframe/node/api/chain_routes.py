@@ -1,5 +1,7 @@
 """Endpoints that read the chain and its blobs. Headers are signed as they are served, so only after they commit."""
 
+from functools import partial
+
 import msgspec
 from aiohttp import web
 
@@ -52,18 +54,24 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         raise RefusalError(
             Reason.FORBIDDEN, f"the blobs of round {blob.round_number} are unreadable until it has ended"
         )
+    if blob == view.state.head.update:
+        # Every site downloads this at the same moment, so all share one buffer.
+        return await _send_range(call, await call.context.head_update.get_result(blob, partial(blobs.get, blob)))
     if blob.kind != BlobKind.SUBMISSION:
-        return web.FileResponse(await blobs.get_local_path(blob), chunk_size=1 << 20)
+        return web.FileResponse(await blobs.get_local_path(blob))
+    async with call.context.downloads.wait_for_turn(member, blob.size):
+        return await _send_range(call, await blobs.get(blob), MIN_DOWNLOAD_BYTES_PER_S)
+
+
+async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int | None = None) -> web.StreamResponse:
     try:
-        start, end, _step = call.request.http_range.indices(blob.size)
+        start, end, _step = call.request.http_range.indices(len(data))
     except ValueError as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid Range header: {error}") from error
-    headers = None if (start, end) == (0, blob.size) else {"Content-Range": f"bytes {start}-{end - 1}/{blob.size}"}
-    async with call.context.downloads.wait_for_turn(member, blob.size):
-        data = await blobs.get(blob)
-        return await send_buffer(
-            call.request, data[start:end], headers, 206 if headers else 200, MIN_DOWNLOAD_BYTES_PER_S
-        )
+    if start >= end and len(data):
+        raise RefusalError(Reason.MALFORMED_REQUEST, f"the Range header starts at byte {start} of {len(data)}")
+    headers = None if (start, end) == (0, len(data)) else {"Content-Range": f"bytes {start}-{end - 1}/{len(data)}"}
+    return await send_buffer(call.request, data[start:end], headers, 206 if headers else 200, min_bytes_per_s)
 
 
 ROUTES = [

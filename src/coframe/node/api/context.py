@@ -9,7 +9,9 @@ from coframe.node.rate_limits import DownloadQueue
 from coframe.node.records import Records
 from coframe.node.round_view import RoundView
 from coframe.node.runtime import NodeRuntime
+from coframe.node.tasks import TaskCache
 from coframe.node.transfers import TransferMonitor
+from coframe.protocol.blobs import BlobRef
 
 
 @dataclass(frozen=True)
@@ -22,3 +24,4 @@ class ApiContext:
     admission: Admission
     transfers: TransferMonitor
     downloads: DownloadQueue = field(default_factory=DownloadQueue)
+    head_update: TaskCache[BlobRef, memoryview] = field(default_factory=lambda: TaskCache(1))

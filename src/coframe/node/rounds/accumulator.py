@@ -65,7 +65,7 @@ class Accumulator:
         self._running.append(participant)
         return await asyncio.shield(start_task(run_function()))
 
-    async def evaluate_slot(self, slot: Slot, is_needed: Callable[[], bool]) -> Verdict | None:
+    async def evaluate_slot(self, slot: Slot, is_needed: Callable[[], bool], thread_count: int) -> Verdict | None:
         """Audit, align and gate the delta, and add it if it is accepted. Returns None if ``is_needed`` turns false."""
         commitment = slot.commitment.message
         payload, *answers = await asyncio.gather(*map(self._blobs.get, (commitment.payload, *slot.answers)))
@@ -77,7 +77,9 @@ class Accumulator:
                 self._contributions[commitment.participant] = commitment, verdict.measurements
                 reach_crash_point(CrashPoint.AFTER_DELTA_ACCUMULATED)
 
-        evaluate = partial(self.context.evaluate_submission, commitment, payload, answers, self.partial_sum)
+        evaluate = partial(
+            self.context.evaluate_submission, commitment, payload, answers, self.partial_sum, thread_count
+        )
         return await self._run_in_thread(evaluate, record_contribution, commitment.participant)
 
     async def list_contributors(self) -> list[str]:

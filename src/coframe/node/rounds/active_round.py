@@ -21,6 +21,7 @@ from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
+from coframe.node.settings import count_available_cores, count_node_cores
 from coframe.node.tasks import Notifier, TaskCache, run_until_first
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, UnavailableError
@@ -61,6 +62,7 @@ class RoundFollower:
         self._peers = peers
         self._notify = notify
         self._thread_count = runtime.settings.evaluator_thread_count
+        self._core_count = count_node_cores(runtime.settings, count_available_cores())
         self._executor = ThreadPoolExecutor(self._thread_count, "evaluator")
         self._assets: TaskCache[BlobRef, PoolAssets] = TaskCache(1)
         self._spare_sum: PartialSum | None = None
@@ -103,7 +105,9 @@ class RoundFollower:
                 await asyncio.sleep(RETRY_DELAY_S)
         self._changes.notify()
         self._notify()
-        evaluator = Evaluator(self._ledger, self._blobs, self._peers, self.active.table, self.active.accumulator)
+        evaluator = Evaluator(
+            self._ledger, self._blobs, self._peers, self.active.table, self.active.accumulator, self._core_count
+        )
         await run_until_first(self.active.table.run(), evaluator.run(self._thread_count))
         return False
 

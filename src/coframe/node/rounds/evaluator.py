@@ -18,6 +18,7 @@ from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 ADOPTION_DELAY_S = 15.0  # An idle node adopts a delta that an available node has left waiting for this long.
+MAX_THREADS_PER_DELTA = 8
 POLL_INTERVAL_S = 0.25
 RETRY_DELAY_S = 0.5
 
@@ -45,13 +46,20 @@ async def record_verdict(ledger: Ledger, table: SlotTable, slot: Slot, verdict: 
 
 class Evaluator:
     def __init__(
-        self, ledger: Ledger, blobs: BlobStore, peers: Peers, table: SlotTable, accumulator: Accumulator
+        self,
+        ledger: Ledger,
+        blobs: BlobStore,
+        peers: Peers,
+        table: SlotTable,
+        accumulator: Accumulator,
+        core_count: int,
     ) -> None:
         self._ledger = ledger
         self._blobs = blobs
         self._peers = peers
         self._table = table
         self._accumulator = accumulator
+        self._core_count = core_count
         self._claimed: set[str] = set()
 
     async def run(self, concurrency: int) -> None:
@@ -79,6 +87,12 @@ class Evaluator:
                 adoptable = slot
         return adoptable
 
+    def _choose_thread_count(self) -> int:
+        """One thread a delta costs the least CPU time, but would leave cores idle when few deltas remain."""
+        undecided_count = max(1, len(self._table.slots) - self._table.decided_count)
+        pool_core_count = self._core_count * len(self._peers.get_available_nodes())
+        return max(1, min(-(-pool_core_count // undecided_count), self._core_count, MAX_THREADS_PER_DELTA))
+
     async def _evaluate_slots(self, tasks: asyncio.TaskGroup) -> None:
         while True:
             if (slot := self._select_slot()) is None:
@@ -87,7 +101,7 @@ class Evaluator:
             self._claimed.add(slot.participant)
             try:
                 is_needed = partial(self._table.pending.__contains__, slot.participant)
-                verdict = await self._accumulator.evaluate_slot(slot, is_needed)
+                verdict = await self._accumulator.evaluate_slot(slot, is_needed, self._choose_thread_count())
             except (CoframeError, OSError) as error:
                 # A blob that cannot be read is the coordinator's fault, and never a reason to refuse.
                 logger.warning("evaluation_postponed", participant=slot.participant, error=str(error))

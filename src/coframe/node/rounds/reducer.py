@@ -19,7 +19,7 @@ from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import build_reply, receive_buffer, send_buffer
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.tasks import TaskCache
-from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.gate_config import RoundMetrics
@@ -172,12 +172,8 @@ class Reducer:
         return Combination(revision, skip, metrics, is_new_best)
 
     async def _store_revision(self, plan: Plan, update: Bytes, weights: NDArray[np.int32]) -> Sequence[BlobRef]:
-        return await asyncio.gather(self._store_blob(plan, update), self._store_blob(plan, weights.data.cast("B")))
-
-    async def _store_blob(self, plan: Plan, data: Bytes) -> BlobRef:
-        blob = await asyncio.to_thread(describe_blob, BlobKind.REVISION, plan.round_number, data)
-        await self._blobs.put_local(blob, data)
-        return blob
+        store_blob = partial(self._blobs.put_local, BlobKind.REVISION, plan.round_number)
+        return await asyncio.gather(store_blob(update), store_blob(weights.data.cast("B")))
 
 
 def _get_stripe(active: ActiveRound, plan: Plan, node_index: int) -> Stripe:

@@ -24,7 +24,7 @@ from coframe.storage.blobs.file_io import list_names, open_descriptor, read_rang
 from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, Piece, count_stripes
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
-from coframe.storage.blobs.stripes import copy_stripe
+from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 from coframe.storage.files import create_directory, fsync_directory
 
@@ -156,9 +156,10 @@ class PieceDirectory:
         try:
             self.begin_piece(piece, transfer_id, may_use_reserve=True)
             for stripe_index in range(count_stripes(piece.blob)):
-                stripe = copy_stripe(data, piece, stripe_index)
+                stripe = get_stripe(data, piece, stripe_index)
                 [chunk] = encode_chunks(stripe, piece.data_shard_count, [self.node_index])
-                checksums.append(piece.compute_checksum(self.node_index, stripe_index, chunk))
+                if not piece.is_full_copy:
+                    checksums.append(piece.compute_checksum(self.node_index, stripe_index, chunk))
                 self.write_chunk(piece, transfer_id, stripe_index, chunk, may_use_reserve=True)
             self.commit_piece(piece, transfer_id, checksums)
         finally:

@@ -19,11 +19,12 @@ from coframe.storage.blobs.working_copies import Upload
 BATCH_BUDGET_BYTES = 24 << 20  # Streams without a slot hold at most twice this between them.
 READ_INTERVAL_S = 0.5  # What a slow sender has sent by then is written, so that a new stream can resume after it.
 WATCH_INTERVAL_S = 0.25
-RECEIVE_SLOT_COUNT = 2
+RECEIVE_SLOT_COUNT = 1
 MAX_FAST_STRIPE_TIME_S = 1.0
-MAX_SLOT_READ_TIME_S = 0.05  # A slower sender finishes its stripe without a slot.
+MAX_SLOT_READ_TIME_S = 0.02  # A slower sender passes its slot on, so that it does not limit the others.
+MAX_STRIPE_READ_TIME_S = 0.06  # A slower sender finishes its stripe in batches within the budget.
 MAX_SLOT_TIME_S = 2.0
-MAX_CACHED_STRIPE_COUNT = 4
+MAX_CACHED_STRIPE_COUNT = 3
 
 BodyReader = Callable[[memoryview, float], Awaitable[int]]
 """Fills a buffer, or as much of it as arrives within a timeout in seconds, and returns the count of bytes.
@@ -120,8 +121,11 @@ class _Stream:
         upload, receiver, reading_s = self._upload, self._receiver, 0.0
         end = min(self._blob.size, (upload.offset // STRIPE_SIZE + 1) * STRIPE_SIZE)
         if needs_slot:
-            async with receiver.slots.acquire_slot(self._get_priority, MAX_SLOT_TIME_S):
-                reading_s += await self._receive_batch(end - upload.offset, MAX_SLOT_READ_TIME_S)
+            async with receiver.slots.acquire_slot(self._get_priority, MAX_SLOT_TIME_S) as release_slot:
+                loop = asyncio.get_running_loop()
+                timer = loop.call_later(MAX_SLOT_READ_TIME_S, lambda: release_slot() if self._is_reading else None)
+                reading_s += await self._receive_batch(end - upload.offset, MAX_STRIPE_READ_TIME_S)
+                timer.cancel()
                 await self.replication.wait_for_window()
         while upload.offset < end:
             size = min(end - upload.offset, receiver.choose_batch_size())

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import asynccontextmanager
+from functools import partial
 
 Priority = tuple[int, int]
 FAIR_GRANT_INTERVAL = 8
@@ -41,8 +42,10 @@ class PrioritySemaphore:
         self._waiters: dict[asyncio.Future[None], Callable[[], Priority]] = {}
 
     @asynccontextmanager
-    async def acquire_slot(self, get_priority: Callable[[], Priority], max_time_s: float = 0) -> AsyncIterator[None]:
-        """With ``max_time_s``, the slot passes on after that time, and the body continues without it."""
+    async def acquire_slot(
+        self, get_priority: Callable[[], Priority], max_time_s: float = 0
+    ) -> AsyncIterator[Callable[[], None]]:
+        """Yield a function that passes the slot on early, as ``max_time_s`` does. The body continues without it."""
         loop = asyncio.get_running_loop()
         waiter, timer = loop.create_future(), None
         self._waiters[waiter] = get_priority
@@ -51,7 +54,7 @@ class PrioritySemaphore:
             await waiter
             if max_time_s:
                 timer = loop.call_later(max_time_s, self._release_slot, waiter)
-            yield
+            yield partial(self._release_slot, waiter)
         finally:
             if timer is not None:
                 timer.cancel()

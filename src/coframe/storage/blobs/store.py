@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
-from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.archive import open_archive
@@ -21,7 +21,7 @@ from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOption
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.service import serve_peer_port
-from coframe.storage.blobs.stripes import copy_stripe
+from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.blobs.working_copies import WorkingCopies
 
 
@@ -59,15 +59,16 @@ class BlobStore:
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         """Return once ``blob`` survives the loss of any minority of the nodes."""
         await run_compute_task(verify_blob, blob, data)
-        read_stripe = partial(copy_stripe, data)
+        read_stripe = partial(get_stripe, data)
         replication = Replication(self._replicator, self._choose_piece(blob), read_stripe, may_use_reserve=True)
         replication.mark_verified()
         await replication.run()
 
-    async def put_local(self, blob: BlobRef, data: Bytes) -> None:
+    async def put_local(self, kind: BlobKind, round_number: int, data: Bytes) -> BlobRef:
         """Return once this node has a durable full copy."""
-        await run_compute_task(verify_blob, blob, data)
+        blob = await run_compute_task(describe_blob, kind, round_number, data)
         await run_disk_task(self.directory.store_piece, Piece(blob, FULL_COPY), data)
+        return blob
 
     async def get(self, blob: BlobRef) -> memoryview:
         """Return the verified content, read-only. Its memory is reused after the last reference is dropped."""

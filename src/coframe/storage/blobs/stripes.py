@@ -1,5 +1,7 @@
 """Buffers that hold one stripe, padded with zeros to whole chunks."""
 
+import mmap
+
 import numpy as np
 
 from coframe.protocol.encoding import Bytes
@@ -15,9 +17,11 @@ def allocate_stripe(piece: Piece, stripe_index: int) -> tuple[memoryview, memory
     return stripe, stripe[:size]
 
 
-def copy_stripe(data: Bytes, piece: Piece, stripe_index: int) -> memoryview:
-    """Return a padded stripe of the blob whose content is ``data``."""
+def get_stripe(data: Bytes, piece: Piece, stripe_index: int) -> memoryview:
+    """Return a padded stripe of the blob whose content is ``data``, aligned for direct I/O. It may be a view."""
+    source = np.frombuffer(data, np.uint8, get_stripe_size(piece.blob, stripe_index), stripe_index * STRIPE_SIZE)
+    if (piece.is_full_copy or len(source) == STRIPE_SIZE) and source.ctypes.data % mmap.PAGESIZE == 0:
+        return source.data
     stripe, content = allocate_stripe(piece, stripe_index)
-    source = np.frombuffer(data, np.uint8, len(content), stripe_index * STRIPE_SIZE)
     np.copyto(np.frombuffer(content, np.uint8), source)  # Unlike a slice assignment, this releases the GIL.
     return stripe

@@ -1,7 +1,8 @@
 """The copy of an upload that its ingest node keeps until the verdict, for resumption, replication and evaluation.
 
 A working copy is a cache: it is never fsynced, and never counts toward the storage invariant. It is a directory with
-one file for each stripe. All methods block.
+one file for each stripe. Its BLAKE3 hash is checked as it arrives, and a much cheaper checksum, with a secret seed,
+when it is read. All methods block.
 """
 
 import fcntl
@@ -15,6 +16,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from blake3 import blake3
+from xxhash import xxh3_64
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import hash_bytes
@@ -27,7 +29,7 @@ from coframe.storage.blobs.stripe_files import StripeFiles
 
 MAX_STATELESS_AGE_S = 60.0
 MAX_ACTIVE_IDLE_S = 30.0
-_STATE = struct.Struct("<16sQQ")  # The owner's token, the round number and the offset.
+_STATE = struct.Struct("<16sQQQ")  # The owner's token, the round number, the offset and the checksum up to it.
 _STATE_NAME = "state"
 _DIRECTORY_NAME = "working-v1"
 _UPLOADS_PATH = Path(_DIRECTORY_NAME, "uploads")
@@ -81,13 +83,15 @@ class WorkingCopies:
         if not directory.exists():
             return None
         data = allocate_buffer(blob.size)
-        hasher = blake3()
         with suppress(FileNotFoundError, IntegrityError):
+            with open_descriptor(directory / _STATE_NAME, os.O_RDONLY) as descriptor:
+                token, _, offset, expected_checksum = _read_state(descriptor)
+            checksum = _create_checksum(token, blob)
             for stripe_index in range(count_stripes(blob)):
                 stripe = data[stripe_index * STRIPE_SIZE : (stripe_index + 1) * STRIPE_SIZE]
                 self.stripe_files.read_file(directory / str(stripe_index), stripe)
-                hasher.update(stripe)
-            if hasher.hexdigest() == blob.digest:
+                checksum.update(stripe)
+            if (offset, checksum.intdigest()) == (blob.size, expected_checksum):
                 return data
         return None
 
@@ -152,21 +156,23 @@ class Upload:
         self._blob = blob
         self._token = secrets.token_bytes(16)
         self._hasher = blake3()
+        self._checksum = _create_checksum(self._token, blob)
 
     def write_state(self, descriptor: int) -> None:
-        os.pwrite(descriptor, _STATE.pack(self._token, self._blob.round_number, self.offset), 0)
+        state = _STATE.pack(self._token, self._blob.round_number, self.offset, self._checksum.intdigest())
+        os.pwrite(descriptor, state, 0)
 
     def hash_stored_bytes(self) -> None:
         for start in range(0, self.offset, STRIPE_SIZE):
             stripe = allocate_buffer(min(STRIPE_SIZE, self.offset - start))
             self.read_stripe(start // STRIPE_SIZE, stripe)
-            self._hasher.update(stripe)
+            self._hash_bytes(stripe)
 
     def get_digest(self) -> str:
         return self._hasher.hexdigest()
 
     def append(self, data: memoryview) -> None:
-        self._hasher.update(data)
+        self._hash_bytes(data)
         with self._lock_as_owner(fcntl.LOCK_EX) as descriptor:
             while data:
                 stripe_index, position = divmod(self.offset, STRIPE_SIZE)
@@ -184,13 +190,18 @@ class Upload:
             self._copies.stripe_files.read_file(self._directory / str(stripe_index), output)
 
     def complete(self) -> None:
-        """Make the working copy readable by its blob reference, unless it was displaced."""
-        with suppress(RefusalError), self._lock_as_owner(fcntl.LOCK_EX):
+        """Make the working copy readable by its blob reference, unless it was displaced. Its hash must match."""
+        with suppress(RefusalError), self._lock_as_owner(fcntl.LOCK_EX) as descriptor:
+            self.write_state(descriptor)
             self._copies.publish_directory(self._directory, self._blob)
 
     def discard(self) -> None:
         with suppress(RefusalError), self._lock_as_owner(fcntl.LOCK_EX):
             self._copies.remove_directory(self._directory)
+
+    def _hash_bytes(self, data: memoryview) -> None:
+        self._checksum.update(data)
+        self._hasher.update(data)
 
     @contextmanager
     def _lock_as_owner(self, operation: int) -> Iterator[int]:
@@ -217,5 +228,10 @@ def _lock_state(directory: Path, operation: int, flags: int = 0) -> Iterator[int
         yield descriptor
 
 
-def _read_state(descriptor: int) -> tuple[bytes, int, int]:
+def _create_checksum(token: bytes, blob: BlobRef) -> xxh3_64:
+    """The seed binds the checksum to the blob, so that a misplaced working copy fails its check."""
+    return xxh3_64(seed=xxh3_64(token + blob.digest.encode()).intdigest())
+
+
+def _read_state(descriptor: int) -> tuple[bytes, int, int, int]:
     return _STATE.unpack(os.pread(descriptor, _STATE.size, 0).ljust(_STATE.size, b"\0"))
