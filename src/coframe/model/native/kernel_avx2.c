@@ -9,7 +9,7 @@
 #include "transpose_avx2.h"
 
 /* This many pair rows of a panel stay in the L1 cache while the four column groups read them. */
-#define CHUNK_PAIR_COUNT (BLOCK_LENGTH / 2)
+#define CHUNK_PAIR_COUNT 48
 
 TARGET static inline __attribute__((always_inline)) void multiply_chunk(const struct tile *tile, const int row_count,
                                                                         ptrdiff_t first_pair, int group) {

@@ -84,6 +84,9 @@ TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct 
         tile.left = (const pair *)(inputs.values + row * BLOCK_LENGTH);
         tile.prefetch = (const char *)tile.left;
         tile.output = sums[row];
+        /* The kernel reads a tile's rows in turns, which defeats the hardware prefetcher. */
+        for (int index = 0; index < TILE_ROW_COUNT * BLOCK_LENGTH; index += CACHE_LINE_SIZE / sizeof(int16_t))
+            __builtin_prefetch(inputs.values + (row + TILE_ROW_COUNT) * BLOCK_LENGTH + index);
         row_count = multiply_rows(&tile, batch_size - row);
     }
 }
