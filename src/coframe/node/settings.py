@@ -115,7 +115,7 @@ class NodeSettings(NodeOptions, frozen=True, kw_only=True):
 
 
 def count_available_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return len(os.sched_getaffinity(0))
 
 
 def count_node_cores(settings: NodeSettings, core_count: int) -> int:

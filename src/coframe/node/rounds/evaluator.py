@@ -65,7 +65,7 @@ class Evaluator:
     async def run(self, concurrency: int) -> None:
         async with asyncio.TaskGroup() as tasks:
             for _ in range(concurrency):
-                tasks.create_task(self._evaluate_slots(tasks))
+                tasks.create_task(self._evaluate_slots(tasks, concurrency))
 
     def _select_slot(self) -> Slot | None:
         """Return this node's oldest waiting slot or, failing that, the newest that it may adopt."""
@@ -87,13 +87,13 @@ class Evaluator:
                 adoptable = slot
         return adoptable
 
-    def _choose_thread_count(self) -> int:
-        """One thread a delta costs the least CPU time, but would leave cores idle when few deltas remain."""
-        undecided_count = max(1, len(self._table.slots) - self._table.decided_count)
-        pool_core_count = self._core_count * len(self._peers.get_available_nodes())
-        return max(1, min(-(-pool_core_count // undecided_count), self._core_count, MAX_THREADS_PER_DELTA))
+    def _choose_thread_count(self, concurrency: int) -> int:
+        """Share the node's cores among its evaluations, of which there are fewer when few deltas remain."""
+        undecided_count = len(self._table.slots) - self._table.decided_count
+        own_count = undecided_count // max(1, len(self._peers.get_available_nodes()))
+        return max(1, min(self._core_count // max(1, min(own_count, concurrency)), MAX_THREADS_PER_DELTA))
 
-    async def _evaluate_slots(self, tasks: asyncio.TaskGroup) -> None:
+    async def _evaluate_slots(self, tasks: asyncio.TaskGroup, concurrency: int) -> None:
         while True:
             if (slot := self._select_slot()) is None:
                 await self._table.changes.wait_for_change(POLL_INTERVAL_S)
@@ -101,7 +101,7 @@ class Evaluator:
             self._claimed.add(slot.participant)
             try:
                 is_needed = partial(self._table.pending.__contains__, slot.participant)
-                verdict = await self._accumulator.evaluate_slot(slot, is_needed, self._choose_thread_count())
+                verdict = await self._accumulator.evaluate_slot(slot, is_needed, self._choose_thread_count(concurrency))
             except (CoframeError, OSError) as error:
                 # A blob that cannot be read is the coordinator's fault, and never a reason to refuse.
                 logger.warning("evaluation_postponed", participant=slot.participant, error=str(error))

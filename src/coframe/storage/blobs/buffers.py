@@ -14,7 +14,7 @@ import numpy as np
 MIN_RECYCLED_SIZE = 1 << 18
 MIN_SIZE_STEP = 768 << 10  # The chunk sizes of most codes are multiples of this.
 MIN_MAPPING_SIZE = 6 << 20  # Smaller buffers share a mapping, so that they waste no part of a huge page.
-MAX_IDLE_BYTES = 512 << 20
+MAX_IDLE_BYTES = 416 << 20  # Four payloads of the full preset, and small buffers.
 
 _idle_blocks: defaultdict[int, deque[memoryview]] = defaultdict(deque)
 
