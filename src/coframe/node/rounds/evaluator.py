@@ -1,6 +1,7 @@
 """Gives each fully answered delta its verdict, on the node that received it or on one that adopts it."""
 
 import asyncio
+import math
 import time
 from functools import partial
 
@@ -90,8 +91,8 @@ class Evaluator:
     def _choose_thread_count(self, concurrency: int) -> int:
         """Share the node's cores among its evaluations, of which there are fewer when few deltas remain."""
         undecided_count = len(self._table.slots) - self._table.decided_count
-        own_count = undecided_count // max(1, len(self._peers.get_available_nodes()))
-        return max(1, min(self._core_count // max(1, min(own_count, concurrency)), MAX_THREADS_PER_DELTA))
+        final_share = math.ceil(self._core_count * len(self._peers.get_available_nodes()) / max(1, undecided_count))
+        return min(max(1, self._core_count // concurrency, final_share), self._core_count, MAX_THREADS_PER_DELTA)
 
     async def _evaluate_slots(self, tasks: asyncio.TaskGroup, concurrency: int) -> None:
         while True:
