@@ -11,7 +11,7 @@ current workloads.
 | Subject | Entries |
 |---|---|
 | Prior work | [Sources on anchoring and auditing](sources.md), [what the code assumes of its dependencies](dependency-review.md) |
-| Model | [Integer kernels](model-kernels.md), [real logs](real-logs.md) |
+| Model | [Integer kernels](model-kernels.md), [evaluating with AVX2](inference-speed.md), [real logs](real-logs.md) |
 | Learning | [Alignment](alignment.md), [the gates and the combining rule](combining-rule.md), [the outer step](outer-step.md), [their cost](aggregation-speed.md) |
 | Audit | [What to commit to and what to open](audit-design.md), [speed and storage](audit-speed.md) |
 | Rounds | [The round protocol](round-protocol.md), [the site's client](site-client.md), [replay and bundles](replay.md) |

@@ -276,7 +276,7 @@ class RoundContext:
             if finished.skip is None and total - self._base_ratios.total <= limits.regression_limit // 2:
                 break
             halved, weights = halve_update(halved, len(self.base_weights)), np.empty_like(finished.weights)
-            update_norm = apply_and_measure_update(self.base_weights, halved, weights)
+            update_norm = apply_and_measure_update(self.base_weights, halved, weights, _PUBLICATION_THREAD_COUNT)
             candidate = self.validate_revision(AppliedRevision(weights, update_norm), accepted)
             if (candidate.skip is not None, candidate.metrics.ratios.total) < (finished.skip is not None, total):
                 update = halved
