@@ -17,6 +17,6 @@ current workloads.
 | Rounds | [The round protocol](round-protocol.md), [the site's client](site-client.md), [replay and bundles](replay.md) |
 | Blobs | [The data path](data-path.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md) |
 | Metadata | [Rejoining with an old disk](rejoin.md), [tuning etcd](etcd-tuning.md), [restoring a backup](restore.md) |
-| Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [the independent check](promise-check.md) |
+| Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [the independent check](promise-check.md), [saturated disks and links](saturation.md) |
 | Speed | [Whole rounds](round-benchmarks.md), [1,000 small sites](small-sites.md), [uneven links](uneven-links.md), [separate machines](separate-machines.md) |
 | Administration | [Ranking the causes of a regression](explain.md), [the dashboard](dashboard.md), [command times](command-times.md) |

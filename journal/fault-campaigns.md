@@ -59,4 +59,5 @@ processes. Values are private resident MiB, summed over the nodes.
 
 etcd grows until about round 400 and then oscillates, as expected from a Raft log that is cut after 5,000 entries. In a core worker, most of the early growth was
 recycled buffers and free allocator space. From round 400 on, the total grows by 0.03 MiB a node and round, about 3 MiB a day at 96 rounds a day.
-Whether that remainder is fragmentation or a small leak is not known.
+Whether that remainder is fragmentation or a small leak is not known. Over three minutes of `soak`, `tracemalloc` found no line of a worker that
+gained more than 2 MB. What grew steadily was the cache of verified pieces, which is cleared at 1,024 entries, and the pooled connections.

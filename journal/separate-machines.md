@@ -27,7 +27,9 @@ The nodes were never short of CPU or disk: more than a third of the cores were i
 
 Each figure is from one run on machines that kept changing; none is an alternating comparison.
 
-## Saturated links: not fixed
+## Saturated links
+
+[A later entry](saturation.md) has the cause and the fix.
 
 To compare 3 and 7 nodes on equal links, we capped each node at 1 Gbit/s. The round collapsed. The cap has a short queue, the
 machines use BBR, which does not slow down for loss, and its smallest window of four 60,000-byte packets, times some 80
