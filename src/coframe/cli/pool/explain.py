@@ -49,7 +49,7 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
     configs = [await client.download_message(blob, PoolConfig) for blob in (parent.config, report.record.config)]
     effects = None
     if is_recomputed:
-        # Importing the verifier takes longer than the whole command without --recompute.
+        # These import NumPy and the verifier, which only --recompute needs.
         from coframe.node.recomputation import Recomputer
         from coframe.node.removal_effects import measure_removal_effects
 

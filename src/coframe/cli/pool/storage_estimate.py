@@ -36,7 +36,7 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
         capacity_bytes = shutil.disk_usage(directory).free // node_count
     if capacity_bytes is None:
         return StorageEstimate(site_count, round_bytes, None, None)
-    usable_bytes = capacity_bytes - min(storage.reserved_bytes, capacity_bytes // 10)
+    usable_bytes = max(0, capacity_bytes - storage.effective_reserved_bytes)
     return StorageEstimate(site_count, round_bytes, capacity_bytes, usable_bytes // round_bytes)
 
 

@@ -4,7 +4,6 @@ import importlib
 import os
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -17,7 +16,6 @@ from coframe.site.logs.reader import Actions, ChoiceError, LogEpisode, LogError,
 
 _READER_MODULES = {".hdf5": "hdf5", ".h5": "hdf5", ".mcap": "mcap_files"}
 _FRAMES_PER_CHECK = 1024
-_DECODER_THREAD_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -77,26 +75,16 @@ class Logs:
 
     def exclude_unreadable(self, check_all_frames: bool, on_progress: Callable[[int, int], None]) -> "Logs":
         """Decode the first and last frame of each episode, or all of them, and move failures to `unreadable`."""
-
-        def find_error(episode: LogEpisode) -> str | None:
+        episodes, unreadable = [], list(self.unreadable)
+        for index, episode in enumerate(self.episodes):
             count, length = episode.frame_count, _FRAMES_PER_CHECK if check_all_frames else 1
             try:
                 for start in range(0, count, length if check_all_frames else max(1, count - 1)):
                     self.read_frames(episode, start, min(start + length, count), (1, 1))
+                episodes.append(episode)
             except LogError as error:
-                return str(error)
-            return None
-
-        # Only video decoding releases the GIL: h5py has a global lock, and the MCAP reader is Python.
-        is_parallel = all(name.startswith("lerobot") for name in self.format.split(", "))
-        episodes, unreadable = [], list(self.unreadable)
-        with ThreadPoolExecutor(_DECODER_THREAD_COUNT if is_parallel else 1) as executor:
-            for index, error in enumerate(executor.map(find_error, self.episodes)):
-                if error is None:
-                    episodes.append(self.episodes[index])
-                else:
-                    unreadable.append(error)
-                on_progress(index + 1, self.episode_count)
+                unreadable.append(str(error))
+            on_progress(index + 1, self.episode_count)
         return replace(self, episodes=episodes, unreadable=unreadable)
 
 

@@ -41,6 +41,10 @@ class StorageOptions(Message, frozen=True):
             if "endpoint" in key.lower() and not re.fullmatch(r"https?://[!-~]+", value):
                 raise ValueError(f"archive_options.{key} is {value!r}, expected http://HOST or https://HOST")
 
+    @property
+    def effective_reserved_bytes(self) -> int:
+        return min(self.reserved_bytes, self.capacity_bytes // 10) if self.capacity_bytes else self.reserved_bytes
+
 
 @dataclass(frozen=True)
 class PeerNetwork:

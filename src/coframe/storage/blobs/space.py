@@ -30,7 +30,7 @@ class SpaceMonitor:
         self._directory = directory
         self._request_path = directory / "space-requested"
         self._capacity_bytes = options.capacity_bytes
-        self.reserved_bytes = min(options.reserved_bytes, (options.capacity_bytes or options.reserved_bytes * 10) // 10)
+        self.reserved_bytes = options.effective_reserved_bytes
         self.drop_cached_files: Callable[[], bool] = lambda: False  # Returns whether it found any to delete.
         self._used_bytes = 0
         self._expiry_time = 0.0
