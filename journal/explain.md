@@ -61,3 +61,11 @@ poisoned sites of 20 came 7th and 8th. Outliers are therefore listed first, with
 - Sites that negate 10% of their actions are not found reliably within one round.
 - The median assumes that most sites are honest.
 - In a small pool an honest site is sometimes named. Its page on the dashboard shows whether that recurs.
+
+## A flaky test
+
+The end-to-end test required all 3 harmful sites of 10 to be named, with random round secrets. It failed once in a full run, with
+increases of 0.0483 and 0.0479 against a threshold of 0.0490, and the same scenario in one process missed a site in 5 of 40 runs. A
+second clean round (3 of 40) and other poisons (reversed time, shuffled targets, actions times -4) gave no wider margin. The test
+still requires the three harmful sites to rank first, and now requires exactly the deltas above the threshold to be named. Tests
+with fixed increases cover the threshold itself.
