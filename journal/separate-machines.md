@@ -27,6 +27,16 @@ The nodes were never short of CPU or disk: more than a third of the cores were i
 
 Each figure is from one run on machines that kept changing; none is an alternating comparison.
 
+## The later receive path
+
+`f7a73a0` and `20b5457` alternated on one set of machines, with 400 sites on 5 nodes and no replay. The receive path that saves CPU
+on one machine made no clear difference to the time here, and the largest node used 0.1 GB more. The roofline changed more between runs than the bursts did.
+
+| Commit | `burst_s` | Roofline, s | Largest node's RSS, GB |
+|---|---|---|---|
+| `20b5457` | 88.1, 64.5, 64.5 | 91.6, 57.1, 58.0 | 2.71, 2.80, 2.74 |
+| `f7a73a0` | 63.2, 70.5, 66.2 | 40.0, 87.4, 56.1 | 2.85, 2.85, 2.86 |
+
 ## Saturated links
 
 [A later entry](saturation.md) has the cause and the fix.
