@@ -16,5 +16,6 @@ def main() -> None:
     try:
         ROOT_GROUP(prog_name="coframe")
     except (CoframeError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        cause = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else error
+        print(f"error: {cause}", file=sys.stderr)
         sys.exit(1)
