@@ -5,6 +5,7 @@ import random
 from yarl import URL
 
 from coframe.node.api.application import ROUTES
+from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
 from coframe.node.api.connections import MAX_ANONYMOUS_CONNECTIONS
 from coframe.node.rate_limits import CONCURRENT_REQUESTS
 from coframe.protocol.authorization import RequestClaim, build_authorization
@@ -80,6 +81,26 @@ async def test_idle_and_trickling_connections_do_not_block_a_site(tmp_path):
         status = await trickler.get_submission(1)
         assert status.receipt is None
         for writer in (upload, *(writer for _, writer in connections)):
+            writer.close()
+
+
+async def test_answer_that_waits_behind_a_trickling_one_does_not_hold_the_round_open(tmp_path):
+    async with start_api_pool(tmp_path, tls=False, challenge_timeout_ms=3000) as pool:
+        (site,) = await pool.enroll_members("site")
+        await site.submit_payload(build_commitment(site, await pool.open_round(), PAYLOAD), PAYLOAD)
+        address, target, answer = pool.cluster.settings.address, "/v1/rounds/1/answers/0", bytes(1000)
+        writers = [(await asyncio.open_connection(address.host, address.api_port))[1] for _ in range(2)]
+        for writer in writers:
+            writer.write(
+                f"PUT {target} HTTP/1.1\r\nHost: pool\r\nAuthorization: {build_header(site, 'PUT', target, answer)}\r\n"
+                f"Content-Length: {len(answer)}\r\n\r\n".encode()
+            )
+        async with asyncio.timeout(2 * BODY_IDLE_TIMEOUT_S):
+            while await site.get_outcome(1, wait_ms=1000) is None:
+                for writer in writers:
+                    writer.write(b"\0")
+        assert (await site.get_submission(1)).verdict.refusal.reason == Reason.AUDIT_TIMEOUT
+        for writer in writers:
             writer.close()
 
 

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from coframe.node.ledger import Slot
 from coframe.node.rounds.opener import compute_opening_delay_ms
 from coframe.node.rounds.publisher import assign_participants
-from coframe.node.rounds.timer import FAILOVER_GRACE_S, RoundTimer
+from coframe.node.rounds.timer import FAILOVER_GRACE_S, MAX_PEER_STALL_S, RoundTimer
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Commitment, Verdict
@@ -44,6 +44,14 @@ def test_outage_moves_the_deadline(timer):
     timer.record_outage(30, now=60)
     assert not timer.is_overdue(SLOTS, 129.9)
     assert timer.is_overdue(SLOTS, 130)
+
+
+@pytest.mark.parametrize(("stall_s", "expected_deadline"), [(15, 115), (1000, 100 + MAX_PEER_STALL_S)])
+def test_stalled_peer_moves_the_deadline_up_to_a_limit(timer, stall_s, expected_deadline):
+    for _ in range(stall_s):
+        timer.record_peer_stall(1)
+    assert not timer.is_overdue(SLOTS, expected_deadline - 0.1)
+    assert timer.is_overdue(SLOTS, expected_deadline)
 
 
 @pytest.mark.parametrize(("delay_ms", "expected"), [(0, True), (9_000, True), (11_000, False)])

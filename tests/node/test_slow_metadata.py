@@ -81,3 +81,17 @@ async def test_probes_continue_if_a_ping_and_the_read_end_together(monkeypatch, 
                 await reads.get()
     finally:
         probes.cancel()
+
+
+async def test_site_gets_back_the_time_that_a_stalled_follower_cost_it(tmp_path):
+    deadline_s, stall_s = 10, 14
+    async with start_api_pool(tmp_path, node_count=3, deadline_ms=1000 * deadline_s) as pool:
+        (site,) = await pool.enroll_members("site")
+        # Node 0 closes the round. It must notice neither a stall of its own nor an election.
+        site.connection.node_index = node_index = 1 if await pool.cluster.find_etcd_leader() == 2 else 2
+        payload = os.urandom(PAYLOAD_SIZE)
+        commitment = build_commitment(site, await pool.open_round(), payload)
+        etcd = find_etcd_process(pool.cluster, node_index)
+        etcd.suspend()
+        asyncio.get_running_loop().call_later(stall_s, etcd.resume)
+        assert (await site.submit_payload(commitment, payload)).receipt is not None

@@ -5,7 +5,8 @@ Every step is idempotent, works on any node and is decided by a conditional writ
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ from coframe.storage.blobs import BodyReader
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times the payload's size from one site in one round.
+ANSWER_LOCK_TIMEOUT_S = 5.0
 
 
 class Admission:
@@ -94,8 +96,7 @@ class Admission:
         read_body: BodyReader,
     ) -> SubmissionStatus:
         """Record the answer whose hash is ``digest``. ``require_size`` takes a limit, and returns the size."""
-        # One answer at a time bounds the orphaned blobs that a site can cause.
-        async with self._answer_locks.setdefault(participant, asyncio.Lock()):
+        async with self._lock_answers(participant):
             state, slot = await self._require_slot(round_number, participant)
             if exchange_index >= EXCHANGE_COUNT or not slot.is_saved or exchange_index > len(slot.answers):
                 message = (
@@ -226,6 +227,22 @@ class Admission:
         if (total := self._uploaded_bytes[participant]) > limit:
             raise RefusalError(Reason.UPLOAD_LIMIT, f"{participant!r} sent {total} bytes; the limit is {limit}")
         return byte_count
+
+    @asynccontextmanager
+    async def _lock_answers(self, participant: str) -> AsyncIterator[None]:
+        """One answer at a time bounds the orphaned blobs that a site can cause."""
+        lock = self._answer_locks.setdefault(participant, asyncio.Lock())
+        try:
+            # The wait extends the challenge's timeout, although the site itself decides how long it lasts.
+            async with asyncio.timeout(ANSWER_LOCK_TIMEOUT_S):
+                await lock.acquire()
+        except TimeoutError:
+            message = f"another answer of {participant!r} is still in progress after {ANSWER_LOCK_TIMEOUT_S:g} s"
+            raise RefusalError(Reason.NODE_BUSY, message) from None
+        try:
+            yield
+        finally:
+            lock.release()
 
     async def _store_answer(self, answer: BlobRef, read_body: BodyReader) -> None:
         try:

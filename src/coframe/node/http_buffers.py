@@ -31,9 +31,10 @@ async def send_buffer(
     started_at = asyncio.get_running_loop().time()
     try:
         for offset in range(0, len(view), write_size):
-            deadline = started_at + SLOW_READER_GRACE_S + offset / min_bytes_per_s if min_bytes_per_s else None
+            end = offset + write_size
+            deadline = started_at + SLOW_READER_GRACE_S + end / min_bytes_per_s if min_bytes_per_s else None
             async with asyncio.timeout_at(deadline):
-                await response.write(view[offset : offset + write_size])
+                await response.write(view[offset:end])
     except TimeoutError:
         if request.transport is not None:
             request.transport.abort()

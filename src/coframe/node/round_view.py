@@ -42,9 +42,14 @@ class RoundView:
         return time.monotonic() - self._contact_at
 
     @property
+    def is_stalled(self) -> bool:
+        """Whether no read has succeeded recently, whatever the cause."""
+        return self.contact_age_s >= CONTACT_TIMEOUT_S
+
+    @property
     def has_contact(self) -> bool:
         """Whether a read has succeeded recently, or is only slow."""
-        return self.contact_age_s < CONTACT_TIMEOUT_S or time.monotonic() < self._slow_until
+        return not self.is_stalled or time.monotonic() < self._slow_until
 
     def require_contact(self, max_age_s: float = CONTACT_TIMEOUT_S) -> None:
         if self.contact_age_s >= max_age_s and not self.has_contact:

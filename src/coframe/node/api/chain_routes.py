@@ -16,6 +16,7 @@ from coframe.protocol.signatures import Signed
 
 # A slower download of a payload or an answer is closed, and can resume with a Range header.
 MIN_DOWNLOAD_BYTES_PER_S = 1_000_000
+MIN_UPDATE_BYTES_PER_S = 10_000  # Stalled readers would otherwise keep the buffer of every past update.
 
 
 def _get_page(call: Call) -> tuple[int, int]:
@@ -56,14 +57,15 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         )
     if blob == view.state.head.update:
         # Every site downloads this at the same moment, so all share one buffer.
-        return await _send_range(call, await call.context.head_update.get_result(blob, partial(blobs.get, blob)))
+        update = await call.context.head_update.get_result(blob, partial(blobs.get, blob))
+        return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
     if blob.kind != BlobKind.SUBMISSION:
         return web.FileResponse(await blobs.get_local_path(blob))
     async with call.context.downloads.wait_for_turn(member, blob.size):
         return await _send_range(call, await blobs.get(blob), MIN_DOWNLOAD_BYTES_PER_S)
 
 
-async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int | None = None) -> web.StreamResponse:
+async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int) -> web.StreamResponse:
     try:
         start, end, _step = call.request.http_range.indices(len(data))
     except ValueError as error:

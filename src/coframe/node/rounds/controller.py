@@ -10,7 +10,7 @@ import time
 import structlog
 
 from coframe.node.ledger import Ledger, RoundState, Slot
-from coframe.node.round_view import CONTACT_TIMEOUT_S, RoundView
+from coframe.node.round_view import RoundView
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
@@ -132,8 +132,9 @@ class Controller:
             now = time.monotonic()
             if (active := self._follower.active) is not None:
                 active.timer.record_fault(self._peers.peer_lost_at)
-                is_stalled = self._view.contact_age_s >= CONTACT_TIMEOUT_S
-                if is_stalled or self._peers.get_rank() is None or now - started_at > PAUSE_THRESHOLD_S:
+                if self._view.is_stalled or self._peers.get_rank() is None or now - started_at > PAUSE_THRESHOLD_S:
                     active.timer.record_outage(now - started_at, now)
                 else:
                     active.timer.check_storage(self._peers.majority, now - started_at, now)
+                    if any(heartbeat.is_stalled for heartbeat in self._peers.get_available_nodes().values()):
+                        active.timer.record_peer_stall(now - started_at)

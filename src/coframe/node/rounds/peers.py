@@ -24,6 +24,7 @@ class Heartbeat(Message, frozen=True):
     is_publishing: bool
     has_capacity: bool  # For a whole round.
     reachable_nodes: tuple[int, ...] = ()  # The other nodes that answer this one's heartbeats.
+    is_stalled: bool = False  # Its etcd member is slow, and its sites wait for it.
 
 
 def _are_connected(node_indices: Sequence[int], available: dict[int, Heartbeat]) -> bool:
@@ -52,7 +53,7 @@ class Peers:
     def build_heartbeat(self) -> Heartbeat:
         reachable = tuple(index for index, reply in self._replies.items() if reply is not None)
         is_available = self._view.has_contact and 1 + len(reachable) >= self.majority
-        return Heartbeat(is_available, self.is_publishing, self.has_capacity, reachable)
+        return Heartbeat(is_available, self.is_publishing, self.has_capacity, reachable, self._view.is_stalled)
 
     def get_available_nodes(self) -> dict[int, Heartbeat]:
         """Return the available nodes in rank order. The first is the leader."""

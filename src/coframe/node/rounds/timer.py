@@ -14,6 +14,7 @@ FAILOVER_GRACE_S = 5.0  # After a coordinator fault, sites need this long to not
 TRANSFER_REPORT_LIFETIME_S = 1.0
 STORAGE_FAILURE_LIFETIME_S = 8.0  # Long enough for one site that backs off to try a majority of the nodes.
 MAX_STORAGE_OUTAGE_S = 900.0  # Disks that stay full must not keep the round open: only its end can free space.
+MAX_PEER_STALL_S = 120.0  # One node whose disk stays slow must not keep the round open.
 
 
 class RoundTimer:
@@ -25,6 +26,7 @@ class RoundTimer:
         self._fault_at = -math.inf
         self._storage_failed_at: dict[int, float] = {}
         self._storage_outage_s = 0.0
+        self._peer_stall_s = 0.0
         self._step_started_at: dict[str, float] = {}
         self._transfers: dict[str, tuple[float, float]] = {}  # The time of the report, and the reported delay.
 
@@ -41,6 +43,12 @@ class RoundTimer:
         """The pool may have been unable to take submissions for ``duration_s``."""
         self._deadline += duration_s
         self.record_fault(now)
+
+    def record_peer_stall(self, duration_s: float) -> None:
+        """Another node stayed ready but could record nothing for ``duration_s``, so its sites waited for it."""
+        if self._peer_stall_s < MAX_PEER_STALL_S:
+            self._peer_stall_s += duration_s
+            self._deadline += duration_s
 
     def record_storage_failure(self, node_index: int, now: float) -> None:
         self._storage_failed_at[node_index] = now

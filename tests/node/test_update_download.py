@@ -1,0 +1,39 @@
+"""The newest update is served from memory, so a reader must not hold its buffer for ever."""
+
+import asyncio
+from contextlib import closing
+from types import SimpleNamespace
+
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from coframe.node import http_buffers
+from coframe.node.api import chain_routes
+from coframe.node.tasks import TaskCache
+from coframe.protocol.blobs import BlobKind, describe_blob
+
+
+async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
+    monkeypatch.setattr(http_buffers, "SLOW_READER_GRACE_S", 0)
+    monkeypatch.setattr(chain_routes, "MIN_UPDATE_BYTES_PER_S", 100_000_000, raising=False)
+    data = memoryview(bytes(40 << 20))
+    blob, is_released = describe_blob(BlobKind.REVISION, 1, data), asyncio.Event()
+    context = SimpleNamespace(
+        view=SimpleNamespace(state=SimpleNamespace(ended_round_number=1, head=SimpleNamespace(update=blob))),
+        runtime=SimpleNamespace(blobs=SimpleNamespace(get=lambda _: asyncio.sleep(0, data))),
+        head_update=TaskCache(1),
+    )
+
+    async def handle_download(request):
+        response = await chain_routes.get_blob(SimpleNamespace(request=request, context=context), None)
+        is_released.set()
+        return response
+
+    application = web.Application()
+    application.router.add_get("/{kind}/{round_number}/{digest}/{size}", handle_download)
+    async with TestServer(application) as server:
+        reader, writer = await asyncio.open_connection(server.host, server.port)
+        with closing(writer):
+            writer.write(f"GET /revision/1/{blob.digest}/{blob.size} HTTP/1.1\r\nHost: node\r\n\r\n".encode())
+            await asyncio.wait_for(is_released.wait(), 10)
+            assert 0 < len(await reader.read()) < blob.size
