@@ -6,14 +6,35 @@ from pathlib import Path
 
 import click
 
+from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.local_cluster import LocalCluster
+from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.ports import check_ports_are_free
+from coframe.node.settings import SETTINGS_FILE_NAME, read_settings
+from coframe.node.supervisor import lock_node_directory
 from coframe.node.worker import run_until_signal
+from coframe.protocol.errors import CoframeError
 
 EXIT_POLL_INTERVAL_S = 0.5
 
 
 def start_cluster(directory: Path) -> None:
+    _check_nodes_can_start(directory)
     asyncio.run(run_until_signal(lambda: _run_cluster(directory)))
+
+
+def _check_nodes_can_start(directory: Path) -> None:
+    """A node retries a port in use for ever, and a pool that already runs would answer the readiness probes."""
+    first_directory = get_node_directory(directory, 0)
+    if not (first_directory / SETTINGS_FILE_NAME).exists():
+        raise CoframeError(f"{first_directory / SETTINGS_FILE_NAME} is missing; give the directory of `pool init`")
+    for node_index in range(read_settings(first_directory).node_count):
+        node_directory = NodeDirectory(get_node_directory(directory, node_index))
+        settings = read_settings(node_directory.path)
+        if settings.node_count > 1:
+            find_etcd_executable(settings.etcd.executable)
+        with lock_node_directory(node_directory):
+            check_ports_are_free(settings)
 
 
 async def _run_cluster(directory: Path) -> None:

@@ -1,5 +1,6 @@
 """Free loopback ports for pools on one machine."""
 
+import errno
 import secrets
 import socket
 import weakref
@@ -7,7 +8,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from coframe.node.settings import LOOPBACK_HOST, PORTS_PER_NODE, NodeAddress, build_address
+from coframe.node.settings import LOOPBACK_HOST, PORTS_PER_NODE, NodeAddress, NodeSettings, build_address
 from coframe.protocol.errors import CoframeError
 
 FIRST_PORTS = range(10_000, 65_536 - PORTS_PER_NODE, PORTS_PER_NODE)
@@ -37,3 +38,15 @@ def allocate_loopback_address() -> NodeAddress:
             return build_address(LOOPBACK_HOST, first_port)
         reservation.close()
     raise CoframeError(f"found no {PORTS_PER_NODE} consecutive free ports in {ATTEMPT_COUNT} attempts")
+
+
+def check_ports_are_free(settings: NodeSettings) -> None:
+    """Raise ``CoframeError`` if another process listens on a port of the node."""
+    address = settings.address
+    internal_ports = (address.peer_port, address.control_port, address.supervisor_port, address.etcd_peer_port)
+    for host, port in [(settings.api_bind_host, address.api_port), *((settings.bind_host, p) for p in internal_ports)]:
+        try:
+            socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+        except OSError as error:
+            if error.errno == errno.EADDRINUSE:
+                raise CoframeError(f"node {settings.node_index} needs port {port} of {host}, which is in use") from None

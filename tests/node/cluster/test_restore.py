@@ -165,6 +165,8 @@ async def test_a_damaged_or_foreign_backup_is_refused(pool_path):
     manifest_path.write_text(manifest_path.read_text().replace('"admin"', '"admim"'))
     with pytest.raises(IntegrityError, match="is damaged"):
         Backup(backup.directory)
+    with pytest.raises(IntegrityError, match="this is not a backup"):
+        Backup(pool_path)
 
 
 async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorable(pool_path):

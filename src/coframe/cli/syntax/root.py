@@ -24,7 +24,7 @@ _DEMO_COMMAND = LazyCommand(
     "demo",
     "demo:run_demo",
     "Train a model in a local pool of simulated sites, some rotated, forging or late. Then replay its history.",
-    Option(["--nodes", "node_count"], default=1, help="1, or 3, 5 or 7 with etcd on PATH."),
+    Option(["--nodes", "node_count"], type=click.Choice([1, 3, 5, 7]), default=1, help="Several need etcd on PATH."),
     Option(["--sites", "site_count"], type=click.IntRange(6, 200), default=9),
     Option(["--rounds", "round_count"], type=click.IntRange(1, 1000), default=6),
     Option(["--seed"], type=COUNT, default=1, help="Selects the simulated warehouses."),

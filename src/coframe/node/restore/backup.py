@@ -82,6 +82,8 @@ class Backup:
 
 
 def _read_manifest(path: Path) -> BackupManifest:
+    if not path.exists():
+        raise IntegrityError(f"{path} is missing: this is not a backup, or its first run did not finish")
     stored = read_message_file(path, _ManifestFile)
     if (actual_hash := hash_message(stored.manifest)) != stored.manifest_hash:
         raise IntegrityError(f"{path} is damaged: it has hash {actual_hash}, expected {stored.manifest_hash}")
