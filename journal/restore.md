@@ -40,3 +40,10 @@ that the backup does not know. Round 5 publishes revision 4 on the old revision 
 weights, and so needed a restore, therefore replaced the last restorable manifest with one that `pool restore` refused. A scheduled
 backup would have done this unattended. A code review found it. The command now checks the blobs that a restore requires before it
 replaces the manifest.
+
+## A rotated administrator key
+
+Following the operations page in order (`backup`, `rotate-key`, `restore`, `reconcile`) left a pool that nobody could
+administer: the backup enrolled the old key, and `rotate-key` had deleted it. Enrolling whatever key `pool/admin` holds was
+rejected, because an offline copy of `pool/` may hold a key that was replaced after a theft. `restore` now generates a key
+when the one in `pool/admin` is not an administrator's in the backup. That grants nothing new: `pool/` holds the signing key.

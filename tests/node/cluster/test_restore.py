@@ -15,8 +15,11 @@ from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.restore import HeadReport, RestoreStatus
 from coframe.site.connection import Request
+from coframe.site.credentials import load_credentials
+from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.restore_reporter import report_head
+from coframe.site.transport import PoolClient
 from coframe.site.weights import WEIGHTS_FILE_NAME
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
@@ -141,6 +144,21 @@ async def test_tampered_reports_are_refused(pool_path):
             await client.request("POST", "/v1/restore/report", object, report)
             with expect_refusal(Reason.CONFLICT, "none has supplied the header of revision 2"):
                 await attempt_reconciliation(pool.administrator)
+
+
+async def test_the_restored_administrator_reconciles_after_a_key_rotation_that_the_backup_lacks(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await rotate_key(pool_path / "admin")
+        async with (
+            restore_cluster(pool) as cluster,
+            PoolClient(load_credentials(cluster.directory / "admin")) as client,
+        ):
+            await attempt_reconciliation(client)
+            assert await client.request("GET", "/v1/admin/restore", object) is None
+            with expect_refusal(Reason.UNAUTHENTICATED, "is not enrolled"):
+                await pool.administrator.list_members()
 
 
 async def test_a_damaged_or_foreign_backup_is_refused(pool_path):

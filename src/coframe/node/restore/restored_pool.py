@@ -24,7 +24,9 @@ from coframe.node.settings import read_settings
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError
-from coframe.site.credentials import load_credentials, save_credentials
+from coframe.protocol.members import Member, Role
+from coframe.protocol.signatures import SigningKey
+from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.storage.blobs import store_local_blob
 from coframe.storage.files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
@@ -32,8 +34,28 @@ COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memo
 READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
 
 
-def build_initial_records(backup: Backup) -> InitialRecords:
+def _choose_administrator(backup: Backup, credentials: Credentials) -> tuple[Credentials, Member]:
+    """Return the credentials for the restored ``admin/``, and their member record.
+
+    A key that is not an administrator's in the backup could not reconcile the pool. It may have been rotated after
+    the backup or revoked before it, so it is replaced with a new key and not enrolled.
+    """
+    for member in backup.manifest.members:
+        if (member.public_key, member.role, member.is_revoked) == (
+            credentials.key.public_key,
+            Role.ADMINISTRATOR,
+            False,
+        ):
+            return credentials, member
+    key = SigningKey.generate()
+    return Credentials(credentials.identity, credentials.name, key), Member(
+        credentials.name, Role.ADMINISTRATOR, key.public_key
+    )
+
+
+def build_initial_records(backup: Backup, administrator: Member) -> InitialRecords:
     manifest, report = backup.manifest, backup.read_last_report()
+    members = {member.name: member for member in (*manifest.members, administrator)}.values()
     revisions = [signed.message for signed in manifest.history.revisions]
     results = [signed.message for signed in manifest.history.results]
     head, record, result = revisions[-1], report.record if report else None, results[-1] if results else None
@@ -43,10 +65,10 @@ def build_initial_records(backup: Backup) -> InitialRecords:
         RESTORE_KEY: RestoreState(secrets.token_hex(32), manifest.opened_round, head, backup.get_base_revision()),
         **{ledger.format_numbered_key(ledger.REVISION_PREFIX, item.number): item for item in revisions},
         **{ledger.format_numbered_key(ledger.RESULT_PREFIX, item.round_number): item for item in results},
-        **{ledger.MEMBER_PREFIX + member.name: member for member in manifest.members},
+        **{ledger.MEMBER_PREFIX + member.name: member for member in members},
     }
     records = {key: encode_message(message).decode() for key, message in messages.items()}
-    records |= {ledger.MEMBER_KEY_PREFIX + item.public_key: item.name for item in manifest.members if item.public_key}
+    records |= {ledger.MEMBER_KEY_PREFIX + item.public_key: item.name for item in members if item.public_key}
     return InitialRecords(records | {ledger.READ_ONLY_KEY: READ_ONLY_REASON}, final_key=ledger.STATE_KEY)
 
 
@@ -62,8 +84,9 @@ def restore_pool(
     all_settings = [
         read_settings(get_node_directory(pool_directory, index)) for index in range(len(record.identity.node_urls))
     ]
-    credentials, blobs = load_credentials(pool_directory / ADMIN_DIRECTORY_NAME), backup.list_blobs()
-    initial_records = encode_message(build_initial_records(backup))
+    credentials, administrator = _choose_administrator(backup, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME))
+    blobs = backup.list_blobs()
+    initial_records = encode_message(build_initial_records(backup, administrator))
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
