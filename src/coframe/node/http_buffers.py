@@ -6,9 +6,9 @@ from aiohttp import ClientResponse, web
 
 from coframe.protocol.encoding import Bytes, encode_message
 from coframe.storage.blobs.buffers import allocate_buffer
+from coframe.storage.blobs.connection import TLS_WRITE_SIZE
 
 WRITE_SIZE = 1 << 20
-TLS_WRITE_SIZE = 1 << 18  # Each connection holds an encrypted copy of this much.
 SLOW_READER_GRACE_S = 5.0
 
 

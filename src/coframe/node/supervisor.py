@@ -51,7 +51,8 @@ def list_worker_commands(directory: NodeDirectory, settings: NodeSettings) -> li
 
 
 async def _supervise_worker(command: list[str], settings: NodeSettings, may_serve: asyncio.Event) -> None:
-    environment = {"OPENBLAS_NUM_THREADS": "1", **os.environ}
+    # With an arena for each thread, glibc keeps about 200 MB of freed memory a node; see journal/data-path.md.
+    environment = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1", **os.environ}
     environment |= {WORKER_NODE_VARIABLE: str(settings.node_index), LOG_LEVEL_VARIABLE: settings.log_level}
     restart_delay_s = MIN_RESTART_DELAY_S
     while True:

@@ -22,9 +22,10 @@ from coframe.storage.blobs.peers import TICK_S, PeerGroup
 from coframe.storage.blobs.scheduling import Priority, PrioritySemaphore, await_all, run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
 
-PROCESS_STRIPE_LIMIT = 5  # Stripes in flight, and so in memory, over all blobs.
+PROCESS_STRIPE_LIMIT = 4  # Stripes in flight, and so in memory, over all blobs.
 BLOB_STRIPE_LIMIT = 3
 SMALL_BLOB_LIMIT = 16
+MAX_SMALL_SIZE = 1 << 20
 MAX_FAILURES_PER_NODE = 3
 MAJORITY_WAIT_TICK_COUNT = 20
 
@@ -51,7 +52,7 @@ class Replicator:
     def __init__(self, peers: PeerGroup) -> None:
         self.peers = peers
         self.stripe_slots = PrioritySemaphore(PROCESS_STRIPE_LIMIT)
-        # The one request of a single-stripe blob includes the fsync, so these have their own limit.
+        # The one request of a small blob includes the fsync, so these have their own limit.
         self.small_blob_slots = PrioritySemaphore(SMALL_BLOB_LIMIT)
         self.transfer_counts: Counter[int] = Counter()
         self._cleanup_tasks: set[asyncio.Task[object]] = set()
@@ -208,7 +209,9 @@ class Replication:
     async def _send_stripe(self, transfers: list[Transfer], stripe_index: int) -> None:
         end = (stripe_index + 1) * STRIPE_SIZE
         await self._wait_until(lambda: self._is_verified or end <= min(self._received_size, self._blob.size - 1))
-        slots = self._replicator.stripe_slots if self._stripe_count > 1 else self._replicator.small_blob_slots
+        slots = (
+            self._replicator.small_blob_slots if self._blob.size <= MAX_SMALL_SIZE else self._replicator.stripe_slots
+        )
         async with slots.acquire_slot(self._get_priority):
             chunks = await run_compute_task(self._encode_stripe, transfers, stripe_index)
             pairs = zip(transfers, chunks, strict=True)
