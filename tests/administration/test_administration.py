@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.validation import compute_held_out_ratios
-from coframe.node.explanation import compute_outlier_threshold
+from coframe.model.data import EpisodeSource
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.members import Roster
@@ -19,6 +19,7 @@ from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.gate_attacks import PoisonedSource
 from coframe.simulation.public_data import generate_held_out_episodes
+from coframe.simulation.warehouse import generate_mixed_episodes
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.transport import PoolClient
@@ -49,7 +50,8 @@ def list_roster(pool: LivePool, report: RoundReport) -> list[str]:
 
 def test_explain_finds_harmful_sites_and_revert_recovers(tmp_path: Path) -> None:
     with start_pool(tmp_path, create_definition(local_steps=500, quorum=4)) as pool:
-        held_out = generate_held_out_episodes(decode_assets(pool.definition.assets_bytes).stem)
+        stem = decode_assets(pool.definition.assets_bytes).stem
+        held_out = generate_held_out_episodes(stem)
 
         def measure_error(report: RoundReport) -> float:
             data = pool.call_api(lambda client: client.download_blob(report.revision.weights))
@@ -57,8 +59,10 @@ def test_explain_finds_harmful_sites_and_revert_recovers(tmp_path: Path) -> None
 
         names = [f"site {index}" for index in range(10)]
         harmful = names[1::3]
-        for name in names:
-            pool.add_site(name)
+        for index, name in enumerate(names):
+            # With 20 warehouses a site, honest deltas differ little, and no round secret hides a harmful one.
+            episodes = generate_mixed_episodes(stem, range(100 + 20 * index, 120 + 20 * index), 20)
+            pool.add_site(name, Contributor(EpisodeSource(episodes)))
         clean_error = measure_error(pool.run_round())
         pool.run_command("configure", *OPEN_GATES)
         for name in harmful:
@@ -68,14 +72,7 @@ def test_explain_finds_harmful_sites_and_revert_recovers(tmp_path: Path) -> None
         for options in ([], ["--recompute"]):
             explanation = pool.run_json_command("explain", 2, *options)
             assert sorted(item["site"] for item in explanation["contributions"][:3]) == harmful
-            # The round's secrets are random, and in about one run of eight a harmful site is just below the threshold.
-            increases = {
-                item["site"]: (item["one_step_increase"] + item["five_step_increase"]) / 2
-                for item in explanation["contributions"]
-            }
-            threshold = compute_outlier_threshold(list(increases.values()))
-            outliers = [site for site, increase in increases.items() if increase > threshold]
-            assert [cause["site"] for cause in explanation["causes"]] == [*outliers, None]
+            assert [cause["site"] in harmful for cause in explanation["causes"][:3]] == [True] * 3
         assert "the configuration changed: gates.residual_limit from" in pool.run_command("explain", 2)
 
         pool.run_command("revoke", *harmful)

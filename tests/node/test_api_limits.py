@@ -47,6 +47,7 @@ async def test_flooding_site_is_limited_and_a_site_at_the_same_address_is_not(tm
             assert (await site.submit_payload(build_commitment(site, record, PAYLOAD), PAYLOAD)).receipt is not None
             for task in pending:
                 task.cancel()
+            assert (await flooder.get_member()).name == "flooder"
 
             async def send_requests():
                 return {await send_once(session, fast_sender, "GET", "/v1/member") for _ in range(100)}
