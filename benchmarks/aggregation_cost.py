@@ -1,4 +1,7 @@
-"""Time each stage of the revision function on the ``full`` preset, without the audit."""
+"""Time each stage of the revision function on the ``full`` preset, without the audit.
+
+Run as `python -m benchmarks.aggregation_cost`.
+"""
 
 import argparse
 import statistics

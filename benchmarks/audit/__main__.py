@@ -1,7 +1,6 @@
 """Regenerate the tables and the plot of docs/threat-model.md and docs/audit.md."""
 
 import argparse
-import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import msgspec
 
 from benchmarks.audit import costs, detection, reconstruction
 from benchmarks.audit.report import write_report
+from coframe.node.settings import count_available_cores
 
 SECTIONS = ["costs", "reconstruction", *(f"detection-{name}" for name in detection.SETTINGS)]
 
@@ -25,7 +25,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.audit", description=__doc__)
     parser.add_argument("--sections", nargs="*", choices=SECTIONS, default=SECTIONS, help="none: only redraw")
     parser.add_argument("--filter", default="", help="regular expression that selects forgeries")
-    parser.add_argument("--workers", type=int, default=os.cpu_count(), help="reduced to what fits in memory")
+    parser.add_argument("--workers", type=int, default=count_available_cores(), help="reduced to what fits in memory")
     parser.add_argument("--output-directory", type=Path, default=Path("build/benchmarks"))
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
