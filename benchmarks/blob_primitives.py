@@ -1,6 +1,6 @@
 """CPU time of each candidate step of the blob data path, in milliseconds for one 80 MB payload.
 
-Usage: python benchmarks/blob_primitives.py DIRECTORY
+Usage: python benchmarks/blob_primitives.py DIRECTORY     (an existing directory on the disk to measure)
 """
 
 import asyncio
@@ -11,6 +11,7 @@ import ssl
 import statistics
 import struct
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -138,7 +139,6 @@ def measure_receivers(key_file: Path | None) -> None:
 
 
 def main(directory: Path) -> None:
-    directory.mkdir(parents=True)
     stripe = allocate_buffer(STRIPE_SIZE)
     stripe[:] = os.urandom(STRIPE_SIZE)
     measure_files(directory, stripe)
@@ -146,10 +146,8 @@ def main(directory: Path) -> None:
     create_key_file(directory / "key.pem", ["127.0.0.1"])
     for key_file in (None, directory / "key.pem"):
         measure_receivers(key_file)
-    for path in directory.iterdir():
-        path.unlink()
-    directory.rmdir()
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    with tempfile.TemporaryDirectory(dir=sys.argv[1]) as scratch:
+        main(Path(scratch))

@@ -68,6 +68,9 @@ at revision 32. Feedback corrects prediction errors, so that task says little ab
 not tested, is that training spreads the latent over more dimensions, which makes the distance to a far goal less
 informative. The example now also reports the open loop, which rises from 47% to 68%.
 
+Run again on the release's code, twice with the same result, revision 32 reaches 66% in the open loop and only 72% in the
+closed loop. The genesis scores as before, so the difference comes from the rounds; which change caused it was not traced.
+
 ## Format assumptions
 
 | Assumption | Checked against |
