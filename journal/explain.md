@@ -66,6 +66,9 @@ poisoned sites of 20 came 7th and 8th. Outliers are therefore listed first, with
 
 The end-to-end test required all 3 harmful sites of 10 to be named, with random round secrets. It failed once in a full run, with
 increases of 0.0483 and 0.0479 against a threshold of 0.0490, and the same scenario in one process missed a site in 5 of 40 runs. A
-second clean round (3 of 40) and other poisons (reversed time, shuffled targets, actions times -4) gave no wider margin. The test
-still requires the three harmful sites to rank first, and now requires exactly the deltas above the threshold to be named. Tests
-with fixed increases cover the threshold itself.
+second clean round (3 of 40) and other poisons (reversed time, shuffled targets, actions times -4) gave no wider margin.
+Comparing the named sites with the product's own threshold removed the failures, but passed with no site named.
+
+The margin depends on the honest deltas, which differ because each fits one warehouse. With 20 warehouses a site, the lowest harmful
+increase exceeded the threshold by 0.038 on average, with a standard deviation of 0.008 and at least 0.012 in 60 seeds. With one
+warehouse it was 0.012 on average in 6 seeds, and once negative. The test uses that data, and again requires all three sites to be named.

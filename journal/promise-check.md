@@ -28,10 +28,61 @@ On separate machines, run `inventory` on each node and pass the files to `check 
 | Receipts, records, revisions and results are signed | README | `check_signatures` |
 | A coordinator's fault never costs an honest site its slot | architecture.md | `check_inclusion` |
 
-Two limits: the audit, the alignment and the sum are recomputed only by the product's own replay, and a canary finds a verbatim
-row but not a transformed one.
+The audit, the alignment and the sum are recomputed only by the product's own replay, and a canary finds a verbatim row but not a
+transformed one. These promises have tests, but no check on a record:
 
-## The last pass, on `6295f2d`
+- The site's cap on what an audit discloses (the second half of guarantee 6), and suspensions.
+- The archive, retention, backup and restore, key rotation, and `revert`.
+- The limits in api.md and the bounds on memory. No workload has a site that abuses HTTP, so findings 9 and 11 came from reading.
+- A deadline that a fault makes tight: the workloads leave every site enough time, which hid finding 10.
+- Pools of 1 and of 7 nodes.
+
+## The last pass, on `862b56b`
+
+A reviewer who wrote none of the code read the changes since `6295f2d`, above all the new upload path, fixed findings 9 to 11, and
+then ran everything below. Every check passed and replay matched in each run, and all 19 mutations were reported.
+
+| Machines | Workload | Nodes | Faults | Rounds | Saved deltas | Honest deltas accepted |
+|---|---|---|---|---|---|---|
+| One | `full-preset-uploads`, with and without TLS | 3 | 10 | 7 | 51 | 49 of 49 |
+| One | `full-preset-faults` | 3 | 3 | 3 | 18 | 18 of 18 |
+| One | `local-faults` | 3, and again 5 | 11 | 12 | 562 | 528 of 528 |
+| One | `quorum-boundary`, quorum 9 and 8 | 3 | 2 | 3 skipped, and 3 published | 28 | 24 of 24 |
+| Separate | `external-faults` | 3, and again 5 | Below | 16 | 1,229 | 1,184 of 1,184 |
+| Separate | `external-full-preset` | 3, and again 5 | Below | 10 | 62 | 60 of 60 |
+
+Each run on separate machines (4 cores a node, TLS) had two power losses on all nodes and one on the largest minority; a partition;
+one-way partitions from a minority, to a minority, and from a minority to the sites; a disk with 30 operations a second for 35 s; a
+destroyed and replaced node; and clocks at +3 h and -3 h, with 5 nodes also at -2 days. With 3 nodes, all disks were also full for
+30 s. Rounds took 21 to 53 s with `small` deltas, and 47 to 106 s with `full` ones, of which 47 s are the slowest link's.
+
+Under the simulator's own checker, `fault_campaign.py random --first-seed 201 --seed-count 6` injected 150 faults into 98 rounds with
+903 saved deltas. All rounds were published, with no violation. `failover` ran on 8 cores of a shared machine, with a live replay.
+Every round included all 40 deltas:
+
+| Fault | Seeds | Longest gap between receipts (s) | The same with no fault | `burst_s` minus the control's |
+|---|---|---|---|---|
+| `kill leader` | 1 | 1.1 | 0.8 | −0.3 |
+| `kill etcd_leader` | 1 | 1.2 | 0.9 | −1.2 |
+| `pause leader` | 1 | 1.6 | 0.9 | 2.7 |
+| `pause etcd_leader` | 1, 2, 3 | 2.0, 1.7, 1.4 | 0.7, 1.2, 1.1 | 3.6, −0.2, 1.0 |
+
+The last row had earlier been 4.4, 2.5 and 3.6 s, on a machine that the uploads overloaded. That condition was not repeated.
+
+**One run failed, through a mistake in the new workload.** On `dc2a7d3`, `full-preset-uploads` had `corrupt_blob` in round 6. The
+scrubber reads 20 MB/s and each disk then held about 3 GB, so three corrupt pieces were still there when the 180 s for recovery
+ended. The scrubber then found two of them, and the nodes stopped with one in quarantine, which `check_redundancy` reported. The
+fault now comes in round 1, with the same timeout and scrub rate, and a tenth fault was added.
+A corrupt piece that nobody reads stays for up to one pass.
+
+### Two changed tests
+
+- The explain test had come to compare the named sites with the product's own threshold, and so passed with no site named. It has
+  its first assertion again; see [explain.md](explain.md#a-flaky-test).
+- The rate-limit test now sends on 15 connections of a second site. That is stricter, because a 429 can no longer come from the limit
+  on open requests. It had lost the check that the flooding site is served afterwards, which is back.
+
+## The pass on `6295f2d`
 
 Every check passed and replay matched in each run, and all 19 mutations were reported. The workloads are in
 `benchmarks/promise_check/workloads`; their limits were not changed after the first pass had failed.
@@ -63,6 +114,11 @@ slots, about time and about memory. The simulator's own fault campaigns had show
 | 6 | 3 sites ignore `rate_limited` on 100 connections each | An honest upload took 2 to 7 s, not 0.05 s | A connection pauses after a refusal; then 0.05 to 0.15 s |
 | 7 | None: found by reading | The specification halved a harmful update, but the nodes and replay did not | Both now do |
 | 8 | None: seen in the logs | A follower kept its stagger from the previous round, so up to 5 of 5 nodes published the same revision at once | The stagger restarts in every round |
+| 9 | A site trickles an answer, and sends a second one that waits behind it | The wait counted as the coordinator's delay, so the challenge never timed out and the round never closed | The second answer gets `node_busy` after 5 s |
+| 10 | A follower's etcd member stalls for 14 s before the deadline | The node now stays ready for up to 20 s, so its site waited, and the leader saw no fault: `late` | Heartbeats report the stall, and it moves the deadline by up to 120 s a round |
+| 11 | A site requests the newest update, and never reads | The connection kept that update's buffer for ever, and one more could be added in each round | A minimum read rate of 10 kB/s |
+
+Findings 9 to 11 were found by reading, and each has a test that failed before its fix. 10 and 11 were side effects of speed work.
 
 Finding 3 needs a real power loss: after SIGKILL the kernel closes the sockets, so a client learns of the fault at once.
 
@@ -72,6 +128,7 @@ Suspicions that were wrong:
   stream ends with `offset_mismatch`, which is no storage failure, and the round closed on time.
 - That a cut link between two followers stalls publishing for the whole 120 s stagger. Another node published within 10 s
   each time, possibly helped by finding 8.
+- That an empty answer would fail on the streaming path, which creates no stripe file for it. It gets a verdict.
 
 ## Failures reported on other federated-learning servers
 
