@@ -15,8 +15,8 @@ CPU milliseconds for 80 MB, from `benchmarks/blob_primitives.py` on an idle 8-co
 | Direct write | 7 | Pieces, and working copies beyond the pool |
 | Cached read / direct read / buffered read from disk | 8 / 5 / 24 | The first two |
 | BLAKE3 / XXH3, in the cache | 16 / 1 | Blobs / chunks |
-| Receive with aiohttp | 28; with TLS 138 | The public port |
-| Receive with a `BufferedProtocol` into an aligned buffer | 18; with TLS 113 | The peer port |
+| Receive with aiohttp | 28; with TLS 138 | Small bodies |
+| Receive with a `BufferedProtocol` into an aligned buffer | 18; with TLS 113 | The peer port, and large bodies |
 | Receive with `recv_into` in a thread | 19; with TLS 100 | Not used |
 
 The hypervisor takes freed pages back within seconds, so touching new memory costs more than all other steps together. Hence
@@ -59,6 +59,63 @@ written matter, so working copies must stay off the disk, and so few of them may
 The disk's short-probe rate was 1.8, 1.7 and 3.0 GB/s in the last three runs, so part of the last gain may be the disk's. That run
 still read 1.3 GB of working copies back from the disk, so the pool is now 2 GiB. A memory-backed directory was rejected: a killed node
 would leak it, and it would hide gigabytes from RSS.
+
+## The interpreter was the limit
+
+A system-wide `perf` profile of a 48-site burst showed 7 of 16 CPUs idle for the first 4 s, while each of the six API workers used
+little more than one. Of their 43 core-seconds, 14 were in the interpreter, 4 in waking threads and 3 in `memmove`. Hashing, coding and the
+kernel's copies together took 8. Each delta passed through aiohttp's parser and four generators in some 330 pieces, and each 3 MiB
+stripe took five thread hand-offs. No delta was evaluated before 4 s, because all uploads ended together.
+
+| Change | Reason |
+|---|---|
+| A body of 16 MiB or more goes from the socket straight into the stripe's buffer (`node/api/bodies.py`) | Two copies fewer, and one call for each read. The connection then closes, because aiohttp's parser has lost its position. |
+| Stripes of 6 MiB | Half the hand-offs and frames. |
+| An upload keeps its slot until replication has room for its next stripe, and a worker has one slot | Uploads end one after another, so evaluation starts after 0.8 s. |
+| Two bulk writes in flight a process | Up to 270 MB had been queued in the device, ahead of the 21 fsyncs in series between a payload's last byte and its verdict. |
+| Answers use the same path as payloads | They are hashed once, and their memory is within the same budget. |
+| A working copy is read back under XXH3 instead of BLAKE3 | 38 ms a delta in the profile. |
+
+`benchmarks/close_round.py burst --sites 50 --tls off` on 16 virtual CPUs with AVX2, second round, the six versions in turn, without replay:
+
+| Version | `burst_s` | API workers, core-seconds a delta | Core workers | Largest API worker, MB |
+|---|---|---|---|---|
+| `20b5457`, before | 6.63, 6.99, 7.14 | 0.51, 0.51, 0.48 | 0.65, 0.73, 0.63 | 294 to 305 |
+| `b808ac7`: the first five rows, with two slots | 5.67, 5.62, 5.69 | 0.36, 0.31, 0.32 | 0.65, 0.64, 0.60 | 278 to 283 |
+| `6f03aba`: the kernels of `inference-speed.md` | 5.76, 5.13, 6.23 | 0.35, 0.33, 0.31 | 0.58, 0.59, 0.53 | 283 to 297 |
+| `55c384c`: one slot, XXH3, threads for the last deltas and publication | 4.73, 5.27, 4.80 | 0.34, 0.33, 0.30 | 0.56, 0.58, 0.54 | 216 to 228 |
+| The same with two slots | 5.04, 5.23, 5.40 | 0.33, 0.36, 0.33 | 0.56, 0.53, 0.59 | 260 to 276 |
+| The same with 3 MiB stripes | 5.61, 5.11, 5.81 | 0.40, 0.40, 0.41 | 0.56, 0.55, 0.55 | 159 to 173 |
+
+So the stripe size alone saves 0.08 core-seconds a delta and costs 55 MB a worker, and the single slot saves about 0.3 s and 50 MB. XXH3's
+gain is within the noise of the core workers' column. Single runs, each beside a run without the change:
+
+| Tried | `burst_s` | Other effect |
+|---|---|---|
+| 12 MiB stripes | 6.7, against 5.5 and 5.8 | 0.03 core-seconds less, 110 MB more a worker, `ack_p99_s` 1.3 |
+| 1 or 16 bulk writes in flight instead of 2 | 5.5 and 5.5, against 5.5 and 5.8 | On this disk, only the median exchange changed: 0.14, 0.17 and 0.21 s with 1, 2 and 16 |
+| 3 API workers a node instead of 2 | 5.1, against 5.7 and 5.4 | 0.2 GB more a node |
+| 3 evaluations of 2 threads instead of 4 of 1 | 5.7 and 5.4, against 5.1 | 0.09 core-seconds more, and no less memory |
+
+The limit on bulk writes gained less than we expected, and stayed because it bounds the queue on a slower disk. One slot would limit a
+worker to one sender's rate, so a sender that has not filled its stripe after 20 ms passes the slot on.
+
+Not built: evaluating the gates while the audit's exchanges run. It would fill at most the first 0.8 s of a burst, and with 500 steps
+the answers take seconds, so the payload would have to be read twice.
+
+## Memory with TLS
+
+With 200 sites and TLS on a saturated disk, an API worker reached 508 MB and a node 2.4 GB. `mallinfo2` and the buffer pool's counts showed
+the causes. One cold round each, on a loaded machine:
+
+| Change | Sites | Largest API worker, MB | Core worker, MB |
+|---|---|---|---|
+| Before | 90 | 381 | 1,031 |
+| Peer frames enter the TLS transport in 256 kB parts, and large answers count against the stripes in flight | 72 | 337 | 991 |
+| `MALLOC_ARENA_MAX=1` as well | 72 | 298 | 891 |
+
+One arena had gained nothing earlier (`round-benchmarks.md`), before evaluation and publication used short-lived threads. All downloads
+of the newest update now share one buffer, where each had held 1 MiB of its own.
 
 ## Many slow uploads
 
