@@ -36,7 +36,10 @@ At 20 sites on a loaded machine:
 - Storing the revision while it is validated.
 - Rebuilding a lost partial sum in the background while the round is open.
 
-## The final comparison
+## The comparison at `6840b53`
+
+`round_s` was 6.9, 7.6 and 7.0 s at 50 sites (Flower 28.4, 16.1, 15.1), and 33.4, 11.5 and 13.2 s at 100 (Flower 55.6, 40.5, 29.3). A single
+burst of 200 sites took 54.9 s.
 
 Against `baseline` at 50 sites, the median `round_s` fell from 9.8 to 7.0 s and node RSS from 2.7 to 1.9 GB. The CPU gain is almost
 all in the core workers (0.9 to 0.6 core-seconds a delta). The API workers cost the same as before, and `upload_s` did not improve:
@@ -44,7 +47,7 @@ all in the core workers (0.9 to 0.6 core-seconds a delta). The API workers cost 
 
 The machine is noisy. Flower's round at 50 sites took 15 to 28 s, and the first run of both systems at 100 sites was their slowest.
 
-## What was missed
+## What it missed
 
 - **1 core-second a delta.** The roofline's own work takes 0.8 to 1.0 core-seconds on these CPUs, the sites' sending included. The 18
   GMAC alone are 0.4 to 0.5 with AVX2. Whole rounds were not timed on a quiet machine with AVX-512 VNNI.
@@ -56,6 +59,21 @@ The machine is noisy. Flower's round at 50 sites took 15 to 28 s, and the first 
 - **The same cost with 500 steps.** At 8 sites the core workers used 11.4 core-seconds instead of 6.6, the API workers 5.1 instead of
   3.7 and etcd 1.6 instead of 0.7. The verifier alone differs by only about 10 ms (`docs/audit.md`). The round was 5 s longer and the
   sites' answers used 45 core-seconds of the same CPUs, but the cause was not isolated.
+
+## From there to `d6444bf`
+
+| Miss | Cause | Entry | Before | After |
+|---|---|---|---|---|
+| Stalls and repeated bytes | A slow etcd fsync made nodes report that they were not ready | `saturation.md` | 54.9 s at 200 sites | 25 to 31 s |
+| API workers | Interpreter time, and uploads that all ended together | `data-path.md` | 0.50 core-seconds | 0.35 |
+| Core workers | Packed copies, and products with zeros | `inference-speed.md` | 0.65 core-seconds | 0.56 |
+| Memory | Answers, TLS buffers and malloc arenas | `data-path.md` | 1.9 to 3.1 GB | 1.5 to 1.8 GB |
+| 500 steps | The earlier pair was cold, and shared 16 CPUs with the sites' answers | | 2.3 against 1.4 | 1.23 against 1.23 |
+
+What remains of a core-second at 50 sites, from one profile: 0.32 in the products and their quantization, 0.10 in the API workers'
+interpreter, 0.14 in socket copies, hashing and coding, and 0.06 in etcd. Preparing and publishing a round cost all nodes a few
+core-seconds at any size, which is why small bursts miss the target. The next steps are small: about 0.01 core-seconds each, by estimate,
+for cheaper thread hand-offs, for fewer etcd reads, and for fusing the range check into the probe pass.
 
 ## Checking the failover figure
 
