@@ -68,7 +68,7 @@ The machine is noisy. Flower's round at 50 sites took 15 to 28 s, and the first 
 | API workers | Interpreter time, and uploads that all ended together | `data-path.md` | 0.50 core-seconds | 0.35 |
 | Core workers | Packed copies, and products with zeros | `inference-speed.md` | 0.65 core-seconds | 0.56 |
 | Memory | Answers, TLS buffers and malloc arenas | `data-path.md` | 1.9 to 3.1 GB | 1.5 to 1.8 GB |
-| 500 steps | The earlier pair was cold, and shared 16 CPUs with the sites' answers | | 2.3 against 1.4 | 1.23 against 1.23 |
+| 500 steps | The earlier pair was cold, and shared 16 CPUs with the sites' answers | | 2.3 against 1.4 | 1.23 against 1.23; 1.6 and 1.8 against 1.4 on another machine |
 
 What remains of a core-second at 50 sites, from one profile: 0.32 in the products and their quantization, 0.10 in the API workers'
 interpreter, 0.14 in socket copies, hashing and coding, and 0.06 in etcd. Preparing and publishing a round cost all nodes a few
