@@ -40,6 +40,9 @@ the cold first rounds of the last six runs, `overhead_s` was 8.4 to 8.9 s and `a
 A third run near `baseline` with the leader up had not finished when the results were collected. Of 50 sites, the 99th
 percentile is the slowest one.
 
+After the receive path was rewritten (`d6444bf`), three simultaneous runs on one disk had an `ack_p99_s` of 1.5 to 2.3 s, which looked like a
+regression. With the peaks of two runs 35 s apart, it was 0.62 and 0.71 s, against 0.73 and 0.86 s for `20b5457` on the same machine.
+
 ## A kill misses the 1 s for a receipt
 
 - **1.2 to 2.3 s:** uploads that end just after the kill. With one node down, the code falls back to full copies, so every
