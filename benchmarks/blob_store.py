@@ -28,10 +28,10 @@ import uvloop
 from aiohttp import web
 from blake3 import blake3
 
+from coframe.admin.pki import create_authority, issue_certificate
+from coframe.admin.ports import allocate_loopback_address
 from coframe.node.api.bodies import RequestBody, close_bypassed_connection
-from coframe.node.api_worker import READ_BUFFER_SIZE
-from coframe.node.pki import create_authority, issue_certificate
-from coframe.node.ports import allocate_loopback_address
+from coframe.node.workers.api_worker import READ_BUFFER_SIZE
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.storage.blobs import BlobStore, PeerNetwork, Redundancy, StorageOptions, get_submission_directory
 from coframe.storage.blobs.buffers import allocate_buffer

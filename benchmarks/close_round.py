@@ -24,7 +24,7 @@ from link_floor import compute_overhead_floor
 from process_times import ProcessSampler
 from roofline import compute_burst_floor, measure_limits
 
-from coframe.simulation.history import FaultChanged, RunStarted, read_history
+from coframe.testbed.history import FaultChanged, RunStarted, read_history
 
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads" / "speed"
 STORED_BYTES_PER_SITE = 130e6

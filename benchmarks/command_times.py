@@ -16,9 +16,9 @@ from pathlib import Path
 
 import numpy as np
 
+from coframe.admin.local_cluster import LocalCluster
 from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.world_model import WorldModel
-from coframe.node.local_cluster import LocalCluster
 from tests.logs import writers
 
 COMMAND = str(Path(sys.executable).parent / "coframe")

@@ -13,8 +13,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.node.dashboard.round_index import INDEX_FILE_NAME, RoundIndex
-from coframe.node.ledger import RESULT_PREFIX, REVISION_PREFIX, STATE_KEY, RoundState, format_numbered_key
 from coframe.node.runtime import open_runtime
+from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, STATE_KEY, RoundState, format_numbered_key
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import Reason

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.read_tokens import create_read_token
-from coframe.simulation.options import SimulationOptions
-from coframe.simulation.runner import open_simulation
-from coframe.simulation.workload import Workload
 from coframe.site.credentials import Credentials
+from coframe.testbed.options import SimulationOptions
+from coframe.testbed.runner import open_simulation
+from coframe.testbed.workload import Workload
 from tests.administration.browser import log_in, open_browser
 
 IMAGE_PATH = Path(__file__).parents[1] / "docs" / "images" / "dashboard.png"

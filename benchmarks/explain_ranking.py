@@ -14,16 +14,16 @@ from msgspec.structs import replace
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.model.data import EpisodeSource
-from coframe.node.explanation import average_ratios, compute_outlier_threshold
 from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import Q16_ONE, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Verdict
+from coframe.replay.explanation import average_ratios, compute_outlier_threshold
 from coframe.simulation.federation import Federation, SiteResult, TrainingSite
-from coframe.simulation.gate_attacks import PoisonedSource
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.warehouse import generate_episodes
+from coframe.testbed.gate_attacks import PoisonedSource
 
 HARMFUL = {1, 4, 7}
 CLEAN_ROUNDS = HARMFUL_ROUNDS = 6

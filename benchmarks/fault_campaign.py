@@ -16,13 +16,14 @@ from typing import Annotated, NamedTuple
 import typer
 
 from coframe.protocol.errors import CoframeError
-from coframe.simulation.campaigns import LOCAL_STEPS, build_crash_point_workload, draw_fault_workload
-from coframe.simulation.history import HISTORY_FILE_NAME, read_history
-from coframe.simulation.observations import Observations
-from coframe.simulation.options import SimulationOptions
-from coframe.simulation.runner import run_simulation
-from coframe.simulation.summary import Summary
-from coframe.simulation.workload import (
+from coframe.storage.blobs import Redundancy
+from coframe.testbed.campaigns import LOCAL_STEPS, build_crash_point_workload, draw_fault_workload
+from coframe.testbed.history import HISTORY_FILE_NAME, read_history
+from coframe.testbed.observations import Observations
+from coframe.testbed.options import SimulationOptions
+from coframe.testbed.runner import run_simulation
+from coframe.testbed.summary import Summary
+from coframe.testbed.workload import (
     Action,
     Distribution,
     Fault,
@@ -33,7 +34,6 @@ from coframe.simulation.workload import (
     Workload,
     load_workload,
 )
-from coframe.storage.blobs import Redundancy
 
 OutputOption = Annotated[Path, typer.Option("--output-directory", "-o")]
 JobsOption = Annotated[int, typer.Option("--jobs", min=1, help="Simulations that run at the same time.")]

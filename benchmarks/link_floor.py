@@ -11,10 +11,10 @@ from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 
-from coframe.simulation.history import RequestEnded, RunStarted, read_history
-from coframe.simulation.population import SiteProfile, draw_population
-from coframe.simulation.summary import HOLDER_FRACTION, compute_quantile
 from coframe.site.link import BURST_DURATION_S
+from coframe.testbed.history import RequestEnded, RunStarted, read_history
+from coframe.testbed.population import SiteProfile, draw_population
+from coframe.testbed.summary import HOLDER_FRACTION, compute_quantile
 
 
 def compute_transfer_s(byte_count: int, mbit_s: float | None) -> float:

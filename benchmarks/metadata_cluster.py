@@ -16,9 +16,9 @@ from pathlib import Path
 import psutil
 import typer
 
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
 from coframe.node.etcd.process import HISTORY_RETENTION_S
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import EtcdOptions, NodeOptions, read_settings
 from coframe.protocol.errors import UnavailableError

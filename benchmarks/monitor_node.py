@@ -19,10 +19,10 @@ from pathlib import Path
 import psutil
 from process_times import ROLES
 
-from coframe.node.ledger import Ledger
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import load_settings
+from coframe.node.state.ledger import Ledger
 from coframe.storage.blobs import get_submission_directory
 from coframe.storage.blobs.space import measure_directory_size
 

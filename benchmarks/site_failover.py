@@ -8,8 +8,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe

@@ -21,9 +21,9 @@ import numpy as np
 import uvloop
 from aiohttp import web
 
+from coframe.admin.pki import create_authority, issue_certificate
 from coframe.aggregation.update import OuterStep, apply_update, encode_update
 from coframe.model.layout import get_parameter_count
-from coframe.node.pki import create_authority, issue_certificate
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.gate_config import GateConfig

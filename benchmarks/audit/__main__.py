@@ -8,7 +8,7 @@ import msgspec
 
 from benchmarks.audit import costs, detection, reconstruction
 from benchmarks.audit.report import write_report
-from coframe.node.settings import count_available_cores
+from coframe.concurrency.processes import count_available_cores
 
 SECTIONS = ["costs", "reconstruction", *(f"detection-{name}" for name in detection.SETTINGS)]
 

@@ -14,13 +14,13 @@ import psutil
 from benchmarks.audit.inputs import get_start_weights, get_transitions
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.simulation.forgers.catalog import (
+from coframe.testbed.forgers.catalog import (
     CatalogEntry,
     list_delta_forgeries,
     list_narrow_forgeries,
     list_operation_forgeries,
 )
-from coframe.simulation.forgers.detection import measure_detection
+from coframe.testbed.forgers.detection import measure_detection
 
 CHALLENGE_COUNT = 300
 

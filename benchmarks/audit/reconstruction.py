@@ -26,8 +26,8 @@ from coframe.model.trainer import Trainer, train
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.simulation.forgers.trainer import Forgery, ForgingTrainer
 from coframe.simulation.warehouse import create_stem, generate_raw_episodes
+from coframe.testbed.forgers.trainer import Forgery, ForgingTrainer
 
 MODEL, RECIPE, POLICY = MODEL_PRESETS["small"], Recipe(), AuditPolicy()
 SETTINGS = ((1, 128), (2, 1024))  # Site seed and episode count: each transition recurs 31 times, or 4 times.

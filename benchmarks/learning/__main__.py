@@ -13,7 +13,7 @@ from rich.progress import track
 from benchmarks.learning.pools import get_definition
 from benchmarks.learning.report import draw_plot, format_table, load_results, save_results
 from benchmarks.learning.runs import SECTIONS, execute_run
-from coframe.node.settings import count_available_cores
+from coframe.concurrency.processes import count_available_cores
 
 REPOSITORY = Path(__file__).parents[2]
 

@@ -18,7 +18,7 @@ from coframe.model.formats import STEM_LIMIT
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.rounds import Verdict
-from coframe.simulation.forgers.trainer import Forgery
+from coframe.testbed.forgers.trainer import Forgery
 
 DeltaFunction = Callable[[RoundContext, bytes], NDArray[np.int32]]
 

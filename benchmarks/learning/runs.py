@@ -20,14 +20,14 @@ from benchmarks.learning.pools import (
 )
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate
-from coframe.simulation.audited_site import AuditedSite
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, create_plain_average
-from coframe.simulation.forgers.behaviors import FORGERIES_BY_BEHAVIOR, create_forger
-from coframe.simulation.forgers.catalog import list_narrow_forgeries
-from coframe.simulation.forgers.delta_forgeries import RandomGradient
-from coframe.simulation.forgers.operation_forgeries import ScaledTensor
-from coframe.simulation.gate_attacks import PoisonedSource
 from coframe.simulation.public_data import MAX_SITE_EPISODE_COUNT, MIN_SITE_EPISODE_COUNT
+from coframe.testbed.audited_site import AuditedSite
+from coframe.testbed.forgers.behaviors import FORGERIES_BY_BEHAVIOR, create_forger
+from coframe.testbed.forgers.catalog import list_narrow_forgeries
+from coframe.testbed.forgers.delta_forgeries import RandomGradient
+from coframe.testbed.forgers.operation_forgeries import ScaledTensor
+from coframe.testbed.gate_attacks import PoisonedSource
 from experiments.trimmed_mean import TrimmedMeanFederation
 
 Run = Callable[[], Trajectory]

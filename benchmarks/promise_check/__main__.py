@@ -9,8 +9,8 @@ from typing import Annotated
 import msgspec
 import typer
 
-from coframe.simulation.population import draw_population
-from coframe.simulation.workload import Workload
+from coframe.testbed.population import draw_population
+from coframe.testbed.workload import Workload
 
 from .checks import CHECKS
 from .mutations import MUTATIONS

@@ -13,12 +13,12 @@ from urllib.parse import urlsplit
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.data import EpisodeSource
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy

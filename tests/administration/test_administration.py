@@ -17,12 +17,12 @@ from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
-from coframe.simulation.gate_attacks import PoisonedSource
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.simulation.warehouse import generate_mixed_episodes
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.transport import PoolClient
+from coframe.testbed.gate_attacks import PoisonedSource
 from tests.administration.live_pool import (
     OPEN_GATES,
     LivePool,

@@ -11,16 +11,16 @@ import click
 import pytest
 from click.testing import CliRunner
 
+from coframe.admin.key_rotation import AuthorityStep
 from coframe.cli.client import choose_source
 from coframe.cli.output import MAX_RICH_ROW_COUNT, print_table
 from coframe.cli.syntax.commands import LazyCommand
 from coframe.cli.syntax.root import ROOT_GROUP
-from coframe.node.key_rotation import AuthorityStep
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import PoolIdentity, Role
 from coframe.protocol.signatures import SigningKey
-from coframe.simulation.options import ReplayMode
 from coframe.site.credentials import Credentials, save_credentials
+from coframe.testbed.options import ReplayMode
 from tests.administration.live_pool import invoke_command
 
 

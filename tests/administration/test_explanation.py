@@ -1,8 +1,8 @@
 from msgspec.structs import replace
 
-from coframe.node.explanation import explain_round
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import Refusal, Verdict
+from coframe.replay.explanation import explain_round
 from tests.administration.synthetic_reports import build_report, build_verdict
 
 HONEST = {f"honest {index}": build_verdict(0.01 + 0.001 * index) for index in range(9)}

@@ -14,10 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.alignment import generate_frame
-from coframe.node.bundle import MANIFEST_NAME, Bundle, BundleManifest, get_blob_path
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.pool_history import PoolHistory, list_genesis_blobs
-from coframe.node.replay import ReplaySummary, replay_bundle, replay_history
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
@@ -25,6 +22,9 @@ from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.protocol.signatures import SigningKey
+from coframe.replay.bundle import MANIFEST_NAME, Bundle, BundleManifest, get_blob_path
+from coframe.replay.pool_history import PoolHistory, list_genesis_blobs
+from coframe.replay.verification import ReplaySummary, replay_bundle, replay_history
 from coframe.site.contributor import Contributor
 from tests.administration.live_pool import (
     OPEN_GATES,
@@ -90,7 +90,7 @@ def test_replay_is_independent_of_threads_and_blas(bundle_directory: Path, threa
 
 def test_child_processes_replay_equally_and_exit(bundle_directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     expected, child_counts = run_replay(bundle_directory), [len(psutil.Process().children())]
-    monkeypatch.setattr("coframe.node.replay.MIN_DELTAS_FOR_PROCESSES", 0)
+    monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
 
     def count_children(*_: int) -> None:
         child_counts.append(len(psutil.Process().children()))

@@ -12,10 +12,10 @@ from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation import genesis
 from coframe.simulation.calibration import CalibrationError, derive_gates, scale_weight_decay
 from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
-from coframe.simulation.gate_attacks import PoisonedSource
 from coframe.simulation.genesis import create_pool_definition
 from coframe.simulation.public_data import PublicData, generate_held_out_episodes, split_public_data
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_mixed_episodes
+from coframe.testbed.gate_attacks import PoisonedSource
 
 MODEL = ModelConfig(64, 16, 64)
 POLICY = RoundPolicy(quorum=2)

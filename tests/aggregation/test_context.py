@@ -16,9 +16,9 @@ from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, RoundMetrics
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.rounds import Verdict
-from coframe.simulation.audited_site import AuditedSite
 from coframe.simulation.federation import SiteResult, TrainingSite
-from coframe.simulation.gate_attacks import PoisonedSource, forge_probes, generate_sheared_frame
+from coframe.testbed.audited_site import AuditedSite
+from coframe.testbed.gate_attacks import PoisonedSource, forge_probes, generate_sheared_frame
 
 
 @pytest.fixture(scope="module")

@@ -8,10 +8,10 @@ import pytest
 from coframe.audit.layout import LATENT_COPY, build_trace_layout
 from coframe.audit.transcript import AuditError
 from coframe.protocol.errors import CoframeError
-from coframe.simulation.forgers.behaviors import FORGERIES_BY_BEHAVIOR, create_forger
-from coframe.simulation.forgers.delta_forgeries import RandomGradient, ReplacedDelta, WeightJump
-from coframe.simulation.forgers.detection import measure_detection
-from coframe.simulation.forgers.operation_forgeries import (
+from coframe.testbed.forgers.behaviors import FORGERIES_BY_BEHAVIOR, create_forger
+from coframe.testbed.forgers.delta_forgeries import RandomGradient, ReplacedDelta, WeightJump
+from coframe.testbed.forgers.detection import measure_detection
+from coframe.testbed.forgers.operation_forgeries import (
     HighBitFlip,
     OmittedLossTerm,
     OmittedReluMask,
@@ -21,7 +21,7 @@ from coframe.simulation.forgers.operation_forgeries import (
     StaleWeights,
     SteeredRows,
 )
-from coframe.simulation.forgers.trainer import Forgery, solve_wrapped
+from coframe.testbed.forgers.trainer import Forgery, solve_wrapped
 from tests.audit.runs import MODEL, Run, derive_seeds
 
 LAYOUT = build_trace_layout(MODEL)

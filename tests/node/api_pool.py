@@ -7,9 +7,9 @@ from dataclasses import dataclass
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.payload import get_payload_size
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import RefusalError

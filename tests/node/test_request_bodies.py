@@ -10,9 +10,9 @@ import pytest
 import uvloop
 from aiohttp import web
 
+from coframe.admin.pki import create_authority, issue_certificate
 from coframe.node.api import bodies
 from coframe.node.api.bodies import RequestBody, close_bypassed_connection
-from coframe.node.pki import create_authority, issue_certificate
 from coframe.node.transfers import InterruptedTransferError
 
 DATA = random.Random(0).randbytes(bodies.MIN_DIRECT_SIZE + 12_345)

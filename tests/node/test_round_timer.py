@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.ledger import Slot
 from coframe.node.rounds.opener import compute_opening_delay_ms
 from coframe.node.rounds.publisher import assign_participants
 from coframe.node.rounds.timer import FAILOVER_GRACE_S, MAX_PEER_STALL_S, RoundTimer
+from coframe.node.state.ledger import Slot
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import Commitment, Verdict

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from coframe.node import round_view
-from coframe.node.round_view import CONTACT_TIMEOUT_S, RoundView
+from coframe.node.state import round_view
+from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
 from coframe.site.node_monitor import NodeMonitor
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.metadata import MAX_STALL_S

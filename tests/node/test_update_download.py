@@ -7,9 +7,9 @@ from types import SimpleNamespace
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from coframe.concurrency.tasks import TaskCache
 from coframe.node import http_buffers
 from coframe.node.api import chain_routes
-from coframe.node.tasks import TaskCache
 from coframe.protocol.blobs import BlobKind, describe_blob
 
 

@@ -13,10 +13,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from coframe.admin.backup import Backup, BackupManifest
 from coframe.aggregation.partial_sum import Contribution, PartialSum, Stripe, add_contribution, add_exports
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
-from coframe.node.pool_history import PoolHistory
-from coframe.node.restore.backup import Backup, BackupManifest
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.audit_policy import AuditPolicy
@@ -26,9 +25,7 @@ from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.read_tokens import create_read_token, verify_read_token
 from coframe.protocol.status import MaintenanceStatus
-from coframe.simulation import history
-from coframe.simulation.summary import Summary, write_summary
-from coframe.simulation.workload import Action, RunSpec, Workload
+from coframe.replay.pool_history import PoolHistory
 from coframe.site import evidence
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.invitations import load_invitation, save_invitations
@@ -38,6 +35,9 @@ from coframe.site.state import History, HistoryEntry, SiteState, SiteStore, read
 from coframe.site.transport import Exchange
 from coframe.storage.blobs.status import read_maintenance_status, write_maintenance_status
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from coframe.testbed import history
+from coframe.testbed.summary import Summary, write_summary
+from coframe.testbed.workload import Action, RunSpec, Workload
 from tests.audit.runs import Run
 from tests.release import vectors
 from tests.release.vectors import IDENTITY, KEY, MESSAGES, read_block, read_vector

@@ -9,17 +9,17 @@ import pytest
 import safetensors.numpy
 from msgspec.structs import replace
 
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.ports import allocate_loopback_address
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.cli.model import export_revision
 from coframe.model.world_model import WorldModel
-from coframe.node.bundle import Bundle
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.ports import allocate_loopback_address
-from coframe.node.replay import replay_bundle, replay_pool
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.replay.bundle import Bundle
+from coframe.replay.verification import replay_bundle, replay_pool
 from coframe.site.client import SiteClient
 from coframe.site.credentials import load_credentials
 from coframe.site.site_frame import align_to_site_frame

@@ -3,14 +3,12 @@
 import re
 from pathlib import Path
 
-from coframe.node.bundle import BundleManifest
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.write_ahead_log import LogPosition
-from coframe.node.initial_records import InitialRecords
-from coframe.node.ledger import RoundState, Slot
 from coframe.node.node_directory import NodeSecrets, PoolRecord
-from coframe.node.pool_history import PoolHistory
-from coframe.node.restore.reconciliation import RestoreState
+from coframe.node.state.initial_records import InitialRecords
+from coframe.node.state.ledger import RoundState, Slot
+from coframe.node.state.reconciliation import RestoreState
 from coframe.protocol.api import KeyRotation, PoolSettings
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -35,6 +33,8 @@ from coframe.protocol.rounds import (
     hash_round_secret,
 )
 from coframe.protocol.signatures import SigningKey
+from coframe.replay.bundle import BundleManifest
+from coframe.replay.pool_history import PoolHistory
 from coframe.site.invitations import Invitation
 
 FORMATS_DIRECTORY = Path(__file__).parents[2] / "docs" / "formats"

@@ -12,16 +12,16 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
 from coframe.alignment import generate_frame
 from coframe.model.data import EpisodeSource
-from coframe.node.bundle import export_bundle
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.members import Member
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.signatures import SigningKey
+from coframe.replay.bundle import export_bundle
 from coframe.simulation.genesis import create_pool_definition
 from coframe.simulation.public_data import PublicData
 from coframe.simulation.warehouse import create_stem, generate_episodes

@@ -12,8 +12,8 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.gate_config import GateConfig

@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from coframe.simulation.campaigns import NODE_OPTIONS
-from coframe.simulation.workload import Action, Fault, Trigger
 from coframe.storage.blobs.space import measure_directory_size
+from coframe.testbed.campaigns import NODE_OPTIONS
+from coframe.testbed.workload import Action, Fault, Trigger
 from tests.system.workloads import build_workload, run_workload
 
 SITE_COUNT = 3

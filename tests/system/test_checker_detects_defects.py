@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from coframe.simulation.checker import check_output_directory
-from coframe.simulation.options import SimulationOptions
-from coframe.simulation.runner import run_simulation
-from coframe.simulation.summary import Summary
-from coframe.simulation.workload import Behavior, Group
+from coframe.testbed.checker import check_output_directory
+from coframe.testbed.options import SimulationOptions
+from coframe.testbed.runner import run_simulation
+from coframe.testbed.summary import Summary
+from coframe.testbed.workload import Behavior, Group
 from tests.system.workloads import build_workload
 
 DEFECT_DIRECTORY = Path(__file__).parent / "defects"

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from coframe.simulation.campaigns import draw_fault_workload
-from coframe.simulation.workload import Action, Fault, Trigger
+from coframe.testbed.campaigns import draw_fault_workload
+from coframe.testbed.workload import Action, Fault, Trigger
 from tests.system.workloads import build_workload, run_workload
 
 SITE_COUNT = 3

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from coframe.simulation.checker import read_final_state
-from coframe.simulation.workload import FORGING_BEHAVIORS, Behavior, Group
+from coframe.testbed.checker import read_final_state
+from coframe.testbed.workload import FORGING_BEHAVIORS, Behavior, Group
 from tests.system.workloads import build_workload, run_workload
 
 

@@ -14,9 +14,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from coframe.node.local_cluster import LocalCluster
-from coframe.simulation.local_pool import create_workload_pool
-from coframe.simulation.workload import load_workload
+from coframe.admin.local_cluster import LocalCluster
+from coframe.testbed.local_pool import create_workload_pool
+from coframe.testbed.workload import load_workload
 
 WORKLOAD = """
 [pool]

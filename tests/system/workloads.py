@@ -4,11 +4,11 @@ from pathlib import Path
 from typing import Any
 
 from coframe.protocol.encoding import MAX_INTEGER
-from coframe.simulation.campaigns import LOCAL_STEPS, NODE_OPTIONS
-from coframe.simulation.options import SimulationOptions
-from coframe.simulation.runner import run_simulation
-from coframe.simulation.summary import Summary
-from coframe.simulation.workload import Fault, Group, PoolSpec, RunSpec, Traffic, Workload
+from coframe.testbed.campaigns import LOCAL_STEPS, NODE_OPTIONS
+from coframe.testbed.options import SimulationOptions
+from coframe.testbed.runner import run_simulation
+from coframe.testbed.summary import Summary
+from coframe.testbed.workload import Fault, Group, PoolSpec, RunSpec, Traffic, Workload
 
 
 def build_workload(

@@ -6,13 +6,13 @@ from pathlib import Path
 
 import click
 
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.ports import check_ports_are_free
 from coframe.node.etcd.process import find_etcd_executable
-from coframe.node.local_cluster import LocalCluster
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.ports import check_ports_are_free
 from coframe.node.settings import SETTINGS_FILE_NAME, read_settings
-from coframe.node.supervisor import lock_node_directory
-from coframe.node.worker import run_until_signal
+from coframe.node.workers.supervisor import lock_node_directory
+from coframe.node.workers.worker import run_until_signal
 from coframe.protocol.errors import CoframeError
 
 EXIT_POLL_INTERVAL_S = 0.5

@@ -9,7 +9,7 @@ import click
 from coframe.cli.output import format_counts, format_number, print_json, print_table
 from coframe.cli.progress import show_stages
 from coframe.protocol.errors import CoframeError
-from coframe.simulation.demo import OUTPUT_NAMES, PLOT_NAME, DemoResult, build_workload, run_demo_pool
+from coframe.testbed.demo import OUTPUT_NAMES, PLOT_NAME, DemoResult, build_workload, run_demo_pool
 
 MARKER_NAME = ".coframe-demo"
 

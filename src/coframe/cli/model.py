@@ -12,12 +12,12 @@ from coframe.aggregation.assets import decode_assets
 from coframe.cli.client import check_revision_number, choose_source, fetch_revision, run_with_client
 from coframe.cli.output import print_json
 from coframe.model.export import export_model
-from coframe.node.bundle import Bundle
-from coframe.node.history_checks import check_chain
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message, hash_message
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
+from coframe.replay.bundle import Bundle
+from coframe.replay.history_checks import check_chain
 from coframe.site.transport import PoolClient
 from coframe.storage.files import write_file_atomically
 

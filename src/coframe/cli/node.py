@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from coframe.node.supervisor import run_node
+from coframe.node.workers.supervisor import run_node
 
 
 def start_node(directory: Path, trust_disk: bool) -> None:

@@ -8,8 +8,8 @@ import click
 from coframe.cli.client import choose_source, run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
-from coframe.node.replay import replay_bundle, replay_pool
 from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.replay.verification import replay_bundle, replay_pool
 
 
 def replay_history(

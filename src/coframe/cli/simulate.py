@@ -9,13 +9,13 @@ from coframe.cli.addresses import parse_address, parse_hosts
 from coframe.cli.output import format_counts, format_number, print_json, print_table
 from coframe.cli.progress import create_progress
 from coframe.protocol.errors import CoframeError
-from coframe.simulation.checker import check_output_directory
-from coframe.simulation.local_pool import create_workload_pool
-from coframe.simulation.options import ReplayMode, SimulationOptions
-from coframe.simulation.progress import ProgressEvent, StageProgress
-from coframe.simulation.runner import run_shard, run_simulation
-from coframe.simulation.summary import Summary, Violation
-from coframe.simulation.workload import Workload, load_workload
+from coframe.testbed.checker import check_output_directory
+from coframe.testbed.local_pool import create_workload_pool
+from coframe.testbed.options import ReplayMode, SimulationOptions
+from coframe.testbed.progress import ProgressEvent, StageProgress
+from coframe.testbed.runner import run_shard, run_simulation
+from coframe.testbed.summary import Summary, Violation
+from coframe.testbed.workload import Workload, load_workload
 
 MAX_PRINTED_VIOLATIONS = 10
 

@@ -1,7 +1,6 @@
 """``node.toml``: the settings of one node, which its operator may edit."""
 
 import json
-import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -9,6 +8,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec.structs import replace
 
+from coframe.concurrency.processes import count_available_cores
 from coframe.protocol.config_files import load_config
 from coframe.protocol.encoding import Count, Message
 from coframe.storage.blobs.options import StorageOptions
@@ -112,10 +112,6 @@ class NodeSettings(NodeOptions, frozen=True, kw_only=True):
 
     def get_supervisor_url(self, node_index: int) -> str:
         return format_url(self.nodes[node_index].host, self.nodes[node_index].supervisor_port)
-
-
-def count_available_cores() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 def count_node_cores(settings: NodeSettings, core_count: int) -> int:

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
+from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
-from coframe.node.tasks import Notifier, start_task
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs import BodyReader

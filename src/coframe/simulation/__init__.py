@@ -1,1 +1,1 @@
-"""Synthetic warehouse, participant behaviors, workloads, faults and the history checker."""
+"""Rounds in one process: the synthetic warehouse, genesis and calibration."""

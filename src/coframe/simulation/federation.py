@@ -15,10 +15,10 @@ from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY, Rotation, fold_rotation
+from coframe.concurrency.processes import count_available_cores
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.node.settings import count_available_cores
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import derive_bytes, encode_message
 from coframe.protocol.errors import Reason

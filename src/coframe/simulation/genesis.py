@@ -14,12 +14,12 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.networks import embed_probes
+from coframe.concurrency.processes import count_available_cores
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count, initialize_weights, split_layers
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.node.settings import count_available_cores
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import decode_message, derive_bytes, encode_message, hash_bytes

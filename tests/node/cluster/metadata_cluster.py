@@ -9,9 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.definition import PoolDefinition
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import read_settings
 from coframe.protocol.audit_policy import AuditPolicy

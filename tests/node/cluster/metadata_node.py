@@ -8,8 +8,8 @@ from coframe.node.etcd import member
 from coframe.node.etcd.guard import Action, Decision
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import load_settings
-from coframe.node.supervisor import supervise_node
-from coframe.node.worker import configure_process, run_until_signal
+from coframe.node.workers.supervisor import supervise_node
+from coframe.node.workers.worker import configure_process, run_until_signal
 
 if __name__ == "__main__":
     directory = NodeDirectory(Path(sys.argv[1]))

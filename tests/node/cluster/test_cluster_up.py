@@ -4,11 +4,11 @@ import socket
 
 import pytest
 
+from coframe.admin.pool_directory import create_pool
 from coframe.cli.cluster import start_cluster
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.pool_directory import create_pool
 from coframe.node.settings import read_settings
-from coframe.node.supervisor import lock_node_directory
+from coframe.node.workers.supervisor import lock_node_directory
 from coframe.protocol.errors import CoframeError
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 

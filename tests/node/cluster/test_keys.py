@@ -8,8 +8,8 @@ import psutil
 import pytest
 from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, Encoding, PrivateFormat
 
-from coframe.node.key_rotation import AuthorityStep, rotate_certificates, write_replacement_node
-from coframe.node.pool_directory import create_pool, load_authorities
+from coframe.admin.key_rotation import AuthorityStep, rotate_certificates, write_replacement_node
+from coframe.admin.pool_directory import create_pool, load_authorities
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition

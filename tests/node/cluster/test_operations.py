@@ -9,9 +9,9 @@ import sys
 
 import psutil
 
-from coframe.node.key_rotation import write_replacement_node
-from coframe.node.local_cluster import NODE_COMMAND, LocalCluster
-from coframe.node.replay import replay_pool
+from coframe.admin.key_rotation import write_replacement_node
+from coframe.admin.local_cluster import NODE_COMMAND, LocalCluster
+from coframe.replay.verification import replay_pool
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.training_pool import TrainingPool
 
@@ -40,7 +40,7 @@ async def test_a_rolling_restart_and_a_replacement_under_load_skip_no_round(pool
 
 def test_logging_to_a_full_disk_raises_no_error():
     program = (
-        "import structlog; from coframe.node.worker import configure_process; "
+        "import structlog; from coframe.node.workers.worker import configure_process; "
         "configure_process('info'); structlog.get_logger().error('event'); print('alive')"
     )
     with open("/dev/full", "wb") as full_disk:

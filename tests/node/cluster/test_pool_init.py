@@ -10,12 +10,12 @@ from pathlib import Path
 import pytest
 from click.testing import CliRunner
 
+from coframe.admin import ports
+from coframe.admin.pool_directory import build_node_settings
 from coframe.cli.addresses import parse_hosts
 from coframe.cli.pool.plan import build_definition, load_plan
 from coframe.cli.pool.storage_estimate import estimate_storage
 from coframe.cli.syntax.pool import POOL_GROUP
-from coframe.node import ports
-from coframe.node.pool_directory import build_node_settings
 from coframe.node.settings import NodeOptions, build_address, read_settings, resolve_worker_counts, save_settings
 from coframe.protocol.config_files import ConfigError
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory

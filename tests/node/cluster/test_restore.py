@@ -3,17 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.bundle import get_blob_path
-from coframe.node.local_cluster import LocalCluster
-from coframe.node.pool_directory import create_pool
-from coframe.node.replay import replay_pool
-from coframe.node.restore.administration import attempt_reconciliation
-from coframe.node.restore.backup import MANIFEST_NAME, Backup, write_backup
-from coframe.node.restore.restored_pool import restore_pool
+from coframe.admin.backup import MANIFEST_NAME, Backup, write_backup
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
+from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.admin.restored_pool import restore_pool
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.restore import HeadReport, RestoreStatus
+from coframe.replay.bundle import get_blob_path
+from coframe.replay.verification import replay_pool
 from coframe.site.connection import Request
 from coframe.site.credentials import load_credentials
 from coframe.site.enrollment import rotate_key

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.admin.pool_directory import create_pool
 from coframe.model.data import EpisodeSource
-from coframe.node.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.members import Member

@@ -8,7 +8,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from coframe.node.pki import create_authority, issue_certificate
+from coframe.admin.pki import create_authority, issue_certificate
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs import BlobStore, PeerNetwork, StorageOptions, messages
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece

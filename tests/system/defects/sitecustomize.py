@@ -69,7 +69,7 @@ def count_deltas_twice_for_quorum() -> None:
 
 
 def draw_new_challenges() -> None:
-    from coframe.node import admission
+    from coframe.node.api import admission
 
     wrap_attribute(admission, "derive_challenge_seed", lambda *_: secrets.token_bytes(32))
 

@@ -4,11 +4,11 @@ from pathlib import Path
 
 import click
 
+from coframe.admin.backup import Backup, write_backup
+from coframe.admin.restored_pool import restore_pool
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
-from coframe.node.restore.backup import Backup, write_backup
-from coframe.node.restore.restored_pool import restore_pool
 
 
 def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool, as_json: bool) -> None:

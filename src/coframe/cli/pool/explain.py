@@ -9,10 +9,10 @@ from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
 from coframe.cli.pool.config_file import list_changes
 from coframe.cli.progress import show_progress
-from coframe.node.explanation import Contribution, Explanation, explain_round
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundReport
+from coframe.replay.explanation import Contribution, Explanation, explain_round
 from coframe.site.transport import PoolClient
 
 
@@ -50,8 +50,8 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
     effects = None
     if is_recomputed:
         # These import NumPy and the verifier, which only --recompute needs.
-        from coframe.node.recomputation import Recomputer
-        from coframe.node.removal_effects import measure_removal_effects
+        from coframe.replay.recomputation import Recomputer
+        from coframe.replay.removal_effects import measure_removal_effects
 
         with Recomputer(client.download_blob) as recomputer, show_progress("Removing each delta") as on_progress:
             effects = await measure_removal_effects(recomputer, report, on_progress)

@@ -7,8 +7,8 @@ import click
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
-from coframe.node.bundle import export_bundle
 from coframe.protocol.encoding import hash_message
+from coframe.replay.bundle import export_bundle
 
 
 def export_history(directory: Path, credentials: Path, first_round: int, last_round: int | None, as_json: bool) -> None:

@@ -7,6 +7,7 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
+from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, create_pool
 from coframe.cli.addresses import choose_listen_hosts, is_local, parse_hosts
 from coframe.cli.log_options import build_log_options
 from coframe.cli.logging_setup import configure_logging
@@ -15,7 +16,6 @@ from coframe.cli.pool.plan import build_definition, load_plan
 from coframe.cli.pool.storage_estimate import describe_estimate, estimate_storage
 from coframe.cli.progress import show_stages
 from coframe.node.etcd.process import find_etcd_executable
-from coframe.node.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, create_pool
 
 
 def initialize_pool(

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from coframe.node.key_rotation import AuthorityStep, rotate_certificates, write_replacement_node
+from coframe.admin.key_rotation import AuthorityStep, rotate_certificates, write_replacement_node
 
 
 def replace_node(pool_directory: Path, node_index: int, output_directory: Path) -> None:

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import click
 
+from coframe.admin.reconciliation import attempt_reconciliation, format_names
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
-from coframe.node.restore.administration import attempt_reconciliation, format_names
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.restore import RestoreProgress
 from coframe.site.transport import PoolClient

@@ -2,14 +2,14 @@
 
 from dataclasses import dataclass, field
 
-from coframe.node.admission import Admission
-from coframe.node.ledger import Ledger
-from coframe.node.membership import Membership
+from coframe.concurrency.tasks import TaskCache
+from coframe.node.api.admission import Admission
 from coframe.node.rate_limits import DownloadQueue
-from coframe.node.records import Records
-from coframe.node.round_view import RoundView
 from coframe.node.runtime import NodeRuntime
-from coframe.node.tasks import TaskCache
+from coframe.node.state.ledger import Ledger
+from coframe.node.state.membership import Membership
+from coframe.node.state.records import Records
+from coframe.node.state.round_view import RoundView
 from coframe.node.transfers import TransferMonitor
 from coframe.protocol.blobs import BlobRef
 

@@ -3,7 +3,7 @@
 import asyncio
 
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, STATUS_READER_ROLES, Call, Route
-from coframe.node.restore.reconciliation import Reconciliation
+from coframe.node.state.reconciliation import Reconciliation
 from coframe.protocol.members import Member
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import Revision

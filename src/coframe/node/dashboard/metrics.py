@@ -6,7 +6,7 @@ from typing import get_args
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from coframe.node.ledger import PHASES
+from coframe.node.state.ledger import PHASES
 from coframe.protocol.status import LiveRound, MaintenanceStatus, MemberState, NodeHealth, PoolStatus, RoundSummary
 
 

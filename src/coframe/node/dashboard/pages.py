@@ -10,9 +10,9 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from coframe.node.dashboard import charts
 from coframe.node.dashboard.charts import build_chart
 from coframe.node.dashboard.round_index import WINDOW_ROUNDS, RoundIndex, SiteTotals
-from coframe.node.explanation import Explanation
 from coframe.protocol.members import Role
 from coframe.protocol.status import MemberStatus, PoolStatus, RoundSummary
+from coframe.replay.explanation import Explanation
 
 
 def _format_number(value: float | None, specification: str = ".3f") -> str:

@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from coframe.node.explanation import Contribution, list_contributions, summarize_round
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import RoundSummary
+from coframe.replay.explanation import Contribution, list_contributions, summarize_round
 
 INDEX_FILE_NAME = "round-index-v1.sqlite"
 WINDOW_ROUNDS = 2000  # Three weeks of 15-minute rounds.

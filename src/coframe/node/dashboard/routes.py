@@ -21,12 +21,12 @@ from coframe.node.dashboard.pages import Pages
 from coframe.node.dashboard.request_counters import RequestCounters
 from coframe.node.dashboard.round_index import INDEX_FILE_NAME, RoundIndex
 from coframe.node.dashboard.status import describe_member, read_members, read_nodes, read_status
-from coframe.node.explanation import explain_round
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.read_tokens import verify_read_token
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.replay.explanation import explain_round
 
 INDEX_INTERVAL_S = 10.0
 INDEX_PAUSE_S = 0.02  # Between two reports, so that rebuilding the index leaves the worker time for round traffic.

@@ -8,8 +8,7 @@ from collections.abc import Mapping, Sequence
 from coframe.node.api.context import ApiContext
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.health import fetch_health
-from coframe.node.explanation import list_contributions, summarize_round
-from coframe.node.ledger import RoundState
+from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.members import Member, Role, Standing
@@ -23,6 +22,7 @@ from coframe.protocol.status import (
     PoolStatus,
     RoundSummary,
 )
+from coframe.replay.explanation import list_contributions, summarize_round
 
 
 async def read_members(context: ApiContext) -> list[MemberStatus]:

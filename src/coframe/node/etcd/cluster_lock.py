@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 
-from coframe.node.tasks import start_task
+from coframe.concurrency.tasks import start_task
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import MetadataStore
 

@@ -11,6 +11,7 @@ import aiohttp
 import structlog
 from msgspec.structs import replace
 
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.node.etcd.guard import Action, Decision, MemberState, MemberStatus, choose_action
 from coframe.node.etcd.process import EtcdExitError, EtcdProcess, build_arguments, run_etcd
@@ -19,7 +20,6 @@ from coframe.node.etcd.supervisor_api import fetch_statuses, open_status_session
 from coframe.node.etcd.write_ahead_log import LogPosition, read_log_position
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
-from coframe.node.tasks import run_until_first
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, write_file_atomically
 from coframe.storage.metadata.etcd import EtcdStore

@@ -15,8 +15,8 @@ from pathlib import Path
 
 import structlog
 
+from coframe.concurrency.processes import build_parent_death_hook, stop_process
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.processes import build_parent_death_hook, stop_process
 from coframe.node.settings import NodeSettings, format_url
 from coframe.protocol.errors import CoframeError
 from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES

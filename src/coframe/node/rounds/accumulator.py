@@ -11,8 +11,8 @@ from typing import Literal, TypeVar
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe
-from coframe.node.ledger import Slot
-from coframe.node.tasks import Notifier, start_task
+from coframe.concurrency.tasks import Notifier, start_task
+from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Commitment, Submission, Verdict

@@ -12,17 +12,18 @@ import structlog
 from coframe.aggregation.assets import PoolAssets, decode_assets
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.node.ledger import Ledger, RoundState
-from coframe.node.records import Records
-from coframe.node.round_view import RoundView
+from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.tasks import Notifier, TaskCache, run_until_first
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
-from coframe.node.settings import count_available_cores, count_node_cores
-from coframe.node.tasks import Notifier, TaskCache, run_until_first
+from coframe.node.settings import count_node_cores
+from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.records import Records
+from coframe.node.state.round_view import RoundView
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig

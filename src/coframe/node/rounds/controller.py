@@ -9,14 +9,14 @@ import time
 
 import structlog
 
-from coframe.node.ledger import Ledger, RoundState, Slot
-from coframe.node.round_view import RoundView
+from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
-from coframe.node.tasks import Notifier, run_until_first
+from coframe.node.state.ledger import Ledger, RoundState, Slot
+from coframe.node.state.round_view import RoundView
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.rounds import Refusal, Verdict

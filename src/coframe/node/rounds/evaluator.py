@@ -8,10 +8,10 @@ from functools import partial
 import structlog
 from msgspec.structs import replace
 
-from coframe.node.ledger import Ledger, Slot
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
+from coframe.node.state.ledger import Ledger, Slot
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.rounds import Verdict
 from coframe.storage.blobs import BlobStore

@@ -8,11 +8,11 @@ import structlog
 
 from coframe.aggregation.payload import get_payload_size
 from coframe.audit.sizes import get_answer_size_limit
-from coframe.node.ledger import Ledger, RoundState
-from coframe.node.records import Records
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.rounds.peers import Peers
 from coframe.node.runtime import NodeRuntime
-from coframe.node.tasks import run_until_first
+from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.records import Records
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_message

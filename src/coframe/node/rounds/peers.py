@@ -7,10 +7,10 @@ from collections.abc import Callable, Sequence
 from itertools import combinations, permutations
 from typing import NoReturn
 
+from coframe.concurrency.tasks import Notifier
 from coframe.node.control import ControlClient
-from coframe.node.round_view import RoundView
 from coframe.node.settings import NodeSettings
-from coframe.node.tasks import Notifier
+from coframe.node.state.round_view import RoundView
 from coframe.protocol.encoding import Message
 from coframe.protocol.errors import UnavailableError
 

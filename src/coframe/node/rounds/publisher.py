@@ -9,9 +9,8 @@ from typing import TypeVar
 
 import structlog
 
+from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.control import ControlClient
-from coframe.node.ledger import Ledger, RoundState
-from coframe.node.records import Records
 from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import (
@@ -22,7 +21,8 @@ from coframe.node.rounds.reducer import (
     Plan,
     select_accepted,
 )
-from coframe.node.tasks import run_until_first, start_task
+from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.records import Records
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import IntegrityError, Reason, UnavailableError
 from coframe.protocol.rounds import Refusal, RoundReport, RoundResult

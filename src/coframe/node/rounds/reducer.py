@@ -15,10 +15,10 @@ from aiohttp import web
 from numpy.typing import NDArray
 
 from coframe.aggregation.partial_sum import Stripe
+from coframe.concurrency.tasks import TaskCache
 from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import build_reply, receive_buffer, send_buffer
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
-from coframe.node.tasks import TaskCache
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import IntegrityError

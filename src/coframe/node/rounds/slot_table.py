@@ -3,9 +3,9 @@
 import time
 from collections.abc import Callable, Iterable, Sequence
 
-from coframe.node.ledger import Ledger, Slot, list_submissions
+from coframe.concurrency.tasks import Notifier
 from coframe.node.rounds.timer import RoundTimer
-from coframe.node.tasks import Notifier
+from coframe.node.state.ledger import Ledger, Slot, list_submissions
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.rounds import Submission

@@ -6,7 +6,7 @@ The rule behind both: a site gets back the time that the coordinator cost it.
 import math
 from collections.abc import Iterable, Mapping
 
-from coframe.node.ledger import Slot
+from coframe.node.state.ledger import Slot
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.pool_config import RoundPolicy
 

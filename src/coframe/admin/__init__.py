@@ -1,0 +1,1 @@
+"""Pool directories, certificates, backup and restore, and the local cluster."""

@@ -1,0 +1,193 @@
+"""Runs all nodes of a pool on this machine, each in its own process group."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import aiohttp
+import psutil
+
+from coframe.concurrency.processes import build_module_command, build_parent_death_hook, describe_log_tail
+from coframe.node.etcd.guard import MemberStatus
+from coframe.node.etcd.supervisor_api import fetch_statuses, open_status_session
+from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.settings import read_settings
+from coframe.protocol.errors import CoframeError
+from coframe.site.http_session import create_session
+
+NODE_COMMAND = build_module_command("coframe", "node", "run")
+POLL_INTERVAL_S = 0.025
+PROBE_TIMEOUT_S = 5.0
+READY_TIMEOUT_S = 120.0
+STOP_TIMEOUT_S = 10.0
+
+
+class LocalCluster:
+    """``async with`` starts every node, waits until all are ready, and stops them at the end.
+
+    The nodes are killed when the thread that started them ends, so start them from the event loop's thread.
+    """
+
+    def __init__(
+        self, directory: Path, environment: Mapping[str, str] | None = None, command: Sequence[str] = NODE_COMMAND
+    ) -> None:
+        self.directory = directory
+        self.settings = read_settings(get_node_directory(directory, 0))
+        self.node_count = self.settings.node_count
+        self._environment = {**os.environ, **(environment or {})}
+        self._command = command
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    async def __aenter__(self) -> Self:
+        try:
+            self.start()
+            await self.wait_until_ready()
+        except BaseException:
+            await self.stop()
+            raise
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.stop()
+
+    def get_node_directory(self, node_index: int) -> NodeDirectory:
+        return NodeDirectory(get_node_directory(self.directory, node_index))
+
+    def get_data_directory(self, node_index: int) -> Path:
+        return self.get_node_directory(node_index).data_directory
+
+    def get_log_path(self, node_index: int) -> Path:
+        return self.directory / f"node-{node_index}.log"
+
+    def get_process_id(self, node_index: int) -> int | None:
+        """Return the id of the node's supervisor and process group, or None if the node is not running."""
+        process = self._processes.get(node_index)
+        return process.pid if process is not None and process.poll() is None else None
+
+    def start(self) -> None:
+        for node_index in range(self.node_count):
+            self.start_node(node_index)
+
+    def start_node(
+        self, node_index: int, environment: Mapping[str, str] | None = None, arguments: Sequence[str] = ()
+    ) -> None:
+        if (process_id := self.get_process_id(node_index)) is not None:
+            raise CoframeError(f"node {node_index} is already running as process {process_id}")
+        self.kill_node(node_index)  # The children of a supervisor that has exited may still hold its ports.
+        with self.get_log_path(node_index).open("ab") as log_file:
+            self._processes[node_index] = subprocess.Popen(
+                [*self._command, str(get_node_directory(self.directory, node_index)), *arguments],
+                env=self._environment | dict(environment or {}),
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                process_group=0,
+                preexec_fn=build_parent_death_hook(),
+            )
+
+    def _signal_group(self, node_index: int, signal_number: int) -> None:
+        if node_index in self._processes:
+            with suppress(ProcessLookupError):
+                os.killpg(self._processes[node_index].pid, signal_number)
+
+    def pause_node(self, node_index: int) -> None:
+        self._signal_group(node_index, signal.SIGSTOP)
+
+    def resume_node(self, node_index: int) -> None:
+        self._signal_group(node_index, signal.SIGCONT)
+
+    def kill_node(self, node_index: int) -> None:
+        """Send SIGKILL to every process of the node, and return once none of them can still write."""
+        self._signal_group(node_index, signal.SIGKILL)
+        if (process := self._processes.pop(node_index, None)) is not None:
+            process.wait()
+            while _has_live_process(process.pid):
+                time.sleep(0.005)
+
+    async def stop_node(self, node_index: int) -> None:
+        """Stop the node in order, as systemd does."""
+        if (process_id := self.get_process_id(node_index)) is not None:
+            os.kill(process_id, signal.SIGTERM)
+            self.resume_node(node_index)
+        deadline = time.monotonic() + STOP_TIMEOUT_S
+        while self.get_process_id(node_index) is not None and time.monotonic() < deadline:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        self.kill_node(node_index)
+
+    async def stop(self) -> None:
+        """Kill all nodes. Everything that they have acknowledged is durable, so no orderly stop is needed."""
+        for node_index in self._processes:
+            self._signal_group(node_index, signal.SIGKILL)
+        for node_index in list(self._processes):
+            self.kill_node(node_index)
+
+    async def restart_nodes(self) -> None:
+        """Restart one node at a time, each once all nodes are ready."""
+        for node_index in range(self.node_count):
+            await self.wait_until_ready()
+            await self.stop_node(node_index)
+            self.start_node(node_index)
+        await self.wait_until_ready()
+
+    async def fetch_member_statuses(self) -> list[MemberStatus | None]:
+        async with open_status_session(self.get_node_directory(0)) as session:
+            return await fetch_statuses(session, self.settings)
+
+    async def find_etcd_leader(self) -> int | None:
+        """Return the index of the node whose member led within the last half second, or None."""
+        statuses = await self.fetch_member_statuses() if self.node_count > 1 else []
+        return next((index for index, status in enumerate(statuses) if status and status.is_leader), None)
+
+    async def _find_ready_nodes(self, session: aiohttp.ClientSession, node_indices: set[int]) -> set[int]:
+        async def is_node_ready(node_index: int) -> bool:
+            with suppress(aiohttp.ClientError, OSError):
+                url = f"{self.settings.get_api_url(node_index)}/ready"
+                async with asyncio.timeout(PROBE_TIMEOUT_S), session.get(url) as response:
+                    return response.ok
+            return False
+
+        results = await asyncio.gather(*map(is_node_ready, node_indices))
+        return {node_index for node_index, is_ready in zip(node_indices, results, strict=True) if is_ready}
+
+    async def wait_until_ready(
+        self, node_indices: Iterable[int] | None = None, timeout_s: float = READY_TIMEOUT_S
+    ) -> None:
+        """Return once each of ``node_indices`` (by default, every node) has answered ``GET /ready``."""
+        pending = set(range(self.node_count) if node_indices is None else node_indices)
+        deadline = time.monotonic() + timeout_s
+        async with create_session(self.get_node_directory(0).load_pool_record().identity, None) as session:
+            while pending := pending - await self._find_ready_nodes(session, pending):
+                for node_index in pending:
+                    if self.get_process_id(node_index) is None:
+                        raise self.describe_failure(node_index, "is not running")
+                if time.monotonic() > deadline:
+                    raise self.describe_failure(min(pending), f"is not ready after {timeout_s} s")
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    def describe_failure(self, node_index: int, problem: str) -> CoframeError:
+        return CoframeError(f"node {node_index} {problem}; {describe_log_tail(self.get_log_path(node_index))}")
+
+
+def list_group_processes(group_ids: Sequence[int | None]) -> list[list[psutil.Process]]:
+    """Return the processes of each process group."""
+    members: dict[int | None, list[psutil.Process]] = {group_id: [] for group_id in group_ids}
+    for process_id in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            if (group_id := os.getpgid(process_id)) in members:
+                members[group_id].append(psutil.Process(process_id))
+    return [members[group_id] for group_id in group_ids]
+
+
+def _has_live_process(group_id: int) -> bool:
+    for process in list_group_processes([group_id])[0]:
+        with suppress(psutil.Error):
+            # The main thread becomes a zombie while other threads may still be in a system call.
+            if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                return True
+    return False

@@ -1,0 +1,166 @@
+"""Creates a pool: a directory for each node, the administrator's credentials and the certificate authorities."""
+
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from coframe.admin.pki import KeyPair, create_authority, issue_certificate
+from coframe.admin.ports import allocate_loopback_address
+from coframe.aggregation.definition import PoolDefinition
+from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
+from coframe.node.settings import NODE_COUNTS, NodeAddress, NodeOptions, NodeSettings, save_settings
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.encoding import Bytes, encode_message
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import Member, PoolIdentity, Role
+from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_accepted_commitments
+from coframe.protocol.signatures import SigningKey
+from coframe.site.credentials import Credentials, save_credentials
+from coframe.storage.blobs import store_local_blob
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
+from coframe.storage.metadata.sqlite import create_database
+
+ADMINISTRATOR_NAME = "admin"
+ADMIN_DIRECTORY_NAME = "admin"
+AUTHORITY_DIRECTORY_NAME = "authority"
+
+
+class Authorities(NamedTuple):
+    api: KeyPair
+    node: KeyPair
+
+    def save(self, pool_directory: Path) -> None:
+        directory = pool_directory / AUTHORITY_DIRECTORY_NAME
+        create_directory(directory, PRIVATE_DIRECTORY_MODE)
+        write_file_atomically(directory / "api.pem", self.api.encode_pem(), PRIVATE_FILE_MODE)
+        write_file_atomically(directory / "node.pem", self.node.encode_pem(), PRIVATE_FILE_MODE)
+        write_file_atomically(pool_directory / "api-ca.pem", self.api.encode_certificate(), PRIVATE_FILE_MODE)
+
+
+def create_node_authority() -> KeyPair:
+    return create_authority(f"Coframe node authority {secrets.token_hex(8)}")
+
+
+def load_authorities(pool_directory: Path) -> Authorities:
+    directory = pool_directory / AUTHORITY_DIRECTORY_NAME
+    return Authorities(*(KeyPair.read_file(directory / name) for name in ("api.pem", "node.pem")))
+
+
+def issue_node_certificates(directory: NodeDirectory, settings: NodeSettings, authorities: Authorities) -> None:
+    """Write new API and node key pairs."""
+    name, host = f"node-{settings.node_index}", settings.address.host
+    api_key_pair = issue_certificate(authorities.api, name, [host], is_client=False)
+    node_key_pair = issue_certificate(authorities.node, name, [host], is_client=True)
+    write_file_atomically(directory.api_key_pair_path, api_key_pair.encode_pem(), PRIVATE_FILE_MODE)
+    write_file_atomically(directory.node_key_pair_path, node_key_pair.encode_pem(), PRIVATE_FILE_MODE)
+
+
+def write_node_directory(
+    directory: NodeDirectory,
+    settings: NodeSettings,
+    record: PoolRecord,
+    node_secrets: NodeSecrets,
+    authorities: Authorities,
+) -> None:
+    """Write everything that a node keeps outside its data directory."""
+    create_directory(directory.keys_directory, PRIVATE_DIRECTORY_MODE)
+    save_settings(directory.path, settings)
+    write_file_atomically(directory.pool_record_path, encode_message(record), PRIVATE_FILE_MODE)
+    write_file_atomically(directory.secrets_path, encode_message(node_secrets), PRIVATE_FILE_MODE)
+    write_file_atomically(directory.node_ca_path, authorities.node.encode_certificate(), PRIVATE_FILE_MODE)
+    issue_node_certificates(directory, settings, authorities)
+
+
+def initialize_data_directory(directory: NodeDirectory, node_count: int) -> None:
+    """Prepare a node that takes part in the first start of a pool's metadata store."""
+    create_directory(directory.data_directory, PRIVATE_DIRECTORY_MODE)
+    if node_count == 1:
+        create_database(directory.database_path)
+    write_file_atomically(directory.first_start_path, b"", PRIVATE_FILE_MODE)
+
+
+def check_empty_directory(directory: Path) -> None:
+    if directory.exists() and any(directory.iterdir()):
+        raise CoframeError(f"{directory} is not empty; choose a new directory")
+
+
+def build_genesis(definition: PoolDefinition) -> tuple[Revision, dict[BlobRef, Bytes]]:
+    """Return revision 0 and the blobs that it depends on."""
+    config_bytes = encode_message(definition.config)
+    weights_bytes = definition.genesis_weights.astype("<i4", copy=False).tobytes()
+    config = describe_blob(BlobKind.RECORD, 0, config_bytes)
+    weights = describe_blob(BlobKind.REVISION, 0, weights_bytes)
+    genesis = Revision(
+        number=0,
+        parent_hash=ZERO_DIGEST,
+        round_number=0,
+        config=config,
+        accepted_hash=hash_accepted_commitments(()),
+        base_revision=0,
+        weights=weights,
+        update=None,
+    )
+    return genesis, {config: config_bytes, weights: weights_bytes, definition.config.assets: definition.assets_bytes}
+
+
+def build_node_settings(
+    node_count: int,
+    tls: bool = True,
+    addresses: Sequence[NodeAddress] | None = None,
+    options: NodeOptions | Sequence[NodeOptions] | None = None,
+) -> list[NodeSettings]:
+    if node_count not in NODE_COUNTS:
+        raise CoframeError(f"node_count is {node_count}, expected one of {NODE_COUNTS}")
+    nodes = tuple(addresses or (allocate_loopback_address() for _ in range(node_count)))
+    node_options = options if isinstance(options, Sequence) else [options or NodeOptions()] * node_count
+    if {len(nodes), len(node_options)} != {node_count}:
+        raise CoframeError(f"got {len(nodes)} addresses and {len(node_options)} options, expected {node_count} of each")
+    return [
+        NodeSettings(node_index=node_index, nodes=nodes, tls=tls, **msgspec.structs.asdict(node_options[node_index]))
+        for node_index in range(node_count)
+    ]
+
+
+def create_pool(
+    directory: Path,
+    definition: PoolDefinition,
+    node_count: int,
+    tls: bool = True,
+    addresses: Sequence[NodeAddress] | None = None,
+    options: NodeOptions | Sequence[NodeOptions] | None = None,
+    last_round: int | None = None,
+) -> Credentials:
+    """Write ``node-I/``, ``admin/`` and ``authority/`` in ``directory``, and return the administrator's credentials.
+
+    Without ``addresses``, the nodes get free loopback ports. ``options`` is one value for all nodes, or one for each.
+    """
+    check_empty_directory(directory)
+    all_settings = build_node_settings(node_count, tls, addresses, options)
+    pool_key, administrator_key = SigningKey.generate(), SigningKey.generate()
+    authorities = Authorities(
+        create_authority(f"Coframe API authority {pool_key.public_key[:16]}"), create_node_authority()
+    )
+    identity = PoolIdentity(
+        public_key=pool_key.public_key,
+        node_urls=tuple(settings.get_api_url(settings.node_index) for settings in all_settings),
+        ca_certificate=authorities.api.encode_certificate().decode() if tls else None,
+    )
+    genesis, blobs = build_genesis(definition)
+    administrator = Member(ADMINISTRATOR_NAME, Role.ADMINISTRATOR, administrator_key.public_key)
+    record = PoolRecord(identity, genesis, administrator, last_round)
+    node_secrets = NodeSecrets(pool_key.seed.hex(), secrets.token_hex(32))
+
+    create_directory(directory)
+    authorities.save(directory)
+    for settings in all_settings:
+        node_directory = NodeDirectory(get_node_directory(directory, settings.node_index))
+        write_node_directory(node_directory, settings, record, node_secrets, authorities)
+        initialize_data_directory(node_directory, node_count)
+        for blob, data in blobs.items():
+            store_local_blob(node_directory.blobs_directory, blob, data)
+    credentials = Credentials(identity, ADMINISTRATOR_NAME, administrator_key)
+    save_credentials(directory / ADMIN_DIRECTORY_NAME, credentials)
+    return credentials

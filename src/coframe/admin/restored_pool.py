@@ -1,0 +1,114 @@
+"""Builds the node directories of a restored pool. It opens no round until it is reconciled with its sites."""
+
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from coframe.admin.backup import Backup
+from coframe.admin.pool_directory import (
+    ADMIN_DIRECTORY_NAME,
+    check_empty_directory,
+    create_node_authority,
+    initialize_data_directory,
+    load_authorities,
+    write_node_directory,
+)
+from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.settings import read_settings
+from coframe.node.state import ledger
+from coframe.node.state.initial_records import InitialRecords
+from coframe.node.state.reconciliation import RESTORE_KEY, RestoreState
+from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.encoding import Message, encode_message
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import Member, Role
+from coframe.protocol.signatures import SigningKey
+from coframe.replay.pool_history import ProgressCallback
+from coframe.site.credentials import Credentials, load_credentials, save_credentials
+from coframe.storage.blobs import store_local_blob
+from coframe.storage.files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
+
+COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memory.
+READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
+
+
+def _choose_administrator(backup: Backup, credentials: Credentials) -> tuple[Credentials, Member]:
+    """Return the credentials for the restored ``admin/``, and their member record.
+
+    A key that is not an administrator's in the backup could not reconcile the pool. It may have been rotated after
+    the backup or revoked before it, so it is replaced with a new key and not enrolled.
+    """
+    for member in backup.manifest.members:
+        if (member.public_key, member.role, member.is_revoked) == (
+            credentials.key.public_key,
+            Role.ADMINISTRATOR,
+            False,
+        ):
+            return credentials, member
+    key = SigningKey.generate()
+    return Credentials(credentials.identity, credentials.name, key), Member(
+        credentials.name, Role.ADMINISTRATOR, key.public_key
+    )
+
+
+def build_initial_records(backup: Backup, administrator: Member) -> InitialRecords:
+    manifest, report = backup.manifest, backup.read_last_report()
+    members = {member.name: member for member in (*manifest.members, administrator)}.values()
+    revisions = [signed.message for signed in manifest.history.revisions]
+    results = [signed.message for signed in manifest.history.results]
+    head, record, result = revisions[-1], report.record if report else None, results[-1] if results else None
+    messages: dict[str, Message] = {
+        ledger.STATE_KEY: ledger.RoundState("ended", head, record, result=result),
+        ledger.SETTINGS_KEY: manifest.settings,
+        RESTORE_KEY: RestoreState(secrets.token_hex(32), manifest.opened_round, head, backup.get_base_revision()),
+        **{ledger.format_numbered_key(ledger.REVISION_PREFIX, item.number): item for item in revisions},
+        **{ledger.format_numbered_key(ledger.RESULT_PREFIX, item.round_number): item for item in results},
+        **{ledger.MEMBER_PREFIX + member.name: member for member in members},
+    }
+    records = {key: encode_message(message).decode() for key, message in messages.items()}
+    records |= {ledger.MEMBER_KEY_PREFIX + item.public_key: item.name for item in members if item.public_key}
+    return InitialRecords(records | {ledger.READ_ONLY_KEY: READ_ONLY_REASON}, final_key=ledger.STATE_KEY)
+
+
+def restore_pool(
+    backup: Backup, pool_directory: Path, output_directory: Path, on_progress: ProgressCallback | None = None
+) -> None:
+    """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``."""
+    check_empty_directory(output_directory)
+    first_node = NodeDirectory(get_node_directory(pool_directory, 0))
+    record, pool = first_node.load_pool_record(), backup.manifest.history.pool
+    if record.identity.public_key != pool:
+        raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.public_key}")
+    all_settings = [
+        read_settings(get_node_directory(pool_directory, index)) for index in range(len(record.identity.node_urls))
+    ]
+    credentials, administrator = _choose_administrator(backup, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME))
+    blobs = backup.list_blobs()
+    initial_records = encode_message(build_initial_records(backup, administrator))
+    # A new authority and token keep a surviving node of the old cluster out of the new one.
+    authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
+    node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
+
+    create_directory(output_directory)
+    directories = [NodeDirectory(get_node_directory(output_directory, item.node_index)) for item in all_settings]
+    for directory in directories:
+        initialize_data_directory(directory, len(directories))
+        write_file_atomically(directory.initial_records_path, initial_records, PRIVATE_FILE_MODE)
+
+    def copy_blob(index: int, blob: BlobRef) -> None:
+        data = backup.read_blob(blob)
+        copy_count = all_settings[0].majority if blob.kind is BlobKind.SUBMISSION else len(directories)
+        for offset in range(copy_count):
+            store_local_blob(directories[(index + offset) % len(directories)].blobs_directory, blob, data)
+
+    with ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
+        for index, _ in enumerate(executor.map(copy_blob, range(len(blobs)), blobs)):
+            if on_progress is not None:
+                on_progress(index + 1, len(blobs))
+    # Last, so that no node of an interrupted restore can start.
+    authorities.save(output_directory)
+    save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials)
+    for directory, settings in zip(directories, all_settings, strict=True):
+        write_node_directory(directory, settings, record, node_secrets, authorities)

@@ -1,0 +1,1 @@
+"""Coroutine and child process primitives."""

@@ -1,0 +1,1 @@
+"""The replicated state: ledger transactions, and cached views of the records."""

@@ -1,0 +1,72 @@
+"""Cached reads of immutable records: configurations, rosters, results, revisions and reports."""
+
+from dataclasses import dataclass
+from typing import TypeVar
+
+from coframe.concurrency.tasks import TaskCache
+from coframe.node.state.ledger import Ledger, RoundState
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.encoding import Message, decode_message, encode_message
+from coframe.protocol.members import Roster, Standing
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
+from coframe.storage.blobs import BlobStore
+
+MessageT = TypeVar("MessageT", bound=Message)
+
+
+@dataclass(frozen=True)
+class EndedRound:
+    result: RoundResult
+    report: RoundReport
+    submissions: dict[str, Submission]
+
+
+class Records:
+    def __init__(self, ledger: Ledger, blobs: BlobStore) -> None:
+        self._ledger = ledger
+        self._blobs = blobs
+        self._configs: TaskCache[BlobRef, PoolConfig] = TaskCache(2)
+        self._rosters: TaskCache[BlobRef, Roster] = TaskCache(2)
+        self._ended_rounds: TaskCache[int, EndedRound] = TaskCache(4)
+
+    async def read_message(self, blob: BlobRef, message_type: type[MessageT]) -> MessageT:
+        return decode_message(await self._blobs.get(blob), message_type)
+
+    async def store_message(self, message: Message, round_number: int = 0) -> BlobRef:
+        data = encode_message(message)
+        blob = describe_blob(BlobKind.RECORD, round_number, data)
+        await self._blobs.put(blob, data)
+        return blob
+
+    async def get_config(self, blob: BlobRef) -> PoolConfig:
+        return await self._configs.get_result(blob, lambda: self.read_message(blob, PoolConfig))
+
+    async def get_roster(self, blob: BlobRef) -> Roster:
+        return await self._rosters.get_result(blob, lambda: self.read_message(blob, Roster))
+
+    async def get_revision(self, state: RoundState, number: int) -> Revision:
+        return state.head if number == state.head.number else await self._ledger.get_revision(number)
+
+    async def get_ended_round(self, state: RoundState, round_number: int) -> EndedRound:
+        """``round_number`` must be from 1 to ``state.ended_round_number``."""
+
+        async def read_ended_round() -> EndedRound:
+            result = state.result
+            if result is None or result.round_number != round_number:
+                result = await self._ledger.get_result(round_number)
+            report = await self.read_message(result.report, RoundReport)
+            return EndedRound(
+                result, report, {item.commitment.message.participant: item for item in report.submissions}
+            )
+
+        return await self._ended_rounds.get_result(round_number, read_ended_round)
+
+    async def get_latest_report(self, state: RoundState) -> RoundReport | None:
+        if state.result is None:
+            return None
+        return (await self.get_ended_round(state, state.result.round_number)).report
+
+    async def get_standings(self, state: RoundState) -> dict[str, Standing]:
+        report = await self.get_latest_report(state)
+        return report.standings if report else {}

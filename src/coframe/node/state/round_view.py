@@ -1,0 +1,106 @@
+"""One process's copy of the round state. It may lag, but never moves backward."""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.node.state.ledger import Ledger, RoundState
+from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata import MAX_STALL_S
+
+PROBE_INTERVAL_S = 1.0
+CONTACT_TIMEOUT_S = 2.5
+PING_INTERVAL_S = 0.25
+PING_TIMEOUT_S = 1.25
+RETRY_DELAY_S = 0.05
+
+
+class RoundView:
+    def __init__(self, ledger: Ledger, state: RoundState) -> None:
+        self._ledger = ledger
+        self.state = state
+        self.changes = Notifier()
+        self.round_seen_at = self._contact_at = time.monotonic()
+        self._failed_at = -math.inf
+        self._slow_until = -math.inf  # Until then, a pending read shows a slow store and not a node that is cut off.
+
+    @classmethod
+    async def load(cls, ledger: Ledger) -> "RoundView":
+        """Wait until the metadata store answers and holds the pool's first records."""
+        while True:
+            try:
+                return cls(ledger, await ledger.get_state())
+            except UnavailableError:
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    @property
+    def contact_age_s(self) -> float:
+        """The time since a linearizable read last succeeded."""
+        return time.monotonic() - self._contact_at
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether no read has succeeded recently, whatever the cause."""
+        return self.contact_age_s >= CONTACT_TIMEOUT_S
+
+    @property
+    def has_contact(self) -> bool:
+        """Whether a read has succeeded recently, or is only slow."""
+        return not self.is_stalled or time.monotonic() < self._slow_until
+
+    def require_contact(self, max_age_s: float = CONTACT_TIMEOUT_S) -> None:
+        if self.contact_age_s >= max_age_s and not self.has_contact:
+            raise UnavailableError(f"this node has not reached a metadata quorum for {self.contact_age_s:.1f} s")
+
+    async def refresh(self) -> RoundState:
+        """Return a state that is at least as new as every transition that committed before the call."""
+        self._adopt_state(await self._ledger.get_state())
+        self._contact_at = time.monotonic()
+        return self.state
+
+    async def run(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
+        """``ping_majority`` returns whether a majority of the nodes answers, without using their disks."""
+        await run_until_first(self._follow_watch(), self._probe_store(ping_majority))
+
+    def _adopt_state(self, state: RoundState) -> None:
+        if state.position > self.state.position:
+            if state.round_number > self.state.round_number:
+                self.round_seen_at = time.monotonic()
+            self.state = state
+            self.changes.notify()
+
+    async def _follow_watch(self) -> None:
+        async for _, states in self._ledger.watch_state():
+            for state in states:
+                self._adopt_state(state)
+
+    async def _probe_store(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
+        # A watch on a member that is cut off stays silent, so only a read shows that this copy is current.
+        while True:
+            try:
+                await run_until_first(self.refresh(), self._supervise_read(ping_majority))
+            except UnavailableError:
+                self._failed_at, self._slow_until = time.monotonic(), -math.inf
+                self.changes.notify()
+            await asyncio.sleep(PROBE_INTERVAL_S if self.has_contact else RETRY_DELAY_S)
+
+    async def _supervise_read(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
+        """Extend the contact while a majority answers pings and no read has failed. Runs until it is cancelled.
+
+        On a saturated disk, each fsync of etcd blocks reads for seconds. Sites that then left this node would send
+        their uploads again, to disks that are just as busy.
+        """
+        while True:
+            await asyncio.sleep(PING_INTERVAL_S)
+            started_at = time.monotonic()
+            with suppress(TimeoutError):
+                # Not wait_for: in Python 3.11 it drops a cancellation that coincides with the result.
+                async with asyncio.timeout(PING_TIMEOUT_S):
+                    is_slow = self._failed_at < self._contact_at and await ping_majority()
+                if is_slow:
+                    self._slow_until = min(started_at + CONTACT_TIMEOUT_S, self._contact_at + MAX_STALL_S)
+            if not self.has_contact:
+                self.changes.notify()

@@ -1,0 +1,79 @@
+"""One of the identical processes of a node that serve the API port and the peer port."""
+
+import asyncio
+import sys
+from functools import partial
+from pathlib import Path
+
+from aiohttp import web
+
+from coframe.concurrency.tasks import run_until_first
+from coframe.node.api.admission import Admission
+from coframe.node.api.application import create_application
+from coframe.node.api.connections import ANONYMOUS_TIMEOUT_S, ConnectionGuard
+from coframe.node.api.context import ApiContext
+from coframe.node.control import ControlClient
+from coframe.node.dashboard.routes import Dashboard
+from coframe.node.runtime import open_runtime
+from coframe.node.state.ledger import Ledger
+from coframe.node.state.membership import Membership
+from coframe.node.state.records import Records
+from coframe.node.state.round_view import RoundView
+from coframe.node.transfers import TransferMonitor
+from coframe.node.workers.worker import run_worker
+from coframe.storage.congestion import replace_bbr
+
+LISTEN_BACKLOG = 4096
+KEEPALIVE_TIMEOUT_S = 75.0
+READ_BUFFER_SIZE = 32 << 10  # Reading pauses at twice this. It is what each waiting upload holds.
+
+
+async def run_api_worker(node_directory: Path, worker_index: int) -> None:
+    async with (
+        open_runtime(node_directory) as runtime,
+        runtime.blobs.serve_peers(),
+        ControlClient(runtime) as control,
+    ):
+        settings, ledger, guard = runtime.settings, Ledger(runtime.metadata), ConnectionGuard()
+        view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
+        admission, transfers = Admission(runtime, ledger, view, records), TransferMonitor(control, settings)
+        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
+        dashboard = Dashboard(context, control, worker_index)
+        application = create_application(context, guard, dashboard.signed_routes)
+        dashboard.attach(application, guard)
+        runner = web.AppRunner(
+            application,
+            access_log=None,
+            auto_decompress=False,
+            handler_cancellation=True,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            read_bufsize=READ_BUFFER_SIZE,
+            shutdown_timeout=0.1,
+        )
+        await runner.setup()
+        server = await asyncio.get_running_loop().create_server(
+            partial(guard.create_protocol, runner),
+            settings.api_bind_host,
+            settings.address.api_port,
+            backlog=LISTEN_BACKLOG,
+            reuse_port=True,
+            ssl=runtime.api_ssl_context,
+            ssl_handshake_timeout=ANONYMOUS_TIMEOUT_S if runtime.api_ssl_context else None,
+        )
+        for listener in server.sockets:
+            replace_bbr(listener)
+        try:
+            await run_until_first(
+                view.run(runtime.blobs.peers.ping_majority),
+                membership.run(),
+                transfers.run(),
+                guard.run(),
+                dashboard.run(),
+            )
+        finally:
+            server.close()
+            await runner.cleanup()
+
+
+if __name__ == "__main__":
+    run_worker(partial(run_api_worker, Path(sys.argv[1]), int(sys.argv[2])))

@@ -1,0 +1,1 @@
+"""Bundles, recomputation of rounds, history checks and explanation."""

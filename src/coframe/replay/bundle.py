@@ -1,0 +1,167 @@
+"""Bundles: a pool's signed history and every blob that it names, in a directory. See ``docs/formats/bundle.md``."""
+
+import asyncio
+import mmap
+import os
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Literal, TypeVar
+
+from coframe.concurrency.tasks import map_concurrently
+from coframe.protocol.blobs import BlobRef, verify_blob
+from coframe.protocol.encoding import Bytes, Digest, Message, decode_message, encode_message
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import RoundReport, RoundResult
+from coframe.protocol.signatures import Signed, verify_message
+from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost, list_genesis_blobs
+from coframe.site.transport import PoolClient
+from coframe.storage.files import write_file_atomically
+
+MANIFEST_NAME = "manifest.json"
+BLOB_DIRECTORY_NAME = "blobs"
+DOWNLOAD_CONCURRENCY = 8
+
+T = TypeVar("T")
+
+
+class BundleManifest(Message, frozen=True):
+    """The exporter's signature fixes where the history starts and ends, which no signature of the pool does."""
+
+    history: PoolHistory
+    exporter: Digest
+    version: Literal[1] = 1
+
+
+class Bundle:
+    """A bundle whose manifest is intact. Every read checks the hash and raises ``IntegrityError`` with the file."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        manifest = _read_manifest(directory / MANIFEST_NAME)
+        self.exporter = manifest.exporter
+        self.history = manifest.history
+        self.pool = self.history.pool
+        self.revisions = list(self.history.revisions)
+        self.results = list(self.history.results)
+
+    def read_blob(self, blob: BlobRef) -> Bytes:
+        return _map_verified_file(get_blob_path(self.directory, blob), blob)
+
+    def read_report(self, result: RoundResult) -> RoundReport:
+        return decode_message(self.read_blob(result.report), RoundReport)
+
+    def check_no_other_blobs(self, expected_blobs: Iterable[BlobRef]) -> None:
+        expected_paths = {get_blob_path(self.directory, blob) for blob in expected_blobs}
+        for path in sorted((self.directory / BLOB_DIRECTORY_NAME).glob("*/[!.]*")):
+            if path not in expected_paths:
+                raise IntegrityError(f"{path} belongs to no round in the manifest")
+
+
+def get_blob_path(directory: Path, blob: BlobRef) -> Path:
+    return directory / BLOB_DIRECTORY_NAME / f"{blob.round_number:06d}" / blob.digest
+
+
+async def export_bundle(
+    client: PoolClient,
+    directory: Path,
+    link_directories: Sequence[Path] = (),
+    on_progress: ProgressCallback | None = None,
+    first_round: int = 1,
+    last_round: int | None = None,
+) -> PoolHistory:
+    """Write a bundle to ``directory``, or resume an interrupted export. The manifest is written last.
+
+    A blob with an intact copy under ``link_directories`` is hard-linked instead of downloaded.
+    """
+    if has_unrelated_files(directory):
+        raise CoframeError(f"{directory} is not empty; choose a new directory for the bundle")
+    history = await fetch_history(client, first_round, last_round)
+    link_sources = await asyncio.to_thread(_index_files_by_digest, link_directories)
+    saved_paths: set[Path] = set()
+
+    async def save_blob(blob: BlobRef) -> None:
+        path = get_blob_path(directory, blob)
+        if path not in saved_paths:
+            saved_paths.add(path)
+            if not await asyncio.to_thread(_reuse_local_copy, blob, path, link_sources.get(blob.digest, [])):
+                await client.download_file(blob, path)
+
+    async def save_message(blob: BlobRef, message_type: type[T]) -> T:
+        await save_blob(blob)
+        return decode_message(get_blob_path(directory, blob).read_bytes(), message_type)
+
+    await map_concurrently(save_blob, list_genesis_blobs(history), DOWNLOAD_CONCURRENCY)
+    for index, result in enumerate(history.results):
+        report = await save_message(result.message.report, RoundReport)
+        if not is_round_lost(result.message):
+            config = await save_message(report.record.config, PoolConfig)
+            await map_concurrently(save_blob, [config.assets, *report.list_blobs()], DOWNLOAD_CONCURRENCY)
+        if on_progress is not None:
+            on_progress(index + 1, len(history.results))
+
+    # An interrupted export can leave partial downloads, and blobs of rounds outside this range.
+    for path in (directory / BLOB_DIRECTORY_NAME).glob("*/" + "[0-9a-f]" * 64 + "*"):
+        if path not in saved_paths:
+            path.unlink()
+    key = client.credentials.key
+    manifest = key.sign_message(BundleManifest(history, key.public_key))
+    write_file_atomically(directory / MANIFEST_NAME, encode_message(manifest), 0o644)
+    return history
+
+
+def has_unrelated_files(directory: Path) -> bool:
+    """Return whether ``directory`` holds more than the blobs of an interrupted export or backup."""
+    return any(path.name != BLOB_DIRECTORY_NAME for path in directory.glob("[!.]*"))
+
+
+def _read_manifest(path: Path) -> BundleManifest:
+    try:
+        data = path.read_bytes()
+        signed = decode_message(data, Signed[BundleManifest])
+        manifest = verify_message(signed, signed.message.exporter)
+    except (FileNotFoundError, NotADirectoryError) as error:
+        raise IntegrityError(f"{path} is missing: this is not a bundle, or its export did not finish") from error
+    except RefusalError as error:
+        raise IntegrityError(f"{path} is modified or truncated: {error.message}") from error
+    if encode_message(signed) != data:
+        raise IntegrityError(f"{path} is modified: it is not in the canonical encoding")
+    return manifest
+
+
+def _map_verified_file(path: Path, blob: BlobRef) -> Bytes:
+    try:
+        with path.open("rb") as file:
+            size = os.fstat(file.fileno()).st_size
+            data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if size else b"")
+        verify_blob(blob, data)
+    except FileNotFoundError as error:
+        raise IntegrityError(f"{path} is missing") from error
+    except IntegrityError as error:
+        raise IntegrityError(f"{path} is {'truncated' if size < blob.size else 'modified'}: {error}") from error
+    return data
+
+
+def _index_files_by_digest(directories: Sequence[Path]) -> dict[str, list[Path]]:
+    paths: dict[str, list[Path]] = {}
+    for directory in directories:
+        for path in directory.rglob("*"):
+            for part in path.name.replace("-", ".").split("."):
+                if len(part) == 64:
+                    paths.setdefault(part, []).append(path)
+    return paths
+
+
+def _reuse_local_copy(blob: BlobRef, path: Path, link_sources: Sequence[Path]) -> bool:
+    """Return whether ``path`` holds the blob, from an earlier export or as a new hard link."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    for source in (path, *link_sources):
+        try:
+            if source != path:
+                os.link(source, path)
+            _map_verified_file(path, blob)
+        except (IntegrityError, OSError):
+            path.unlink(missing_ok=True)
+        else:
+            return True
+    return False

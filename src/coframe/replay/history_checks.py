@@ -1,0 +1,124 @@
+"""The checks of a replay that need no model: signatures, hash links, secrets and standings."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from coframe.protocol.encoding import Message, hash_message
+from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from coframe.protocol.members import Roster
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import (
+    ZERO_DIGEST,
+    Commitment,
+    Revision,
+    RoundRecord,
+    RoundReport,
+    RoundResult,
+    hash_round_secret,
+)
+from coframe.protocol.signatures import Signed, verify_message
+from coframe.protocol.standings import update_standings
+from coframe.replay.pool_history import PoolHistory, is_round_lost
+
+
+@contextmanager
+def locate_errors(location: str) -> Iterator[None]:
+    """Raise each failed check as an ``IntegrityError`` that starts with ``location``."""
+    try:
+        yield
+    except UnavailableError:
+        raise
+    except (IntegrityError, RefusalError) as error:
+        raise IntegrityError(f"{location}: {error}") from error
+
+
+def require_equal(subject: str, actual: object, expected: object) -> None:
+    """Raise ``IntegrityError`` unless the values are equal. For two messages it names the first differing field."""
+    if actual == expected:
+        return
+    if isinstance(actual, Message) and type(actual) is type(expected):
+        for name in actual.__struct_fields__:
+            require_equal(f"{subject}: {name}", getattr(actual, name), getattr(expected, name))
+    raise IntegrityError(f"{subject} is {actual}, expected {expected}")
+
+
+def check_chain(history: PoolHistory) -> None:
+    """Check the pool's signatures, the parent links, and that each published revision has exactly one round."""
+    if not history.revisions:
+        raise IntegrityError("the history has no genesis revision")
+    parent_hash = ZERO_DIGEST
+    for number, signed_revision in enumerate(history.revisions):
+        with locate_errors(f"revision {number}"):
+            revision = verify_message(signed_revision, history.pool)
+            require_equal("the number", revision.number, number)
+            require_equal("the parent hash", revision.parent_hash, parent_hash)
+        parent_hash = hash_message(revision)
+
+    first_round = history.results[0].message.round_number if history.results else 1
+    head = sum(revision.message.round_number < first_round for revision in history.revisions[1:])
+    for round_number, signed_result in enumerate(history.results, first_round):
+        with locate_errors(f"round {round_number}"):
+            result = verify_message(signed_result, history.pool)
+            require_equal("the result's round number", result.round_number, round_number)
+            if result.skip is None or (is_round_lost(result) and result.head_revision > head):
+                head += 1
+                require_equal(f"the round of revision {head}", _get_revision(history, head).round_number, round_number)
+            require_equal("the head revision", result.head_revision, head)
+            require_equal("the head hash", result.head_hash, hash_message(_get_revision(history, head)))
+    require_equal("the newest revision in the history", len(history.revisions) - 1, head)
+
+
+def check_report(history: PoolHistory, result: RoundResult, report: RoundReport, config: PoolConfig) -> None:
+    """Check that ``report`` agrees with its signed result, with the chain and with its configuration."""
+    record = report.record
+    parent = _get_revision(history, result.head_revision - (result.skip is None))
+    require_equal("the pool", record.pool, history.pool)
+    require_equal("the report's round number", record.round_number, result.round_number)
+    require_equal("the parent revision", record.parent_revision, parent.number)
+    require_equal("the parent hash", record.parent_hash, hash_message(parent))
+    for name, number, weights in (
+        ("base", record.base_revision, record.base_weights),
+        ("best", record.best_revision, record.best_weights),
+    ):
+        if number > parent.number:
+            raise IntegrityError(f"the {name} revision is {number}, expected at most the parent, {parent.number}")
+        require_equal(f"the {name} weights blob", weights, _get_revision(history, number).weights)
+    require_equal("the quorum", record.quorum, config.rounds.quorum)
+    require_equal("the hash of the round secret", hash_round_secret(report.secret), record.secret_hash)
+    require_equal("the report's skip", report.skip, result.skip)
+    published = None if result.skip else _get_revision(history, result.head_revision)
+    require_equal("the report's revision", report.revision, published)
+    participants = [submission.commitment.message.participant for submission in report.submissions]
+    if participants != sorted(set(participants)):
+        raise IntegrityError("the report lists a site twice, or its sites are not sorted")
+
+
+def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
+    """Check what a round carries over. ``previous`` is None for the first round of the history."""
+    record = report.record
+    if previous is None and record.round_number > 1:
+        return
+    # A revert, whose target may be the parent, also resets the best revision to that target.
+    if record.base_revision != record.parent_revision:
+        require_equal("the best revision after a revert", record.best_revision, record.base_revision)
+    elif record.best_revision != record.base_revision:
+        require_equal("the best revision", record.best_revision, previous.best_revision if previous else 0)
+    standings = update_standings(previous.standings if previous else {}, record.round_number, report.submissions)
+    for name in sorted(standings.keys() | report.standings.keys()):
+        require_equal(f"the standing of site {name!r}", report.standings.get(name), standings.get(name))
+
+
+def check_commitment(signed: Signed[Commitment], record: RoundRecord, roster: Roster) -> None:
+    public_key = roster.public_keys.get(signed.message.participant)
+    if public_key is None:
+        raise IntegrityError("the site is not on the round's roster")
+    commitment = verify_message(signed, public_key)
+    require_equal("the commitment's round", commitment.round_number, record.round_number)
+    require_equal("the commitment's parent revision", commitment.parent_revision, record.parent_revision)
+    require_equal("the commitment's round record hash", commitment.round_record_hash, hash_message(record))
+
+
+def _get_revision(history: PoolHistory, number: int) -> Revision:
+    if number >= len(history.revisions):
+        raise IntegrityError(f"revision {number} is missing: the history ends at {len(history.revisions) - 1}")
+    return history.revisions[number].message

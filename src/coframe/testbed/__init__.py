@@ -1,0 +1,1 @@
+"""Behind ``coframe simulate``: site behaviors, forgers, workloads, fault injection and the history checker."""

@@ -1,0 +1,202 @@
+"""Drives a pool and its simulated sites one round at a time, and measures each round."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections.abc import Coroutine
+from typing import Any, BinaryIO, TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.model.data import Episodes
+from coframe.protocol.api import MAX_WAIT_MS
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.rounds import RoundReport, RoundResult
+from coframe.simulation.public_data import generate_held_out_episodes
+from coframe.site.credentials import Credentials
+from coframe.site.pool_cache import PoolCache
+from coframe.site.transport import ClientOptions, PoolClient
+from coframe.testbed.barrier import BarrierServer, derive_barrier_token
+from coframe.testbed.checker import EndedRound
+from coframe.testbed.enrollment import enroll_workload
+from coframe.testbed.faults import FaultInjector
+from coframe.testbed.history import RUNNER_CLIENT_NAME, HistoryRecorder, RunStarted, UploadsReleased, decode_events
+from coframe.testbed.local_pool import LocalPool
+from coframe.testbed.observations import Observations
+from coframe.testbed.progress import ProgressCallback, RoundFinished, StageProgress
+from coframe.testbed.summary import RoundSummary, summarize_round
+from coframe.testbed.worker_pool import Stage
+from coframe.testbed.workload import Workload
+
+PROGRESS_INTERVAL_S = 0.2
+HEAD_POLL_INTERVAL_S = 0.25
+STALL_TIMEOUT_S = 300.0
+
+T = TypeVar("T")
+
+
+class Simulation:
+    """``runner.open_simulation`` creates it. Between rounds, a caller may use ``client`` as the administrator."""
+
+    def __init__(
+        self,
+        workload: Workload,
+        credentials: Credentials,
+        pool: LocalPool | None,
+        history_file: BinaryIO,
+        on_progress: ProgressCallback,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self.workload = workload
+        self.pool = pool
+        self.on_progress = on_progress
+        self.observations = Observations()
+        self.summaries: list[RoundSummary] = []
+        self.ended_rounds: list[EndedRound] = []
+        self.genesis_ratios = self._ratios = (0.0, 0.0)
+        self.barrier = BarrierServer(derive_barrier_token(credentials.key, workload), self._append_history)
+        self._recorder = HistoryRecorder(self.barrier.epoch)
+        self._observer = self._recorder.create_observer(RUNNER_CLIENT_NAME)
+        self.client = PoolClient(credentials, ClientOptions(retry_timeout_s=None, observer=self._observer))
+        self._injector = None if pool is None else FaultInjector(workload, pool, self.barrier, self._recorder, tasks)
+        self._history_file = history_file
+        self._cache = PoolCache()
+        self._held_out_episodes: Episodes | None = None
+
+    async def start_sites(self) -> None:
+        first_round = await enroll_workload(self.client, self.workload)
+        unix_time_s = time.time() - self.barrier.get_time()
+        pool_key = self.client.credentials.identity.public_key
+        self._recorder.record_event(
+            RunStarted(
+                time_s=0,
+                version=1,
+                unix_time_s=unix_time_s,
+                pool=pool_key,
+                first_round=first_round,
+                workload=self.workload,
+            )
+        )
+        self.flush_history()
+        self.barrier.set_value(Stage.FIRST_ROUND, first_round)
+        head = (await self.client.get_head()).message
+        self.genesis_ratios = self._ratios = await self._compute_ratios(head.config, head.weights)
+        await self._supervise_stage("sites", [Stage.CREATED], self._wait_for_sites(Stage.CREATED))
+
+    async def run_round(self) -> RoundSummary:
+        """Open the next round, and return once every site holds its revision."""
+        number = len(self.summaries) + 1
+        if self._injector is not None:
+            if self.workload.run.await_recovery:
+                await self._injector.wait_for_recovery()
+            await self._injector.schedule_round(number)
+        cpu_time_before = 0.0 if self.pool is None else self.pool.monitor.get_cpu_time()
+        counters = [stage.format_key(number) for stage in (Stage.PREPARED, Stage.ANSWERED, Stage.HELD)]
+        result = await self._supervise_stage(f"round {number}", counters, self._drive_round(number))
+        cpu_time_after = 0.0 if self.pool is None else self.pool.monitor.get_cpu_time()
+        self.flush_history()
+
+        report = await self.client.download_message(result.report, RoundReport)
+        roster = await self._cache.get_roster(self.client, report.record.roster)
+        summary = summarize_round(self.observations, result, report, len(roster.public_keys))
+        if self.pool is not None:
+            self.pool.ended_reports.append(report)
+            summary.coordinator_cpu_s = round(cpu_time_after - cpu_time_before, 2)
+            summary.coordinator_rss_bytes = self.pool.monitor.rss_bytes
+            summary.coordinator_open_file_count = self.pool.monitor.count_open_files()
+            summary.metadata_bytes = self.pool.measure_metadata_bytes()
+        if report.revision is not None:
+            self._ratios = await self._compute_ratios(report.revision.config, report.revision.weights)
+        summary.held_out_ratio, summary.held_out_ratio_5_step = self._ratios
+        self.summaries.append(summary)
+        self.ended_rounds.append(
+            EndedRound(result, report, await self._cache.get_config(self.client, report.record.config))
+        )
+        self.on_progress(RoundFinished(summary, result, report))
+        return summary
+
+    async def wait_for_recovery(self) -> None:
+        if self._injector is not None:
+            await self._injector.wait_for_recovery()
+        self.flush_history()
+
+    def cancel_faults(self) -> None:
+        if self._injector is not None:
+            self._injector.cancel_faults()
+
+    def flush_history(self) -> None:
+        self._append_history(self._recorder.drain_lines())
+
+    async def poll_heads(self) -> None:
+        """Read the head from each node in turn until cancelled, so that the history shows any stale answer."""
+        options = ClientOptions(retry_timeout_s=0, observer=self._observer)
+        async with PoolClient(self.client.credentials, options) as client:
+            for node_index in itertools.cycle(range(self.workload.pool.node_count)):
+                client.connection.node_index = node_index
+                with contextlib.suppress(UnavailableError):
+                    await client.get_head()
+                await asyncio.sleep(HEAD_POLL_INTERVAL_S)
+
+    def _append_history(self, lines: bytes) -> None:
+        self._history_file.write(lines)
+        self._history_file.flush()
+        self.observations.add_events(decode_events(lines))
+
+    async def _drive_round(self, number: int) -> RoundResult:
+        pool_round = self.observations.start.first_round + number - 1
+        self.barrier.set_value(Stage.OPENED.format_key(number), 1)
+        await self.client.put_settings(replace(await self.client.get_settings(), last_round=pool_round))
+        while True:
+            record = (await self.client.get_round(pool_round - 1, MAX_WAIT_MS)).record
+            if record is not None and record.message.round_number >= pool_round:
+                break
+        self.barrier.set_value(Stage.OBSERVED.format_key(number), 1)
+        if self.workload.run.burst:
+            await self._wait_for_sites(Stage.PREPARED.format_key(number))
+            self._recorder.record_event(UploadsReleased(time_s=self._recorder.get_time(), round=pool_round))
+            self.barrier.set_value(Stage.RELEASED.format_key(number), 1)
+        while (outcome := await self.client.get_outcome(pool_round, MAX_WAIT_MS)) is None:
+            pass
+        await self._wait_for_sites(Stage.FINISHED.format_key(number))
+        return outcome.result.message
+
+    async def _wait_for_sites(self, counter: str) -> None:
+        await self.barrier.wait_for_total(counter, self.workload.run.participant_count)
+
+    async def _supervise_stage(self, stage: str, counters: list[str], work: Coroutine[Any, Any, T]) -> T:
+        """Await ``work`` and report its progress. Raises ``CoframeError`` if no site advances for too long."""
+        policy, site_count = self.workload.pool.build_round_policy(), self.workload.run.participant_count
+        timeout_s = STALL_TIMEOUT_S + sum(fault.duration_s for fault in self.workload.fault)
+        timeout_s += (policy.deadline_ms + policy.extension_ms + policy.challenge_timeout_ms) / 1000
+        task = asyncio.create_task(work)
+        totals, changed_at = None, time.monotonic()
+        try:
+            while not task.done():
+                await asyncio.wait([task], timeout=PROGRESS_INTERVAL_S)
+                if totals != (totals := {counter: self.barrier.get_total(counter) for counter in counters}):
+                    changed_at = time.monotonic()
+                    self.on_progress(StageProgress(stage, sum(totals.values()) // len(counters), site_count))
+                elif time.monotonic() - changed_at > timeout_s:
+                    counts = ", ".join(f"{counter}: {total}" for counter, total in totals.items())
+                    raise CoframeError(
+                        f"{stage} made no progress for {timeout_s:.0f} s ({counts}; of {site_count} sites)"
+                    )
+            return task.result()
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+    async def _compute_ratios(self, config_blob: BlobRef, weights_blob: BlobRef) -> tuple[float, float]:
+        config = await self._cache.get_config(self.client, config_blob)
+        if self._held_out_episodes is None:
+            assets = await self._cache.get_assets(self.client, config.assets)
+            self._held_out_episodes = await asyncio.to_thread(generate_held_out_episodes, assets.stem)
+        weights = np.frombuffer(await self.client.download_blob(weights_blob), "<i4")
+        one_step, five_step = await asyncio.to_thread(
+            compute_held_out_ratios, config.model, weights, self._held_out_episodes
+        )
+        return round(one_step, 5), round(five_step, 5)

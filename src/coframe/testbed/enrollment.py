@@ -1,0 +1,51 @@
+"""Prepares a running pool for a workload."""
+
+from msgspec.structs import replace
+
+from coframe.protocol.api import MAX_WAIT_MS
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import Member, Role
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.protocol.pool_config import PoolConfig
+from coframe.site.transport import PoolClient
+from coframe.testbed.population import SITE_NAME_PREFIX, derive_site_key, draw_population
+from coframe.testbed.workload import Workload
+
+
+async def enroll_workload(client: PoolClient, workload: Workload) -> int:
+    """Stop the schedule, apply the workload's round policy and enroll its sites. Return the next round's number."""
+    existing_sites = [member for member in await client.list_members() if member.role is Role.SITE]
+    if real_names := [member.name for member in existing_sites if not member.name.startswith(SITE_NAME_PREFIX)]:
+        raise CoframeError(
+            f"the pool has the real site {real_names[0]!r}; a simulation would change its model and its schedule, "
+            "so it runs only on a pool that was created for simulations"
+        )
+    settings = await client.get_settings()
+    config = await client.download_message(settings.config, PoolConfig)
+    actual = (len(client.credentials.identity.node_urls), config.model, config.recipe.local_steps)
+    expected = (workload.pool.node_count, MODEL_PRESETS[workload.pool.preset], workload.pool.local_steps)
+    if actual != expected:
+        raise CoframeError(
+            f"the pool's node count, model and local steps are {actual}, but the workload has {expected}"
+        )
+
+    if (policy := workload.pool.build_round_policy()) != config.rounds:
+        settings = replace(settings, config=await client.put_config(replace(config, rounds=policy)))
+    last_round = -1
+    # A round can open between reading the newest round and limiting the schedule to it.
+    while last_round != (last_round := await _get_newest_round(client)):
+        await client.put_settings(replace(settings, last_round=last_round))
+    while last_round and await client.get_outcome(last_round, MAX_WAIT_MS) is None:
+        pass
+
+    members = {member.name: replace(member, is_revoked=True) for member in existing_sites}
+    for site in draw_population(workload):
+        public_key = derive_site_key(client.credentials.key, site.name).public_key
+        members[site.name] = Member(site.name, public_key=public_key, reinstated_round=last_round)
+    await client.put_members(list(members.values()))
+    return last_round + 1
+
+
+async def _get_newest_round(client: PoolClient) -> int:
+    status = await client.get_round()
+    return 0 if status.record is None else status.record.message.round_number

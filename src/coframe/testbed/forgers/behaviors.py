@@ -1,0 +1,46 @@
+"""The workload file's forging behaviors, with the signatures of `train_and_commit` and `Prover`."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+
+from coframe.audit.commitment import TrainedDelta, train_and_commit
+from coframe.audit.prover import Prover
+from coframe.protocol.errors import CoframeError
+from coframe.testbed.forgers.adaptive_responder import AdaptiveResponder
+from coframe.testbed.forgers.delta_forgeries import RandomGradient, SteeredDelta
+from coframe.testbed.forgers.operation_forgeries import CopiedSteps
+from coframe.testbed.forgers.trainer import Forgery
+
+# Each behavior's default strength, and its forgery at a given strength.
+FORGERIES_BY_BEHAVIOR: dict[str, tuple[float, Callable[[float], Forgery]]] = {
+    "scaled_delta": (2.0, lambda factor: SteeredDelta(scale=factor)),
+    "sign_flip": (1.0, lambda factor: SteeredDelta(scale=-factor)),
+    "random_delta": (1.0, lambda relative_rms: SteeredDelta(scale=0.0, noise=relative_rms)),
+    "single_step_jump": (1000.0, lambda relative_rms: RandomGradient(step_fraction=0.0, magnitude=relative_rms)),
+    "copied_steps": (0.5, lambda step_fraction: CopiedSteps(step_fraction=step_fraction)),
+    "wrong_gradient": (0.5, lambda step_fraction: RandomGradient(step_fraction=step_fraction)),
+}
+
+
+@dataclass(frozen=True)
+class Forger:
+    forgery: Forgery
+
+    @property
+    def train_and_commit(self) -> Callable[..., TrainedDelta]:
+        # Step records omit the strips and accumulators, which only an honest trace lets a prover recompute.
+        return partial(train_and_commit, create_trainer=self.forgery.create_trainer, has_step_records=False)
+
+    def create_prover(self, directory: Path, thread_count: int = 1) -> Prover:
+        return Prover(
+            directory, thread_count, create_trainer=self.forgery.create_trainer, create_responder=AdaptiveResponder
+        )
+
+
+def create_forger(behavior: str, strength: float | None, seed: int) -> Forger:
+    if behavior not in FORGERIES_BY_BEHAVIOR:
+        raise CoframeError(f"behavior is {behavior!r}, expected one of {', '.join(FORGERIES_BY_BEHAVIOR)}")
+    default_strength, create_forgery = FORGERIES_BY_BEHAVIOR[behavior]
+    return Forger(replace(create_forgery(default_strength if strength is None else strength), seed=seed))

@@ -1,0 +1,125 @@
+"""The forgeries of the detection tables in docs/threat-model.md."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+from coframe.model.layout import LAYER_COUNT
+from coframe.model.step_table import STEM_NAMES, build_step_table
+from coframe.protocol.model_config import ModelConfig
+from coframe.testbed.forgers.delta_forgeries import RandomGradient, ReplacedDelta, SteeredDelta, WeightJump
+from coframe.testbed.forgers.operation_forgeries import (
+    CopiedSteps,
+    HighBitFlip,
+    OmittedLossTerm,
+    OmittedReluMask,
+    OversizedFrame,
+    ScaledTensor,
+    ShiftedStripCells,
+    StaleWeights,
+    SteeredRows,
+)
+from coframe.testbed.forgers.trainer import Forgery
+
+# Fitting a mixture to more outputs is slow, and changes so many entries that the input checks find it sooner.
+_MAX_SOLVED_WIDTH = 128
+_ALL_LAYERS = tuple(range(LAYER_COUNT))
+
+
+class CatalogEntry(NamedTuple):
+    family: str
+    variant: str
+    forgery: Forgery
+
+
+def list_delta_forgeries() -> list[CatalogEntry]:
+    entries = [CatalogEntry("delta replaced after training", "x 1.1", ReplacedDelta(scale=1.1))]
+    targets = {
+        "x 0.9": (0.9, 0.0),
+        "x 1.1": (1.1, 0.0),
+        "x 2": (2.0, 0.0),
+        "x -1": (-1.0, 0.0),
+        "+ 10% noise": (1.0, 0.1),
+        "random": (0.0, 1.0),
+    }
+    for variant, (scale, noise) in targets.items():
+        for magnitude in (1, 8):
+            forgery = SteeredDelta(scale=scale, noise=noise, magnitude=magnitude)
+            entries.append(
+                CatalogEntry("delta steered by false gradients", f"{variant}, entries of {magnitude} RMS", forgery)
+            )
+    one_step = RandomGradient(step_fraction=0, magnitude=1000)
+    return [
+        *entries,
+        CatalogEntry("jump in one step", "weights", WeightJump()),
+        CatalogEntry("jump in one step", "gradient", one_step),
+        CatalogEntry("jump in one step", "gradient of one layer", replace(one_step, layers=(1,))),
+        CatalogEntry("wrong starting weights", "10% noise", WeightJump(noise=0.1, is_at_start=True, is_undone=True)),
+    ]
+
+
+def list_operation_forgeries(model: ModelConfig, step_fraction: float) -> list[CatalogEntry]:
+    """Forge each operation of the step table, one at a time."""
+    table, entries = build_step_table(model), []
+    for name, spec in table.tensors.items():
+        if name in STEM_NAMES:
+            continue
+        if not spec.is_accumulator:
+            entries.append(CatalogEntry("elementwise output halved", name, ScaledTensor(name=name)))
+        else:
+            entries.append(CatalogEntry("matmul output halved", name, ScaledTensor(name=name)))
+            if spec.width <= _MAX_SOLVED_WIDTH:
+                forgery = ScaledTensor(name=name, solved_fraction=1.0)
+                entries.append(CatalogEntry("matmul output halved, mixture fitted", name, forgery))
+    entries += [
+        CatalogEntry(
+            "matmul output halved, mixture fitted", "forward2, half", ScaledTensor(name="forward2", solved_fraction=0.5)
+        ),
+        CatalogEntry("high accumulator bit flipped", "bit 31", HighBitFlip(name="backward2", bit_index=31)),
+        CatalogEntry("high accumulator bit flipped", "bit 28", HighBitFlip(name="backward2", bit_index=28)),
+        CatalogEntry("input out of range", "one frame", OversizedFrame()),
+        CatalogEntry("ReLU mask omitted", "gradient4", OmittedReluMask(layer=4)),
+        CatalogEntry("loss term omitted", "variance", OmittedLossTerm(term="variance")),
+        CatalogEntry("loss term omitted", "covariance", OmittedLossTerm(term="covariance")),
+        CatalogEntry("loss term omitted", "mean", OmittedLossTerm(term="mean")),
+        *(
+            CatalogEntry("random weight gradient", f"layer {layer}", RandomGradient(layers=(layer,)))
+            for layer in _ALL_LAYERS
+        ),
+        CatalogEntry("copied steps", "tensors", CopiedSteps()),
+        CatalogEntry("copied steps", "tensors and strips", CopiedSteps(copies_strips=True)),
+        CatalogEntry("stale weights", "forward0, committed", StaleWeights(name="forward0")),
+        CatalogEntry("stale weights", "backward2, committed", StaleWeights(name="backward2")),
+        CatalogEntry("stale weights", "forward1, not committed", StaleWeights(name="forward1", is_committed=False)),
+    ]
+    return [entry._replace(forgery=replace(entry.forgery, step_fraction=step_fraction)) for entry in entries]
+
+
+def list_narrow_forgeries() -> list[CatalogEntry]:
+    """Forgeries of a small part of a tensor or of the run. A sampled audit misses some of them."""
+    rows = [
+        CatalogEntry("one example row", f"{label}, {fraction:.0%} of steps", replace(forgery, step_fraction=fraction))
+        for label, forgery in [
+            ("gradient0", SteeredRows(layers=(0,))),
+            ("backward0", SteeredRows(layers=(0,), forges_matmul=True)),
+            ("every gradient", SteeredRows(layers=_ALL_LAYERS)),
+        ]
+        for fraction in (0.25, 0.02)
+    ]
+    one_step = SteeredRows(layers=(0,), row_count=128, step_fraction=0)
+    return [
+        *rows,
+        CatalogEntry("all rows in one step", "gradient0", one_step),
+        CatalogEntry("all rows in one step", "backward0", replace(one_step, forges_matmul=True)),
+        CatalogEntry(
+            "strip cells of forward5", "1 a strip, at the start's limit", ShiftedStripCells(layer=5, reach=1000)
+        ),
+        CatalogEntry("strip cells of forward5", "1 a strip, within both limits", ShiftedStripCells(layer=5)),
+        CatalogEntry(
+            "strip cells of forward5", "13 a strip, within both limits", ShiftedStripCells(layer=5, cell_count=13)
+        ),
+        CatalogEntry(
+            "2% of units", "hidden1 x 8 + 1", ScaledTensor(name="hidden1", scale=8, offset=1024, unit_fraction=0.02)
+        ),
+        CatalogEntry("1% of weights", "delta x -4", ReplacedDelta(scale=-4, weight_fraction=0.01)),
+        CatalogEntry("small change of the delta", "+ 3% noise", SteeredDelta(noise=0.03)),
+    ]

@@ -1,0 +1,126 @@
+"""Forgeries of the delta, the weight gradients and the starting weights."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from coframe.model.data import TrainingExamples
+from coframe.model.formats import Int32Array
+from coframe.model.layout import LAYER_COUNT, split_layers
+from coframe.model.optimizer import apply_gradients, get_displacement_limits
+from coframe.model.trainer import train
+from coframe.testbed.forgers.trainer import Forgery, ForgingTrainer
+
+_INT32_LIMIT = (1 << 31) - 1
+# The optimizer adds gradient / 64 to 7 * momentum and divides by 8.
+_CANCELLING_FACTOR = 7 * 64
+_SMALLEST_EFFECTIVE_GRADIENT = 8 * 64
+
+
+def compute_honest_delta(trainer: ForgingTrainer, transitions: TrainingExamples) -> Int32Array:
+    weights = train(trainer.model, trainer.recipe, trainer.start_weights, transitions, None, trainer.thread_count)
+    return weights - trainer.start_weights
+
+
+def estimate_rms(values: Int32Array) -> float:
+    sample = values.reshape(-1)[:: 1 + 2 * (values.size >> 13)].astype(np.int64)
+    return float(np.sqrt(np.mean(np.square(sample, dtype=np.float64))))
+
+
+@dataclass(kw_only=True)
+class ReplacedDelta(Forgery):
+    """Trains honestly, then submits `scale` times the delta plus `noise` times its RMS, in a share of the weights."""
+
+    scale: float = 1.0
+    noise: float = 0.0
+    weight_fraction: float = 1.0
+
+    def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
+        self.target = compute_honest_delta(trainer, transitions)
+        for layer in split_layers(trainer.model, self.target):
+            target = np.float32(self.scale) * layer.astype(np.float32)
+            if self.noise:
+                target += self.noise * estimate_rms(layer) * trainer.generator.standard_normal(layer.shape, np.float32)
+            is_forged = self.weight_fraction == 1 or trainer.generator.random(layer.shape) < self.weight_fraction
+            np.copyto(layer, np.clip(target, -(1 << 30), 1 << 30), casting="unsafe", where=is_forged)
+
+    def modify_result(self, trainer: ForgingTrainer) -> None:
+        trainer.weights[:] = trainer.start_weights + self.target
+
+
+@dataclass(kw_only=True)
+class SteeredDelta(ReplacedDelta):
+    """Reaches the target through the real optimizer, and forges a gradient only where the target would be lost.
+
+    A forged entry has `magnitude` times its layer's RMS: large entries are fewer, but the audit samples outliers more.
+    """
+
+    magnitude: float = 1.0
+
+    def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
+        super().prepare_run(trainer, transitions)
+        limits = get_displacement_limits(trainer.model, trainer.recipe)
+        self._slack = limits[:, -1:] - limits[:, 1:]  # [layer, step]: the distance that later steps can cover.
+        for index, layer in enumerate(split_layers(trainer.model, self.target)):
+            self._slack[index] += int(0.02 * estimate_rms(layer))
+        self._final_weights = trainer.start_weights + self.target
+        self._has_steered = False
+
+    def modify_gradients(self, trainer: ForgingTrainer) -> None:
+        arrays = (trainer.weights, trainer.momentum, trainer.gradients, self._final_weights)
+        layers = zip(*(split_layers(trainer.model, array) for array in arrays), strict=True)
+        for index, (weights, momentum, gradients, final_weights) in enumerate(layers):
+            next_weights = weights.copy()
+            apply_gradients(next_weights, momentum.copy(), gradients, int(trainer.step_sizes[index, trainer.step]))
+            is_lost = np.abs(final_weights - next_weights) > self._slack[index, trainer.step]
+            directions = np.sign(final_weights - weights)
+            is_lost &= np.sign(next_weights - weights) != directions
+            magnitude = max(int(self.magnitude * estimate_rms(gradients)), _SMALLEST_EFFECTIVE_GRADIENT)
+            forged = -magnitude * directions[is_lost].astype(np.int64)
+            forged -= _CANCELLING_FACTOR * momentum[is_lost].astype(np.int64)
+            gradients[is_lost] = np.clip(forged, -_INT32_LIMIT, _INT32_LIMIT)
+            self._has_steered |= len(forged) > 0
+
+    def modify_result(self, trainer: ForgingTrainer) -> None:
+        if not self._has_steered:  # With very few steps, the honest delta can already be the closest reachable one.
+            super().modify_result(trainer)
+
+
+@dataclass(kw_only=True)
+class RandomGradient(Forgery):
+    """Replaces the weight gradient of `layers` by random signs of `magnitude` times its RMS."""
+
+    layers: tuple[int, ...] = tuple(range(LAYER_COUNT))
+    magnitude: float = 1.0
+
+    def modify_gradients(self, trainer: ForgingTrainer) -> None:
+        for layer in self.layers:
+            gradients = split_layers(trainer.model, trainer.gradients)[layer]
+            magnitude = int(min(self.magnitude * (estimate_rms(gradients) + 1), _INT32_LIMIT))
+            is_positive = trainer.generator.integers(2, size=gradients.shape, dtype=bool)
+            gradients[:] = np.where(is_positive, np.int32(magnitude), np.int32(-magnitude))
+
+
+@dataclass(kw_only=True)
+class WeightJump(Forgery):
+    """Adds noise of `noise` times the honest delta's RMS to the weights, in one step or before the first."""
+
+    noise: float = 0.3
+    is_at_start: bool = False
+    is_undone: bool = False  # Subtracts the noise again from the submitted weights.
+    step_fraction: float = 0.0
+
+    def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
+        deviation = self.noise * estimate_rms(compute_honest_delta(trainer, transitions))
+        self._jump = (deviation * trainer.generator.standard_normal(len(trainer.weights), np.float32)).astype(np.int32)
+        if self.is_at_start:
+            trainer.weights += self._jump
+            trainer.refresh_strips()
+
+    def modify_gradients(self, trainer: ForgingTrainer) -> None:
+        if not self.is_at_start:
+            trainer.weights += self._jump
+
+    def modify_result(self, trainer: ForgingTrainer) -> None:
+        if self.is_undone:
+            trainer.weights -= self._jump

@@ -1,0 +1,110 @@
+"""Creates and runs the nodes of a workload on this machine."""
+
+import asyncio
+import contextlib
+import dataclasses
+import shutil
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import create_pool
+from coframe.node.settings import NodeAddress, NodeOptions
+from coframe.protocol.config_files import convert_config
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.gate_config import GateConfig
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.rounds import RoundReport
+from coframe.simulation.genesis import create_pool_definition, get_cache_directory
+from coframe.storage.blobs import get_submission_directory
+from coframe.storage.crash_points import CRASH_POINT_DIRECTORY_VARIABLE
+from coframe.testbed.progress import ProgressCallback, StageProgress
+from coframe.testbed.relay import NodeRelays, get_private_host
+from coframe.testbed.resource_monitor import ResourceMonitor, measure_directory_size
+from coframe.testbed.workload import Action, Trigger, Workload
+
+
+def create_workload_pool(
+    workload: Workload, directory: Path, on_progress: ProgressCallback, addresses: Sequence[NodeAddress] | None = None
+) -> None:
+    """Write the directories of a pool that has the workload's settings and opens no round yet."""
+    spec = workload.pool
+    if addresses is not None and len(addresses) != spec.node_count:
+        raise CoframeError(f"{len(addresses)} node addresses were given, but pool.node_count is {spec.node_count}")
+    common_options = convert_config(spec.node, NodeOptions, "pool.node")
+    if any(fault.action is Action.CORRUPT_BLOB for fault in workload.fault):
+        # The run waits for the scrubber, whose default interval is an hour.
+        common_options = replace(common_options, storage=replace(common_options.storage, scrub_interval_s=1))
+    options = [common_options] * spec.node_count
+    if addresses is None and any(fault.action is Action.PARTITION for fault in workload.fault):
+        options = [replace(item, listen_host=get_private_host(index)) for index, item in enumerate(options)]
+    convert_config(spec.gates, GateConfig, "pool.gates")
+    definition = create_pool_definition(
+        MODEL_PRESETS[spec.preset],
+        Recipe(local_steps=spec.local_steps),
+        spec.build_round_policy(),
+        spec.genesis_seed,
+        progress=lambda stage, completed, total: on_progress(StageProgress(stage.lower(), completed, total)),
+        cache_directory=get_cache_directory(),
+        require_improvement=False,
+    )
+    gates = convert_config({**msgspec.to_builtins(definition.config.gates), **spec.gates}, GateConfig, "pool.gates")
+    definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))
+    create_pool(directory, definition, spec.node_count, spec.tls, addresses, options, last_round=0)
+
+
+class LocalPool:
+    def __init__(self, workload: Workload, directory: Path) -> None:
+        self.directory = directory
+        self.cluster = LocalCluster(directory)
+        self.nodes = [self.cluster.get_node_directory(index) for index in range(workload.pool.node_count)]
+        self.ended_reports: list[RoundReport] = []
+        self.monitor = ResourceMonitor(self.list_group_ids)
+        self.relays = NodeRelays(self.cluster.settings.nodes, self.list_group_ids)
+        self._has_crash_points = any(fault.trigger is Trigger.CRASH_POINT for fault in workload.fault)
+
+    def list_group_ids(self) -> list[int | None]:
+        return [self.cluster.get_process_id(index) for index in range(len(self.nodes))]
+
+    def get_crash_point_directory(self, node_index: int) -> Path:
+        return self.directory / "crash-points" / str(node_index)
+
+    def start_node(self, node_index: int) -> None:
+        environment = {}
+        if self._has_crash_points:
+            self.get_crash_point_directory(node_index).mkdir(parents=True, exist_ok=True)
+            environment[CRASH_POINT_DIRECTORY_VARIABLE] = str(self.get_crash_point_directory(node_index))
+        self.cluster.start_node(node_index, environment)
+
+    def measure_metadata_bytes(self) -> int:
+        """Return the size of the largest node's database file, without etcd's fixed-size log segments."""
+        paths = [
+            path for node in self.nodes for path in (node.database_path, node.etcd_state_directory / "member/snap/db")
+        ]
+        return max((path.stat().st_size for path in paths if path.exists()), default=0)
+
+    def measure_submission_bytes(self) -> int:
+        return sum(measure_directory_size(get_submission_directory(node.blobs_directory)) for node in self.nodes)
+
+
+@contextlib.asynccontextmanager
+async def run_local_pool(
+    workload: Workload, directory: Path, on_progress: ProgressCallback, keep_data: bool
+) -> AsyncIterator[LocalPool]:
+    await asyncio.to_thread(create_workload_pool, workload, directory, on_progress)
+    pool = LocalPool(workload, directory)
+    async with contextlib.AsyncExitStack() as stack:
+        if not keep_data:
+            for node in pool.nodes:
+                stack.callback(shutil.rmtree, node.data_directory, ignore_errors=True)
+        if any(fault.action is Action.PARTITION for fault in workload.fault):
+            await stack.enter_async_context(pool.relays.serve())
+        on_progress(StageProgress("nodes", 0, len(pool.nodes)))
+        stack.push_async_callback(pool.cluster.stop)
+        for node_index in range(len(pool.nodes)):
+            pool.start_node(node_index)
+        stack.callback(asyncio.create_task(pool.monitor.sample_periodically()).cancel)
+        yield pool

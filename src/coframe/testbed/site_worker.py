@@ -1,0 +1,202 @@
+"""A process that hosts simulated sites. It reads a ``WorkerSpec`` from standard input and exits when that closes."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import shutil
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import aiohttp
+import msgspec
+import structlog
+import uvloop
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.protocol.api import RoundOutcome
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import CoframeError, RefusalError
+from coframe.site.client import PreparedSubmission, SiteClient, SiteOptions
+from coframe.site.credentials import Credentials, load_credentials
+from coframe.site.link import Link
+from coframe.site.node_monitor import NodeMonitor
+from coframe.site.pool_cache import PoolCache
+from coframe.site.transport import ClientOptions, PoolClient
+from coframe.testbed.barrier import BarrierClient, derive_barrier_token
+from coframe.testbed.behaviors import CopyingSite, SimulatedSite, create_site
+from coframe.testbed.contributors import create_contributor, generate_site_episodes, select_canaries
+from coframe.testbed.history import CanaryDeclared, HistoryRecorder, RevisionHeld, SiteFailed
+from coframe.testbed.population import SiteProfile, create_generator, derive_site_key
+from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage, WorkerSpec
+from coframe.testbed.workload import Trigger, draw_quantity
+
+
+class SiteRound:
+    """One site's progress through one round."""
+
+    def __init__(self, site: SimulatedSite, barrier: BarrierClient, number: int) -> None:
+        self.site = site
+        self.submission: PreparedSubmission | None = None
+        self.outcome: RoundOutcome | None = None
+        self.is_prepared = asyncio.Event()
+        self._barrier = barrier
+        self._number = number
+        self._upload_units = 0
+
+    def report_upload_fraction(self, fraction: float) -> None:
+        if (units := int(fraction * UPLOAD_UNITS_PER_SITE)) > self._upload_units:
+            self._barrier.add(Stage.UPLOADED.format_key(self._number), units - self._upload_units)
+            self._upload_units = units
+
+
+class SiteWorker:
+    def __init__(self, spec: WorkerSpec, barrier: BarrierClient, recorder: HistoryRecorder, first_round: int) -> None:
+        self._spec = spec
+        self._workload = spec.workload
+        self._barrier = barrier
+        self._recorder = recorder
+        self._first_round = first_round
+        self._sites: dict[int, SimulatedSite] = {}
+
+    async def run_rounds(self, administrator: Credentials) -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            await self._create_sites(administrator, stack)
+            # Collections of the long-lived objects would pause the event loop on the timed path.
+            gc.freeze()
+            for number in range(1, self._workload.run.round_count + 1):
+                await self._run_round(number)
+
+    async def _create_sites(self, administrator: Credentials, stack: contextlib.AsyncExitStack) -> None:
+        cache, monitor, executor = PoolCache(), NodeMonitor(administrator.identity), ThreadPoolExecutor(1)
+        stack.push_async_callback(monitor.close)
+        async with PoolClient(administrator, ClientOptions(retry_timeout_s=None, monitor=monitor)) as pool:
+            config = await cache.get_config(pool, (await pool.get_settings()).config)
+            assets = await cache.get_assets(pool, config.assets)
+        for profile in self._spec.sites:
+            link = Link(profile.uplink_mbit_s, profile.downlink_mbit_s, profile.round_trip_ms)
+            observer = self._recorder.create_observer(profile.name)
+            options = SiteOptions(ClientOptions(None, link=link, observer=observer, monitor=monitor), cache, executor)
+            client = await asyncio.to_thread(self._create_client, profile, administrator, assets, options)
+            self._sites[profile.index] = create_site(profile, await stack.enter_async_context(client))
+            self._barrier.add(Stage.CREATED)
+        for site in self._sites.values():
+            if isinstance(site, CopyingSite) and site.profile.original_index is not None:
+                self._sites[site.profile.original_index].copiers.append(site)
+
+    def _create_client(
+        self, profile: SiteProfile, administrator: Credentials, assets: PoolAssets, options: SiteOptions
+    ) -> SiteClient:
+        episodes = generate_site_episodes(profile, assets)
+        self._recorder.record_event(CanaryDeclared(time_s=0, client=profile.name, patterns=select_canaries(episodes)))
+        credentials = Credentials(
+            administrator.identity, profile.name, derive_site_key(administrator.key, profile.name)
+        )
+        contributor = create_contributor(profile, episodes, self._spec.thread_count)
+        return SiteClient(Path(self._spec.site_directory, profile.name), credentials, contributor, options)
+
+    async def _run_round(self, number: int) -> None:
+        site_rounds = {index: SiteRound(site, self._barrier, number) for index, site in self._sites.items()}
+        await asyncio.gather(*(self._run_site_round(number, item, site_rounds) for item in site_rounds.values()))
+        # Cleaning up and encoding the history would take CPU time from the sites that still download.
+        await self._barrier.wait_for_total(Stage.HELD.format_key(number), self._workload.run.participant_count)
+        await asyncio.gather(*(self._finish_round(number, item) for item in site_rounds.values()))
+        await self._barrier.send_history(number, self._recorder.drain_lines())
+        self._barrier.add(Stage.FINISHED.format_key(number), len(site_rounds))
+
+    async def _run_site_round(self, number: int, item: SiteRound, site_rounds: dict[int, SiteRound]) -> None:
+        site, client, profile = item.site, item.site.client, item.site.profile
+        pool_round = self._first_round + number - 1
+        triggers = {fault.trigger for fault in self._workload.fault if fault.round == number}
+        site.on_upload_progress = item.report_upload_fraction if Trigger.UPLOAD_FRACTION in triggers else None
+        await self._barrier.wait_for_total(Stage.OPENED.format_key(number), 1)
+        with self._record_failure(profile, pool_round):
+            while (current := await client.wait_for_round()).record.round_number < pool_round:
+                pass
+            if profile.original_index is not None:
+                await site_rounds[profile.original_index].is_prepared.wait()
+            item.submission = await site.prepare_submission(current)
+        item.is_prepared.set()
+        self._barrier.add(Stage.PREPARED.format_key(number))
+        if item.submission is not None:
+            if self._workload.run.burst:
+                await self._barrier.wait_for_total(Stage.RELEASED.format_key(number), 1)
+            generator = create_generator(self._workload.seed, "arrival", profile.index, number)
+            await asyncio.sleep(draw_quantity(self._workload.traffic.arrival_s, generator))
+            with self._record_failure(profile, pool_round):
+                await site.deliver_submission(item.submission)
+        if site.on_upload_progress is not None:
+            item.report_upload_fraction(1.0)
+        self._barrier.add(Stage.ANSWERED.format_key(number))
+        with self._record_failure(profile, pool_round):
+            item.outcome = await client.wait_for_outcome(pool_round)
+            await client.apply_outcome(item.outcome)
+            time_s, head = self._recorder.get_time(), client.get_head()
+            self._recorder.record_event(
+                RevisionHeld(
+                    time_s=time_s,
+                    client=profile.name,
+                    round=pool_round,
+                    revision=head.number,
+                    revision_hash=hash_message(head),
+                )
+            )
+        self._barrier.add(Stage.HELD.format_key(number))
+
+    async def _finish_round(self, number: int, item: SiteRound) -> None:
+        with self._record_failure(item.site.profile, self._first_round + number - 1):
+            if item.submission is not None:
+                await item.site.resubmit_after_round(item.submission)
+            item.submission = None
+            if item.outcome is not None:
+                entry = await item.site.client.finish_round(item.outcome)
+                if entry.error_message is not None:
+                    raise CoframeError(entry.error_message)
+
+    @contextlib.contextmanager
+    def _record_failure(self, profile: SiteProfile, pool_round: int) -> Iterator[None]:
+        try:
+            yield
+        except RefusalError:
+            pass  # The request's own event has the reason.
+        except CoframeError as error:
+            time_s = self._recorder.get_time()
+            self._recorder.record_event(
+                SiteFailed(time_s=time_s, client=profile.name, round=pool_round, message=str(error))
+            )
+
+
+async def run_worker(spec: WorkerSpec) -> None:
+    administrator = load_credentials(Path(spec.credentials_directory))
+    token = derive_barrier_token(administrator.key, spec.workload)
+    async with aiohttp.ClientSession() as session, asyncio.TaskGroup() as tasks:
+        barrier = BarrierClient(session, spec.barrier_url, token, spec.name)
+        sender = tasks.create_task(barrier.send_counters())
+        first_round = await barrier.wait_for_total(Stage.FIRST_ROUND, 1)
+        recorder = HistoryRecorder(await barrier.estimate_epoch())
+        await SiteWorker(spec, barrier, recorder, first_round).run_rounds(administrator)
+        sender.cancel()
+        await barrier.flush_counters()
+
+
+def exit_with_parent(site_directory: str) -> None:
+    """If the runner was killed, nothing else would free the memory that the sites' files occupy."""
+    while os.read(sys.stdin.fileno(), 1):
+        pass
+    shutil.rmtree(site_directory, ignore_errors=True)
+    os._exit(1)
+
+
+def main() -> None:
+    spec = msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerSpec)
+    threading.Thread(target=exit_with_parent, args=[spec.site_directory], daemon=True).start()
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
+    uvloop.run(run_worker(spec))
+
+
+if __name__ == "__main__":
+    main()

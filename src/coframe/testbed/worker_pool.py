@@ -1,0 +1,135 @@
+"""Starts and stops the processes that host simulated sites."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import tempfile
+from collections.abc import AsyncIterator, Sequence
+from enum import StrEnum
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from coframe.aggregation.payload import get_payload_size
+from coframe.audit.commitment import get_trace_size
+from coframe.concurrency.processes import (
+    build_module_command,
+    count_available_cores,
+    describe_log_tail,
+    raise_open_file_limit,
+)
+from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.testbed.options import SimulationOptions
+from coframe.testbed.population import SiteProfile, partition_sites
+from coframe.testbed.workload import Workload
+
+UPLOAD_UNITS_PER_SITE = 16
+MEMORY_DIRECTORY = Path("/dev/shm")
+
+
+class Stage(StrEnum):
+    """The barrier's counters. The runner sets the first four, and each site adds to the others."""
+
+    FIRST_ROUND = "first_round"
+    OPENED = "opened"
+    OBSERVED = "observed"
+    RELEASED = "released"
+    CREATED = "created"
+    PREPARED = "prepared"
+    UPLOADED = "uploaded"
+    ANSWERED = "answered"
+    HELD = "held"
+    FINISHED = "finished"
+
+    def format_key(self, round_number: int) -> str:
+        return f"{self}-{round_number}"
+
+
+class WorkerSpec(msgspec.Struct, frozen=True):
+    name: str
+    workload: Workload
+    sites: list[SiteProfile]
+    credentials_directory: str
+    site_directory: str
+    barrier_url: str
+    thread_count: int
+
+
+def select_scratch_directory(workload: Workload, site_count: int, output_directory: Path) -> Path:
+    """Prefer memory: real sites have their own disks, so their writes must not compete with the nodes' writes."""
+    model = MODEL_PRESETS[workload.pool.preset]
+    trace_bytes = get_trace_size(model, Recipe(local_steps=workload.pool.local_steps), AuditPolicy())
+    required_bytes = site_count * (2 * get_payload_size(model) + trace_bytes)  # The weights are as large as a payload.
+    if os.access(MEMORY_DIRECTORY, os.W_OK):
+        available_bytes = min(shutil.disk_usage(MEMORY_DIRECTORY).free, 0.75 * psutil.virtual_memory().available)
+        if required_bytes <= available_bytes:
+            return MEMORY_DIRECTORY
+    return output_directory
+
+
+class WorkerPool:
+    def __init__(self) -> None:
+        self.log_paths: dict[asyncio.subprocess.Process, Path] = {}
+
+    async def wait_for_exit(self) -> None:
+        """Return when all workers have completed the run. Raises ``CoframeError`` as soon as one fails."""
+
+        async def check_exit_code(process: asyncio.subprocess.Process) -> None:
+            if exit_code := await process.wait():
+                log_tail = describe_log_tail(self.log_paths[process])
+                raise CoframeError(f"a site worker exited with code {exit_code}; {log_tail}")
+
+        await asyncio.gather(*map(check_exit_code, self.log_paths))
+
+
+@contextlib.asynccontextmanager
+async def start_workers(
+    workload: Workload,
+    sites: Sequence[SiteProfile],
+    options: SimulationOptions,
+    credentials_directory: Path,
+    barrier_url: str,
+) -> AsyncIterator[WorkerPool]:
+    """Spread ``sites`` over worker processes, by default one for each core."""
+    core_count = options.process_count or count_available_cores()
+    output_directory = options.output_directory
+    parts = [part for part in partition_sites(sites, core_count) if part]
+    thread_count = 1 if workload.pool.preset == "small" else max(1, core_count // max(1, len(parts)))
+    scratch_directory = options.scratch_directory or select_scratch_directory(workload, len(sites), output_directory)
+    scratch_directory.mkdir(parents=True, exist_ok=True)
+    (output_directory / "logs").mkdir(parents=True, exist_ok=True)
+    raise_open_file_limit()  # Each site holds sockets, a directory lock and mapped files.
+    pool = WorkerPool()
+    with tempfile.TemporaryDirectory(prefix="coframe-sites-", dir=scratch_directory) as site_directory:
+        try:
+            for index, part in enumerate(parts):
+                name = f"sites-{options.shard_index}-{index}"
+                spec = WorkerSpec(
+                    name, workload, part, str(credentials_directory), site_directory, barrier_url, thread_count
+                )
+                await _start_worker(pool, spec, output_directory / "logs" / f"{name}.log")
+            yield pool
+        finally:
+            for process in pool.log_paths:
+                with contextlib.suppress(ProcessLookupError):
+                    process.kill()
+            await asyncio.gather(*(process.wait() for process in pool.log_paths))
+
+
+async def _start_worker(pool: WorkerPool, spec: WorkerSpec, log_path: Path) -> None:
+    with log_path.open("wb") as log:
+        process = await asyncio.create_subprocess_exec(
+            *build_module_command("coframe.testbed.site_worker"),
+            stdin=asyncio.subprocess.PIPE,
+            stdout=log,
+            stderr=log,
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            process_group=0,  # Ctrl-C reaches only the runner, which then stops everything in order.
+        )
+    pool.log_paths[process] = log_path
+    assert process.stdin is not None
+    process.stdin.write(msgspec.json.encode(spec) + b"\n")
