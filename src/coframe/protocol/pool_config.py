@@ -2,11 +2,15 @@
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Message, PositiveCount
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
+
+DeltaAccess = Literal["restricted", "open"]
 
 
 class RoundPolicy(Message, frozen=True):
@@ -26,4 +30,10 @@ class PoolConfig(Message, frozen=True):
     gates: GateConfig
     rounds: RoundPolicy
     assets: BlobRef  # The stem, the probes and the public validation episodes.
-    version: Literal[1] = 1
+    version: Literal[1, 2] = 1  # Also the version of the records, reports and results of its rounds.
+    delta_access: DeltaAccess | UnsetType = UNSET  # Version 2. UNSET means "restricted".
+
+    @property
+    def has_open_deltas(self) -> bool:
+        """Whether every member may read other sites' payloads and audit answers."""
+        return self.delta_access == "open"
