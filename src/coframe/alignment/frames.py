@@ -14,7 +14,7 @@ from coframe.alignment.procrustes import (
     multiply_q24,
 )
 from coframe.model.formats import MASTER_LIMIT
-from coframe.model.layout import LATENT_WIDTH, split_layers
+from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
 from coframe.protocol.model_config import ModelConfig
 
 ENCODER_OUTPUT, PREDICTOR_INPUT, PREDICTOR_OUTPUT = FRAME_LAYERS = (2, 3, 5)
@@ -44,6 +44,27 @@ def rotate_layers(layers: Sequence[NDArray[np.int32]], rotation: Rotation) -> li
     return rotated
 
 
+def list_frame_layers(model: ModelConfig) -> list[int]:
+    """Return the indices of the only layers that depend on the frame."""
+    return [layer.index for layer in list_layers(model) if layer.reads_latent or layer.writes_latent]
+
+
+def fold_layers(
+    model: ModelConfig, matrices: Sequence[NDArray[np.int32]], rotation: Rotation
+) -> list[NDArray[np.int32]]:
+    """Return the matrices of the model whose latent is ``z @ rotation``. Unchanged ones are not copied."""
+    folded = list(matrices)
+    if np.array_equal(rotation, IDENTITY):
+        return folded
+    for layer, matrix in zip(list_layers(model), matrices, strict=True):
+        if layer.reads_latent:
+            folded[layer.index] = matrix.copy()
+            folded[layer.index][:LATENT_WIDTH] = _rotate_rows(matrix[:LATENT_WIDTH].T, rotation).T
+        if layer.writes_latent:
+            folded[layer.index] = _rotate_rows(folded[layer.index], rotation)
+    return folded
+
+
 def fold_rotation(model: ModelConfig, weights: NDArray[np.int32], rotation: Rotation) -> NDArray[np.int32]:
     """Return a copy of the flat ``weights`` whose latent is ``z @ rotation``."""
-    return np.concatenate([layer.ravel() for layer in rotate_layers(split_layers(model, weights), rotation)])
+    return np.concatenate([layer.ravel() for layer in fold_layers(model, split_layers(model, weights), rotation)])

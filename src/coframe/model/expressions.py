@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.model.formats import INT16_LIMIT, Int64Array, flatten_to_row, shift_right
+from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int64Array, flatten_to_row, shift_right
 from coframe.model.program import Instruction, Opcode
 
 
@@ -50,10 +50,28 @@ class MaskPositive:
     gate: "Expression"
 
 
-Expression = Cell | Requantize | Add | Subtract | MaskPositive
+@dataclass(frozen=True)
+class LeakyRelu:
+    """max(value, value >> LEAK_SHIFT)."""
+
+    value: "Expression"
+
+
+@dataclass(frozen=True)
+class LeakyMask:
+    """`value` where `gate` > 0, else value / 2**LEAK_SHIFT, rounded half away from zero.
+
+    The rounding is symmetric because sign momentum would turn a rounding bias into a drift of the weights.
+    """
+
+    value: "Expression"
+    gate: "Expression"
+
+
+Expression = Cell | Requantize | Add | Subtract | MaskPositive | LeakyMask | LeakyRelu
 
 # The order of `enum token` in native/instruction.h.
-_TOKENS = (Cell, Requantize, Add, Subtract, MaskPositive)
+_TOKENS = (Cell, Requantize, Add, Subtract, MaskPositive, LeakyMask, LeakyRelu)
 
 
 def list_nodes(expression: Expression) -> list[Expression]:
@@ -79,6 +97,13 @@ def evaluate_expression(expression: Expression, values: Mapping[Cell, NDArray[np
             return evaluate_expression(left, values) - evaluate_expression(right, values)
         case MaskPositive(value, gate):
             return np.where(evaluate_expression(gate, values) > 0, evaluate_expression(value, values), 0)
+        case LeakyRelu(value):
+            operand = evaluate_expression(value, values)
+            return np.where(operand > 0, operand, operand >> LEAK_SHIFT)
+        case LeakyMask(value, gate):
+            operand = evaluate_expression(value, values)
+            leaked = np.sign(operand) * shift_right(np.abs(operand), LEAK_SHIFT)
+            return np.where(evaluate_expression(gate, values) > 0, operand, leaked)
 
 
 def compile_expression(

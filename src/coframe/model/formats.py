@@ -13,6 +13,7 @@ ACTIVATION_BITS = 10  # Features, activations, latents and gradients: int16.
 WEIGHT_BITS = 12  # Forward weights: int16.
 MASTER_BITS = 24  # Master weights and deltas: int32.
 FORWARD_SHIFT = MASTER_BITS - WEIGHT_BITS
+LEAK_SHIFT = 3  # The leaky ReLU's slope below 0 is 1/8.
 
 INT16_LIMIT = 32767
 MASTER_LIMIT = INT16_LIMIT << FORWARD_SHIFT

@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from coframe.model.formats import INT16_LIMIT, Int16Array, Int32Array, check_shape
+from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int16Array, Int32Array, check_shape
 from coframe.model.kernels import MAXIMUM_BATCH_SIZE, PackedMatrix, allocate_layer_scratch, allocate_left_operand
-from coframe.model.layout import LATENT_WIDTH, get_layer_shapes, split_layers
+from coframe.model.layout import LATENT_WIDTH, Layer, Part, get_layer_shapes, list_layers, split_layers
 from coframe.model.program import Instruction, Opcode, Program
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig
@@ -14,27 +14,26 @@ from coframe.protocol.model_config import ModelConfig
 UNIT_SCALE = 1 << 16
 
 Weights = Int32Array | Sequence[Int32Array]
-"""A flat parameter array or its six matrices."""
-
-_ENCODER_LAYERS = (0, 1, 2)
-_PREDICTOR_LAYERS = (3, 4, 5)
+"""A flat parameter array or its layers' matrices."""
 
 
 class Network:
-    """The encoder and the predictor. Loading other weights reuses every buffer. Use one instance per thread.
+    """The encoder, predictor and decoder. Loading other weights reuses every buffer. Use one instance per thread.
 
-    Each `encode` call reads the encoder's weights again, so pass it all frames at once. A rollout needs a `predict`
+    Each `encode` or `decode` call reads its weights again, so pass it all rows at once. A rollout needs a `predict`
     call for each step, so the first one keeps the predictor's packed weights.
     """
 
     def __init__(self, model: ModelConfig, weights: Weights | None = None, thread_count: int = 1) -> None:
         self.model, self.thread_count = model, thread_count
         self._shapes = get_layer_shapes(model)
-        self._packed_layers = {index: PackedMatrix(*self._shapes[index]).panels for index in _PREDICTOR_LAYERS}
-        self._inputs = [allocate_left_operand(MAXIMUM_BATCH_SIZE, rows - 1, True) for rows, _ in self._shapes[:4]]
-        self._inputs[2] = self._inputs[1]  # A layer copies its inputs before it writes any output.
-        self._inputs += self._inputs[1:3]  # Both halves have the same hidden width.
-        self._scratch = allocate_layer_scratch(max(rows for rows, _ in self._shapes))
+        self._packed_layers = {
+            layer.index: PackedMatrix(*layer.shape).panels for layer in list_layers(model, "predictor")
+        }
+        # One buffer for each width is enough, because a layer copies its inputs before it writes any output.
+        widths = {layer.input_width for layer in list_layers(model)}
+        self._inputs = {width: allocate_left_operand(MAXIMUM_BATCH_SIZE, width, True) for width in widths}
+        self._scratch = allocate_layer_scratch(max(widths) + 1)
         self._sources: list[tuple[Int32Array | None, Int32Array | None]] = []
         self._delta_scale = UNIT_SCALE
         if weights is not None:
@@ -56,17 +55,27 @@ class Network:
     def encode(self, features: Int16Array) -> Int16Array:
         """Map frame features [..., feature] to latents [..., 64]."""
         check_shape("features", features, (*features.shape[:-1], self.model.feature_width))
-        return self._run_layers(_ENCODER_LAYERS, features)
+        return self._run_layers("encoder", features)
 
     def predict(self, latents: Int16Array, actions: Int16Array) -> Int16Array:
         """Map latents [..., 64] and action features [..., action feature] to the next latents."""
         check_shape("latents", latents, (*latents.shape[:-1], LATENT_WIDTH))
         check_shape("actions", actions, (*latents.shape[:-1], self.model.action_feature_width))
-        increments = self._run_layers(_PREDICTOR_LAYERS, np.concatenate([latents, actions], axis=-1))
+        increments = self._run_layers("predictor", np.concatenate([latents, actions], axis=-1))
         predictions: Int16Array = (
             (latents.astype(np.int32) + increments).clip(-INT16_LIMIT, INT16_LIMIT).astype(np.int16)
         )
         return predictions
+
+    def decode(self, latents: Int16Array) -> Int16Array:
+        """Map latents [..., 64] to frame features [..., feature].
+
+        The predicted change of the features is decode(predicted latent) - decode(current latent).
+        """
+        if not self.model.has_decoder:
+            raise CoframeError("the model has no decoder, expected 'reconstruction' in its loss_terms")
+        check_shape("latents", latents, (*latents.shape[:-1], LATENT_WIDTH))
+        return self._run_layers("decoder", latents)
 
     def _split_weights(self, weights: Weights) -> list[Int32Array]:
         layers = split_layers(self.model, weights) if isinstance(weights, np.ndarray) else weights
@@ -74,24 +83,25 @@ class Network:
             check_shape(f"layer {index}", layer, shape)
         return [np.ascontiguousarray(layer) for layer in layers]
 
-    def _run_layers(self, indices: Sequence[int], inputs: Int16Array) -> Int16Array:
+    def _run_layers(self, part: Part, inputs: Int16Array) -> Int16Array:
         if not self._sources:
             raise CoframeError("the network has no weights, expected a call of load")
-        rows = inputs.reshape(-1, inputs.shape[-1])
-        outputs = np.empty((len(rows), LATENT_WIDTH), np.int16)
+        layers, rows = list_layers(self.model, part), inputs.reshape(-1, inputs.shape[-1])
+        outputs = np.empty((len(rows), layers[-1].output_width), np.int16)
         for start in range(0, len(rows), MAXIMUM_BATCH_SIZE):
-            self._run_batch(indices, *(array[start : start + MAXIMUM_BATCH_SIZE] for array in (rows, outputs)))
-        return outputs.reshape(*inputs.shape[:-1], LATENT_WIDTH)
+            self._run_batch(layers, *(array[start : start + MAXIMUM_BATCH_SIZE] for array in (rows, outputs)))
+        return outputs.reshape(*inputs.shape[:-1], outputs.shape[1])
 
-    def _run_batch(self, indices: Sequence[int], inputs: Int16Array, outputs: Int16Array) -> None:
-        buffers, instructions = [self._inputs[index][: len(inputs)] for index in indices] + [outputs], []
+    def _run_batch(self, layers: Sequence[Layer], inputs: Int16Array, outputs: Int16Array) -> None:
+        buffers, instructions = [self._inputs[layer.input_width][: len(inputs)] for layer in layers] + [outputs], []
         buffers[0][:, : inputs.shape[1]] = inputs
-        for index, source, target in zip(indices, buffers, buffers[1:], strict=False):
-            row_count, column_count = self._shapes[index]
-            activations = target[:, :column_count], source[:, :row_count], self._scratch
-            operands = *activations, *self._sources[index], self._packed_layers.get(index)
-            minimum = -INT16_LIMIT if index == indices[-1] else 0
-            instructions.append(Instruction(Opcode.APPLY_LAYER, operands, (minimum, self._delta_scale)))
+        for layer, source, target in zip(layers, buffers, buffers[1:], strict=False):
+            activations = target[:, : layer.output_width], source[:, : layer.input_width + 1], self._scratch
+            operands = *activations, *self._sources[layer.index], self._packed_layers.get(layer.index)
+            minimum = 0 if layer.activation == "relu" else -INT16_LIMIT
+            leak_shift = LEAK_SHIFT if layer.activation == "leaky_relu" else 0
+            instructions.append(Instruction(Opcode.APPLY_LAYER, operands, (minimum, self._delta_scale, leak_shift)))
         Program(instructions, self.thread_count).run()
-        for index in self._packed_layers.keys() & indices:
-            self._sources[index] = None, None
+        for layer in layers:
+            if layer.index in self._packed_layers:
+                self._sources[layer.index] = None, None

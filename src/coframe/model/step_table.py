@@ -1,13 +1,20 @@
 """One training step as a table of tensors and operations. It drives the trainer, the prover and the verifier.
 
-A tensor is an array [row, unit]. Encoder tensors have 128 rows: 64 current frames, then the 64 next frames.
-The step computes the gradient of the O(64)-invariant loss
+A tensor is an array [row, unit]. Encoder tensors have 128 rows: 64 current frames, then the 64 next frames. Decoder
+tensors have 128 rows too: the current latents, then the predicted ones. Predictor tensors have 64.
 
-    |prediction - next|^2 - |next - current|^2 / 4 + (|Z'Z/n - I|^2 + 2 |mean z|^2) / 2.
+With features f and f', their latents z and z', the prediction p = z + predictor(z, action) and the decoder g, the step
+computes the gradient of the sum of the configured loss terms. Each is invariant under a rotation of the latent.
+
+    prediction      |p - z'|^2
+    reconstruction  |g(z) - f|^2
+    feature_change  |g(p) - g(z) - (f' - f)|^2
+    motion          -|z' - z|^2 / 4
+    whitening       (|Z'Z/n - I|^2 + 2 |mean z|^2) / 2
 """
 
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cache, cached_property, reduce
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -16,6 +23,8 @@ from coframe.model.expressions import (
     Add,
     Cell,
     Expression,
+    LeakyMask,
+    LeakyRelu,
     MaskPositive,
     Requantize,
     Subtract,
@@ -23,7 +32,7 @@ from coframe.model.expressions import (
     list_cells,
 )
 from coframe.model.formats import ACTIVATION_BITS, BIAS_INPUT, WEIGHT_BITS, Int32Array
-from coframe.model.layout import LATENT_WIDTH
+from coframe.model.layout import LATENT_WIDTH, Layer, list_layers
 from coframe.protocol.model_config import ModelConfig
 
 BATCH_SIZE = 64
@@ -32,6 +41,9 @@ MOMENT_SHIFT = 17  # From a Q20 sum over 128 rows to a Q10 mean.
 MOMENT_TARGET = 2 * BATCH_SIZE * BIAS_INPUT**2  # The diagonal of Z'Z at unit variance.
 _COVARIANCE_SHIFT = ACTIVATION_BITS + 1  # Includes the loss coefficient 1/2.
 _MOTION_SHIFT = 2  # The loss coefficient 1/4.
+_ROW_COUNTS = {"encoder": 2 * BATCH_SIZE, "predictor": BATCH_SIZE, "decoder": 2 * BATCH_SIZE}
+_PART_INPUTS = {"encoder": ("frame",), "predictor": ("latent", "action"), "decoder": ("decoder_input",)}
+_CURRENT, _TARGET, _PREDICTION = Cell("latent"), Cell("latent", BATCH_SIZE), Cell("decoder_input", BATCH_SIZE)
 
 
 @dataclass(frozen=True)
@@ -107,66 +119,137 @@ class StepTable:
 
 
 def _list_tensors(model: ModelConfig) -> dict[str, TensorSpec]:
-    groups = [
-        ("frame", model.feature_width, 2, ["frame"]),
-        ("action", model.action_feature_width, 1, ["action"]),
-        *(
-            (f"hidden{i}", model.hidden_width, count, [f"forward{i}", f"hidden{i}", f"backward{i}", f"gradient{i}"])
-            for i, count in ((0, 2), (1, 2), (3, 1), (4, 1))
-        ),
-        ("latent", LATENT_WIDTH, 2, ["forward2", "latent", "covariance", "gradient2"]),
-        ("latent", LATENT_WIDTH, 1, ["forward5", "gradient5", "backward2"]),
-    ]
-    return {
-        name: TensorSpec(group, width, count * BATCH_SIZE, name.startswith(("forward", "backward", "covariance")))
-        for group, width, count, names in groups
-        for name in names
-    }
+    """Return the tensors in the order of their Merkle leaves."""
+    tensors: dict[str, TensorSpec] = {}
+
+    def add_tensors(group: str, width: int, row_count: int, *names: str) -> None:
+        for name in names:
+            tensors[name] = TensorSpec(group, width, row_count, name.startswith(("forward", "backward", "covariance")))
+
+    add_tensors("frame", model.feature_width, 2 * BATCH_SIZE, "frame")
+    add_tensors("action", model.action_feature_width, BATCH_SIZE, "action")
+    for layer in list_layers(model):
+        if layer.activation:
+            names = (f"{kind}{layer.index}" for kind in ("forward", "hidden", "backward", "gradient"))
+            add_tensors(f"hidden{layer.index}", layer.output_width, _ROW_COUNTS[layer.part], *names)
+    encoder, predictor, last = _get_output_indices(model)
+    covariance = ["covariance"] if "whitening" in model.get_architecture().loss_terms else []
+    latent_names = f"forward{encoder}", "latent", *covariance, f"gradient{encoder}"
+    add_tensors("latent", LATENT_WIDTH, 2 * BATCH_SIZE, *latent_names)
+    add_tensors("latent", LATENT_WIDTH, BATCH_SIZE, f"forward{predictor}", f"gradient{predictor}", f"backward{encoder}")
+    if model.has_decoder:
+        add_tensors("latent", LATENT_WIDTH, 2 * BATCH_SIZE, "decoder_input", f"backward{predictor}")
+        add_tensors("frame", model.feature_width, 2 * BATCH_SIZE, f"forward{last}", f"gradient{last}")
+    return tensors
+
+
+def _get_output_indices(model: ModelConfig) -> tuple[int, int, int]:
+    """Return the index of the last layer of the encoder, of the predictor and of the whole network."""
+    encoder, predictor = list_layers(model, "encoder"), list_layers(model, "predictor")
+    return encoder[-1].index, predictor[-1].index, len(list_layers(model)) - 1
 
 
 def _requantize_product(tensor: str, offset: int = 0) -> Requantize:
     return Requantize(Cell(tensor, offset), WEIGHT_BITS)
 
 
-def _list_operations(tensors: dict[str, TensorSpec]) -> list[Operation]:
+def _list_forward_operations(layers: tuple[Layer, ...]) -> list[Operation]:
+    """Compute a part from its input up to the accumulator of its last layer."""
     operations: list[Operation] = []
-    layer_operands = [("frame",), ("hidden0",), ("hidden1",), ("latent", "action"), ("hidden3",), ("hidden4",)]
-    for layer, operands in enumerate(layer_operands):
-        name = f"forward{layer}"
-        operations.append(Matmul(name, operands, True, layer))
-        for offset in range(0, tensors[name].row_count, BATCH_SIZE):
-            if layer == 2:
-                operations.append(Elementwise("latent", offset, _requantize_product(name, offset)))
-            elif layer != 5:
-                operations.append(Elementwise(f"hidden{layer}", offset, Requantize(Cell(name, offset), WEIGHT_BITS, 0)))
-
-    current, target, error = Cell("latent"), Cell("latent", BATCH_SIZE), Cell("gradient5")
-    operations += [
-        Elementwise("gradient5", 0, Requantize(Subtract(Add(current, _requantize_product("forward5")), target), 0)),
-        Moment("covariance", "latent"),
-        Matmul("covariance", ("latent",), True, None),
-    ]
-    pair_gradient = Add(error, Requantize(Subtract(target, current), _MOTION_SHIFT))
-    current_gradient = Add(Requantize(Cell("covariance"), _COVARIANCE_SHIFT), pair_gradient)
-    target_gradient = Subtract(Requantize(Cell("covariance", BATCH_SIZE), _COVARIANCE_SHIFT), pair_gradient)
-
-    for layer in (4, 3, 2, 1, 0):
-        name = f"backward{layer}"
-        operations.append(Matmul(name, (f"gradient{layer + 1}",), False, layer + 1))
-        if layer == 2:
-            operations += [
-                Elementwise("gradient2", 0, Requantize(Add(current_gradient, _requantize_product(name)), 0)),
-                Elementwise("gradient2", BATCH_SIZE, Requantize(target_gradient, 0)),
-            ]
-            continue
-        for offset in range(0, tensors[name].row_count, BATCH_SIZE):
-            masked = MaskPositive(_requantize_product(name, offset), Cell(f"hidden{layer}", offset))
-            operations.append(Elementwise(f"gradient{layer}", offset, masked))
+    for layer in layers:
+        name = f"forward{layer.index}"
+        operands = (f"hidden{layer.index - 1}",) if layer.position else _PART_INPUTS[layer.part]
+        operations.append(Matmul(name, operands, True, layer.index))
+        for offset in range(0, _ROW_COUNTS[layer.part], BATCH_SIZE) if layer.activation else ():
+            relu, leaky = Requantize(Cell(name, offset), WEIGHT_BITS, 0), LeakyRelu(_requantize_product(name, offset))
+            operations.append(
+                Elementwise(f"hidden{layer.index}", offset, relu if layer.activation == "relu" else leaky)
+            )
     return operations
+
+
+def _propagate_gradient(index: int) -> Matmul:
+    """Return the product of the gradient of layer `index` + 1 with that layer's transposed weights."""
+    return Matmul(f"backward{index}", (f"gradient{index + 1}",), False, index + 1)
+
+
+def _list_backward_operations(layers: tuple[Layer, ...]) -> list[Operation]:
+    """Compute the gradients of a part's hidden layers from the gradient of its last layer."""
+    operations: list[Operation] = []
+    for layer in reversed(layers[:-1]):
+        index, mask = layer.index, MaskPositive if layer.activation == "relu" else LeakyMask
+        operations.append(_propagate_gradient(index))
+        for offset in range(0, _ROW_COUNTS[layer.part], BATCH_SIZE):
+            masked = mask(_requantize_product(f"backward{index}", offset), Cell(f"hidden{index}", offset))
+            operations.append(Elementwise(f"gradient{index}", offset, masked))
+    return operations
+
+
+def _list_prediction_operations(model: ModelConfig) -> list[Operation]:
+    """Compute the gradient of the predictor's last layer, through the decoder if there is one."""
+    _, predictor, last = _get_output_indices(model)
+    prediction = Add(_CURRENT, _requantize_product(f"forward{predictor}"))
+    if not model.has_decoder:
+        return [Elementwise(f"gradient{predictor}", 0, Requantize(Subtract(prediction, _TARGET), 0))]
+    current_error, next_error = (
+        Subtract(_requantize_product(f"forward{last}", offset), Cell("frame", offset)) for offset in (0, BATCH_SIZE)
+    )
+    change_error, decoder = Cell(f"gradient{last}", BATCH_SIZE), list_layers(model, "decoder")
+    gradient = Add(Subtract(_PREDICTION, _TARGET), _requantize_product(f"backward{predictor}", BATCH_SIZE))
+    return [
+        Elementwise("decoder_input", 0, _CURRENT),
+        Elementwise("decoder_input", BATCH_SIZE, Requantize(prediction, 0)),
+        *_list_forward_operations(decoder),
+        Elementwise(f"gradient{last}", BATCH_SIZE, Requantize(Subtract(next_error, current_error), 0)),
+        Elementwise(f"gradient{last}", 0, Requantize(Subtract(current_error, change_error), 0)),
+        *_list_backward_operations(decoder),
+        _propagate_gradient(predictor),
+        Elementwise(f"gradient{predictor}", 0, Requantize(gradient, 0)),
+    ]
+
+
+def _list_latent_gradient_operations(model: ModelConfig) -> list[Operation]:
+    """Sum the gradients of all loss terms with respect to the current latents and the next ones."""
+    terms, (encoder, predictor, _) = model.get_architecture().loss_terms, _get_output_indices(model)
+    current: Expression = Cell(f"gradient{predictor}")
+    # The next latents' gradient is sum(target_terms) - opposite.
+    target_terms: list[Expression] = []
+    opposite = current
+    if model.has_decoder:
+        current = Add(current, _requantize_product(f"backward{predictor}"))
+        target_terms, opposite = [_TARGET], _PREDICTION
+    if "motion" in terms:
+        motion = Requantize(Subtract(_TARGET, _CURRENT), _MOTION_SHIFT)
+        current, opposite = Add(current, motion), Add(opposite, motion)
+    if "whitening" in terms:
+        current = Add(Requantize(Cell("covariance"), _COVARIANCE_SHIFT), current)
+        target_terms.append(Requantize(Cell("covariance", BATCH_SIZE), _COVARIANCE_SHIFT))
+    current = Add(current, _requantize_product(f"backward{encoder}"))
+    return [
+        _propagate_gradient(encoder),
+        Elementwise(f"gradient{encoder}", 0, Requantize(current, 0)),
+        Elementwise(f"gradient{encoder}", BATCH_SIZE, Requantize(Subtract(reduce(Add, target_terms), opposite), 0)),
+    ]
+
+
+def _list_operations(model: ModelConfig) -> tuple[Operation, ...]:
+    encoder, predictor = list_layers(model, "encoder"), list_layers(model, "predictor")
+    encoder_output = f"forward{encoder[-1].index}"
+    covariance: list[Operation] = [Moment("covariance", "latent"), Matmul("covariance", ("latent",), True, None)]
+    return (
+        *_list_forward_operations(encoder),
+        *(Elementwise("latent", offset, _requantize_product(encoder_output, offset)) for offset in (0, BATCH_SIZE)),
+        *_list_forward_operations(predictor),
+        *_list_prediction_operations(model),
+        *(covariance if "whitening" in model.get_architecture().loss_terms else ()),
+        *_list_backward_operations(predictor),
+        *_list_latent_gradient_operations(model),
+        *_list_backward_operations(encoder),
+    )
 
 
 @cache
 def build_step_table(model: ModelConfig) -> StepTable:
-    tensors = _list_tensors(model)
-    operations = tuple(_list_operations(tensors))
-    return StepTable(tensors, operations, {item.output: item for item in operations if isinstance(item, Matmul)})
+    operations = _list_operations(model)
+    matmuls = {item.output: item for item in operations if isinstance(item, Matmul)}
+    return StepTable(_list_tensors(model), operations, matmuls)

@@ -10,7 +10,7 @@ from coframe.model.data import IndexedTransitions, TrainingExamples
 from coframe.model.expressions import Cell, Requantize, Subtract, compile_expression
 from coframe.model.formats import Int16Array, Int32Array, check_shape
 from coframe.model.kernels import PackedMatrix, allocate_aligned, allocate_left_operand
-from coframe.model.layout import LAYER_COUNT, get_parameter_count, split_layers
+from coframe.model.layout import get_parameter_count, split_layers
 from coframe.model.optimizer import apply_gradients, get_step_sizes
 from coframe.model.program import Instruction, Opcode, Program
 from coframe.model.step_table import (
@@ -66,7 +66,7 @@ class Trainer:
         step_count = self.recipe.local_steps
         load = self._compile_batch(transitions)
         compute = [item for operation in self.table.operations for item in self._compile_operation(operation)]
-        update = [instruction for layer in range(LAYER_COUNT) for instruction in self._compile_update(layer)]
+        update = [instruction for layer in range(len(self.step_sizes)) for instruction in self._compile_update(layer)]
         if observer is None:
             program = Program(load + compute + update, self.thread_count)
             while self.step < step_count:

@@ -1,12 +1,22 @@
-"""Network widths and the local training recipe."""
+"""The description of a pool's network, and the local training recipe."""
 
-from coframe.protocol.encoding import Message, PositiveCount
+from typing import Literal
+
+from msgspec import UNSET, UnsetType
+
+from coframe.protocol.encoding import Count, Message, PositiveCount
 
 FEATURE_WIDTH_MULTIPLE = 16
-HIDDEN_WIDTH_MULTIPLE = 64
+HIDDEN_WIDTH_MULTIPLE = 64  # Of every layer's output width, and so of `feature_width` if there is a decoder.
 MAX_WIDTH = 8192
+MAX_DEPTH = 8
 MAX_LOCAL_STEPS = 10_000
 MAX_STEP_SIZE = 1 << 17
+
+Activation = Literal["relu", "leaky_relu"]
+LossTerm = Literal["prediction", "reconstruction", "feature_change", "motion", "whitening"]
+"""`model/step_table.py` defines each term."""
+DeltaEncoding = Literal["exact", "compact"]
 
 
 def _check_range(name: str, value: int, multiple: int, maximum: int) -> None:
@@ -16,17 +26,63 @@ def _check_range(name: str, value: int, multiple: int, maximum: int) -> None:
         raise ValueError(f"{name} is {value}, expected a multiple of {multiple}")
 
 
+class Architecture(Message, frozen=True):
+    """The layers, activation and loss. A depth counts hidden layers, so depth 0 is an affine map."""
+
+    encoder_depth: Count = 2
+    predictor_depth: Count = 2
+    decoder_depth: Count = 1
+    predictor_width: PositiveCount | UnsetType = UNSET  # The default is `ModelConfig.hidden_width`.
+    decoder_width: PositiveCount | UnsetType = UNSET  # The default is `ModelConfig.hidden_width`.
+    activation: Activation = "leaky_relu"
+    loss_terms: tuple[LossTerm, ...] = ("prediction", "reconstruction", "feature_change")
+
+    def __post_init__(self) -> None:
+        for name in ("encoder_depth", "predictor_depth", "decoder_depth"):
+            if not 0 <= (depth := getattr(self, name)) <= MAX_DEPTH:
+                raise ValueError(f"{name} is {depth}, expected a value from 0 to {MAX_DEPTH}")
+        for name in ("predictor_width", "decoder_width"):
+            if (width := getattr(self, name)) is not UNSET:
+                _check_range(name, width, HIDDEN_WIDTH_MULTIPLE, MAX_WIDTH)
+        terms = list(self.loss_terms)
+        if self.has_decoder != ("feature_change" in terms):
+            raise ValueError(f"loss_terms is {terms}, expected both 'reconstruction' and 'feature_change', or neither")
+        if "prediction" not in terms or not (self.has_decoder or "whitening" in terms):
+            raise ValueError(
+                f"loss_terms is {terms}, expected 'prediction', and 'reconstruction' or 'whitening' to prevent a "
+                "constant latent"
+            )
+
+    @property
+    def has_decoder(self) -> bool:
+        return "reconstruction" in self.loss_terms
+
+
+VERSION_1_ARCHITECTURE = Architecture(
+    decoder_depth=0, activation="relu", loss_terms=("prediction", "motion", "whitening")
+)
+
+
 class ModelConfig(Message, frozen=True):
-    """The widths that a pool chooses. The latent width is always 64."""
+    """The network that a pool trains. The latent width is always 64."""
 
     feature_width: PositiveCount
     action_feature_width: PositiveCount
     hidden_width: PositiveCount
+    architecture: Architecture | UnsetType = UNSET  # Absent in format version 1.
 
     def __post_init__(self) -> None:
-        _check_range("feature_width", self.feature_width, FEATURE_WIDTH_MULTIPLE, MAX_WIDTH)
+        feature_multiple = HIDDEN_WIDTH_MULTIPLE if self.has_decoder else FEATURE_WIDTH_MULTIPLE
+        _check_range("feature_width", self.feature_width, feature_multiple, MAX_WIDTH)
         _check_range("action_feature_width", self.action_feature_width, FEATURE_WIDTH_MULTIPLE, MAX_WIDTH)
         _check_range("hidden_width", self.hidden_width, HIDDEN_WIDTH_MULTIPLE, MAX_WIDTH)
+
+    def get_architecture(self) -> Architecture:
+        return VERSION_1_ARCHITECTURE if self.architecture is UNSET else self.architecture
+
+    @property
+    def has_decoder(self) -> bool:
+        return self.get_architecture().has_decoder
 
 
 class Recipe(Message, frozen=True):
@@ -34,10 +90,19 @@ class Recipe(Message, frozen=True):
 
     local_steps: PositiveCount = 500
     step_size: PositiveCount = 8192  # Q24; layers with many inputs use a fraction of it.
+    delta_encoding: DeltaEncoding | UnsetType = UNSET  # Absent in format version 1, where it is "exact".
 
     def __post_init__(self) -> None:
         _check_range("local_steps", self.local_steps, 1, MAX_LOCAL_STEPS)
         _check_range("step_size", self.step_size, 1, MAX_STEP_SIZE)
 
+    @property
+    def has_compact_delta(self) -> bool:
+        return self.delta_encoding == "compact"
+
 
 MODEL_PRESETS = {"small": ModelConfig(256, 16, 128), "full": ModelConfig(256, 16, 3072)}
+VERSION_2_PRESETS = {
+    "small": ModelConfig(256, 16, 128, Architecture()),
+    "full": ModelConfig(256, 16, 3072, Architecture(decoder_width=512)),
+}

@@ -13,6 +13,7 @@
 #define MASTER_LIMIT (INT16_LIMIT << FORWARD_SHIFT)
 #define WEIGHT_GRADIENT_SHIFT 6
 #define DELTA_SCALE_BITS 16
+#define LEAK_SHIFT 3
 
 static inline int32_t clamp_value(int32_t value, int32_t minimum, int32_t maximum) {
     value = value < minimum ? minimum : value;
@@ -26,6 +27,15 @@ static inline int32_t shift_right(int32_t value, int shift) {
 
 static inline int32_t requantize(int32_t value, int shift, int32_t minimum) {
     return clamp_value(shift_right(value, shift), minimum, INT16_LIMIT);
+}
+
+/* A shift of 0 is the identity. */
+static inline int32_t apply_leaky_relu(int32_t value, int shift) { return value > 0 ? value : value >> shift; }
+
+/* Divides by 2^LEAK_SHIFT where gate <= 0, rounding half away from zero. */
+static inline int32_t apply_leaky_mask(int32_t value, int32_t gate) {
+    int32_t leaked = (value + (1 << (LEAK_SHIFT - 1)) + (value >> 31)) >> LEAK_SHIFT;
+    return gate > 0 ? value : leaked;
 }
 
 static inline int16_t quantize_weight(int32_t weight) {

@@ -162,7 +162,7 @@ TARGET static void evaluate_chunk(const struct instruction *instruction, ptrdiff
     for (int index = 0; index < instruction->parameter_count; index += 3) {
         int32_t token = instruction->parameters[index], argument = instruction->parameters[index + 1];
         int32_t minimum = instruction->parameters[index + 2];
-        depth += token == CELL ? 1 : token == REQUANTIZE ? 0 : -1;
+        depth += token == CELL ? 1 : token == REQUANTIZE || token == LEAKY_RELU ? 0 : -1;
         int32_t *restrict top = stack[depth - 1];
         const int32_t *restrict right = top + EXPRESSION_CHUNK_LENGTH;
         if (token == CELL && output[argument].item_size == 4) {
@@ -179,6 +179,10 @@ TARGET static void evaluate_chunk(const struct instruction *instruction, ptrdiff
             FOR_EACH top[i] += right[i];
         } else if (token == SUBTRACT) {
             FOR_EACH top[i] -= right[i];
+        } else if (token == LEAKY_RELU) {
+            FOR_EACH top[i] = apply_leaky_relu(top[i], LEAK_SHIFT);
+        } else if (token == LEAKY_MASK) {
+            FOR_EACH top[i] = apply_leaky_mask(top[i], right[i]);
         } else {
             FOR_EACH top[i] &= -(right[i] > 0);
         }

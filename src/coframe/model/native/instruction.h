@@ -25,7 +25,7 @@ enum opcode {
 };
 
 /* An expression is a postfix sequence of (token, argument, argument) triples. */
-enum token { CELL, REQUANTIZE, ADD, SUBTRACT, MASK_POSITIVE };
+enum token { CELL, REQUANTIZE, ADD, SUBTRACT, MASK_POSITIVE, LEAKY_MASK, LEAKY_RELU };
 
 struct matrix {
     void *data; /* NULL for an absent operand */

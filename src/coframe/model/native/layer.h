@@ -102,11 +102,11 @@ TARGET static void apply_layer_panel(const struct instruction *instruction, ptrd
         if (weights->data) quantize_pairs(block, instruction, start, length, panel);
         add_block_products(sums, output, block, start, length, panel);
     }
-    int32_t minimum = instruction->parameters[0];
+    int32_t minimum = instruction->parameters[0], leak_shift = instruction->parameters[2];
     for (ptrdiff_t row = 0; row < output->row_count; row++) {
         int16_t *target = get_row16(output, row) + panel * PANEL_WIDTH;
         for (int column = 0; column < PANEL_WIDTH; column++)
-            target[column] = (int16_t)requantize(sums[row][column], WEIGHT_BITS, minimum);
+            target[column] = (int16_t)apply_leaky_relu(requantize(sums[row][column], WEIGHT_BITS, minimum), leak_shift);
     }
 }
 

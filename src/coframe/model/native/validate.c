@@ -40,7 +40,7 @@ static int is_layer(const struct instruction *instruction) {
     ptrdiff_t batch_size = output->row_count, unit_count = output->column_count, input_count = inputs->column_count;
     return output->item_size == 2 && batch_size > 0 && batch_size <= MAXIMUM_BATCH_SIZE && unit_count % PANEL_WIDTH == 0 &&
            input_count > 0 && has_shape(inputs, 2, batch_size, input_count) && is_delta_scale(instruction->parameters[1]) &&
-           scratch->item_size == 2 && scratch->row_count >= instruction->setup_count &&
+           (uint32_t)instruction->parameters[2] < 32 && scratch->item_size == 2 && scratch->row_count >= instruction->setup_count &&
            scratch->column_count >= batch_size * (2 * BLOCK_LENGTH + 1) && scratch->stride >= scratch->column_count &&
            (weights->data ? has_shape(weights, 4, input_count, unit_count) : packed->data != NULL) &&
            (!delta->data || is_like(delta, 4, weights)) && (!packed->data || is_packed(packed, input_count, unit_count));
@@ -59,7 +59,9 @@ static int is_expression(const struct instruction *instruction) {
             if (argument < 1 || argument >= instruction->operand_count || ++depth > EXPRESSION_STACK_DEPTH) return 0;
         } else if (token == REQUANTIZE) {
             if (depth < 1 || argument < 0 || argument > 31) return 0;
-        } else if (token < ADD || token > MASK_POSITIVE || --depth < 1) {
+        } else if (token == LEAKY_RELU) {
+            if (depth < 1) return 0;
+        } else if (token < ADD || token > LEAKY_MASK || --depth < 1) {
             return 0;
         }
     }
