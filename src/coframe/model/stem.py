@@ -1,18 +1,24 @@
-"""The frozen public stem: camera frames and actions to Q10 features."""
+"""The frozen public stem: camera frames, robot states and actions to Q10 features."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, fields
-from typing import Any
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.model.formats import STEM_LIMIT, Int16Array, Int32Array, ShapeError, check_shape, shift_right
+from coframe.model.inputs import InputSpecification
 from coframe.model.kernels import multiply_matrices
 
 # A centered pixel is below 2**8 in magnitude; honest projections keep the int32 accumulator below 2**30.
 FRAME_PROJECTION_SHIFT = 8
 ACTION_LEVEL_LIMIT = 127
+_REQUIRED_TENSORS = ("frame_projection", "frame_bias", "action_center", "action_scale", "action_projection")
+
+CameraFrames = NDArray[np.uint8] | Sequence[NDArray[np.uint8]]
+"""RGB frames [..., H, W, 3] of one camera, or a list with one such array for each camera."""
 
 
 def resize_frames(frames: NDArray[np.uint8], height: int, width: int) -> NDArray[np.uint8]:
@@ -41,37 +47,73 @@ def center_pixels(frames: NDArray[np.uint8]) -> Int16Array:
     return centered
 
 
+def prepare_pixels(frames: CameraFrames, camera_count: int, frame_size: tuple[int, int]) -> Int16Array:
+    """Resize and center each camera's frames. Return [..., camera_count * height * width * 3]."""
+    cameras = [frames] if isinstance(frames, np.ndarray) else frames
+    if len(cameras) != camera_count:
+        raise ShapeError(f"frames are given for {len(cameras)} cameras, expected a list of {camera_count} arrays")
+    resized = [resize_frames(camera, *frame_size) for camera in cameras]
+    for index, camera in enumerate(resized):
+        check_shape(f"resized camera {index}", camera, resized[0].shape)
+    pixels = np.concatenate([center_pixels(camera) for camera in resized], axis=1)
+    return pixels.reshape(*resized[0].shape[:-3], pixels.shape[1])
+
+
 def quantize_actions(
-    actions: NDArray[np.number], center: NDArray[np.float32], scale: NDArray[np.float32]
+    values: NDArray[np.number], center: NDArray[np.float32], scale: NDArray[np.float32], name: str = "actions"
 ) -> Int16Array:
-    """Return round((actions - center) * scale), clipped to +-ACTION_LEVEL_LIMIT."""
-    check_shape("actions", actions, (*actions.shape[:-1], len(center)))
-    if not np.isfinite(actions).all():
-        raise ShapeError("actions contain NaN or infinity, expected finite values")
-    levels = np.rint((actions.astype(np.float64) - center) * scale)
+    """Return round((values - center) * scale), clipped to +-ACTION_LEVEL_LIMIT. States use the same levels."""
+    check_shape(name, values, (*values.shape[:-1], len(center)))
+    if not np.isfinite(values).all():
+        raise ShapeError(f"{name} contain NaN or infinity, expected finite values")
+    levels = np.rint((values.astype(np.float64) - center) * scale)
     return np.asarray(levels.clip(-ACTION_LEVEL_LIMIT, ACTION_LEVEL_LIMIT), np.int16)
+
+
+class StateMap(NamedTuple):
+    """The contribution of the robot's state vector to the frame features."""
+
+    center: NDArray[np.float32]  # [state]
+    scale: NDArray[np.float32]  # [state]; maps the usual range of a value to +-127
+    projection: Int16Array  # [state, feature]; the product is added before FRAME_PROJECTION_SHIFT
 
 
 @dataclass(frozen=True)
 class Stem:
-    """A fixed affine map for frames and another for actions. Both clip their output to +-2.0."""
+    """A fixed affine map for observations (frames and state) and another for actions. Both clip to +-2.0."""
 
-    frame_projection: Int16Array  # [height, width, 3, feature]
+    frame_projection: Int16Array  # [camera_count * height, width, 3, feature]
     frame_bias: Int32Array  # [feature], added before FRAME_PROJECTION_SHIFT
     action_center: NDArray[np.float32]  # [action]
     action_scale: NDArray[np.float32]  # [action]; maps the usual range of an action to +-127
     action_projection: Int16Array  # [action, action feature]
-    frame_stride: int = 1  # One model step spans this many logged frames, and takes the mean of their actions.
+    frame_stride: int = 1  # One model step spans this many frames of the public logs.
+    camera_count: int = 1
+    state: StateMap | None = None
+    inputs: InputSpecification | None = None  # None in version 1 pools and for the synthetic warehouse.
 
     def __post_init__(self) -> None:
-        check_shape("frame_projection", self.frame_projection, (*self.frame_size, 3, self.feature_width))
+        height, width = self.frame_size
+        expected_shape = (self.camera_count * height, width, 3, self.feature_width)
+        check_shape("frame_projection", self.frame_projection, expected_shape)
         check_shape("action_scale", self.action_scale, (self.action_width,))
         check_shape("action_projection", self.action_projection, (self.action_width, self.action_feature_width))
+        if self.state is not None:
+            check_shape("state_scale", self.state.scale, (self.state_width,))
+            check_shape("state_projection", self.state.projection, (self.state_width, self.feature_width))
+        if self.inputs is not None:
+            actual = len(self.inputs.cameras), len(self.inputs.actions), len(self.inputs.states)
+            if actual != (expected := (self.camera_count, self.action_width, self.state_width)):
+                raise ShapeError(f"inputs list {actual} cameras, actions and states, expected {expected}")
 
     @property
     def frame_size(self) -> tuple[int, int]:
-        """The (height, width) to which frames are resized."""
-        return self.frame_projection.shape[0], self.frame_projection.shape[1]
+        """The (height, width) to which each camera's frames are resized."""
+        return self.frame_projection.shape[0] // self.camera_count, self.frame_projection.shape[1]
+
+    @property
+    def state_width(self) -> int:
+        return 0 if self.state is None else len(self.state.center)
 
     @property
     def feature_width(self) -> int:
@@ -85,12 +127,18 @@ class Stem:
     def action_feature_width(self) -> int:
         return int(self.action_projection.shape[-1])
 
-    def compute_frame_features(self, frames: NDArray[np.uint8]) -> Int16Array:
-        """Map RGB frames [..., H, W, 3] of any size to [..., feature]."""
-        pixels = center_pixels(resize_frames(frames, *self.frame_size))
-        projected = multiply_matrices(pixels, self.frame_projection.reshape(-1, self.feature_width)) + self.frame_bias
+    def compute_frame_features(self, frames: CameraFrames, states: NDArray[np.number] | None = None) -> Int16Array:
+        """Map frames of any size, and `states` [..., state] if the stem has a state, to [..., feature]."""
+        pixels = prepare_pixels(frames, self.camera_count, self.frame_size)
+        batch_shape, projection = pixels.shape[:-1], self.frame_projection.reshape(-1, self.feature_width)
+        projected = multiply_matrices(pixels.reshape(-1, len(projection)), projection) + self.frame_bias
+        states = np.empty((*batch_shape, 0)) if states is None else states
+        check_shape("states", states, (*batch_shape, self.state_width))
+        if self.state is not None:
+            levels = quantize_actions(states, self.state.center, self.state.scale, "states")
+            projected += multiply_matrices(levels.reshape(-1, self.state_width), self.state.projection)
         features = np.clip(shift_right(projected, FRAME_PROJECTION_SHIFT), -STEM_LIMIT, STEM_LIMIT)
-        return features.astype(np.int16).reshape(*frames.shape[:-3], self.feature_width)
+        return features.astype(np.int16).reshape(*batch_shape, self.feature_width)
 
     def compute_action_features(self, actions: NDArray[np.number]) -> Int16Array:
         """Map finite actions [..., action] to [..., action feature]."""
@@ -99,11 +147,23 @@ class Stem:
         return features.astype(np.int16).reshape(*actions.shape[:-1], self.action_feature_width)
 
     def to_tensors(self, prefix: str = "stem.") -> dict[str, NDArray[Any]]:
-        """Return the arrays by name, for a safetensors file."""
-        return {prefix + field.name: np.ascontiguousarray(getattr(self, field.name)) for field in fields(self)}
+        """Return the arrays by name, for a safetensors file. A version 1 stem has none of the optional ones."""
+        tensors = {name: getattr(self, name) for name in (*_REQUIRED_TENSORS, "frame_stride")}
+        if self.camera_count != 1:
+            tensors["camera_count"] = self.camera_count
+        if self.state is not None:
+            tensors |= {f"state_{name}": array for name, array in self.state._asdict().items()}
+        if self.inputs is not None:
+            tensors["inputs"] = np.frombuffer(msgspec.json.encode(self.inputs, order="sorted"), np.uint8)
+        return {prefix + name: np.ascontiguousarray(tensor) for name, tensor in tensors.items()}
 
     @classmethod
     def from_tensors(cls, tensors: Mapping[str, NDArray[Any]], prefix: str = "stem.") -> "Stem":
-        arrays: list[Any] = [tensors[prefix + field.name] for field in fields(cls)]
-        arrays[-1] = arrays[-1].item()
-        return cls(*arrays)
+        fields: dict[str, Any] = {name: tensors[prefix + name] for name in _REQUIRED_TENSORS}
+        if f"{prefix}camera_count" in tensors:
+            fields["camera_count"] = tensors[f"{prefix}camera_count"].item()
+        if f"{prefix}state_center" in tensors:
+            fields["state"] = StateMap(*(tensors[f"{prefix}state_{name}"] for name in StateMap._fields))
+        if f"{prefix}inputs" in tensors:
+            fields["inputs"] = msgspec.json.decode(tensors[f"{prefix}inputs"].tobytes(), type=InputSpecification)
+        return cls(frame_stride=tensors[f"{prefix}frame_stride"].item(), **fields)
