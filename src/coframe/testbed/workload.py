@@ -48,10 +48,23 @@ class Behavior(StrEnum):
     SHEARED_FRAME = "sheared_frame"
     POISONED_DATA = "poisoned_data"
     SILENT_AFTER_CHALLENGE = "silent_after_challenge"
+    SLOW_ANSWERS = "slow_answers"
+    CHOSEN_COLUMNS = "chosen_columns"
+    COVARIANCE_JUMP = "covariance_jump"
+    STEERED_INPUTS = "steered_inputs"
+    CONSTANT_DATA = "constant_data"
+    SHUFFLED_ACTIONS = "shuffled_actions"
 
 
 HONEST_BEHAVIORS = frozenset(
-    (Behavior.HONEST, Behavior.ROTATED_FRAME, Behavior.STRAGGLER, Behavior.DUPLICATE, Behavior.RETRY_STORM)
+    (
+        Behavior.HONEST,
+        Behavior.ROTATED_FRAME,
+        Behavior.STRAGGLER,
+        Behavior.DUPLICATE,
+        Behavior.RETRY_STORM,
+        Behavior.SLOW_ANSWERS,
+    )
 )
 TRACE_FORGERIES = frozenset(
     (
@@ -61,6 +74,8 @@ TRACE_FORGERIES = frozenset(
         Behavior.SINGLE_STEP_JUMP,
         Behavior.COPIED_STEPS,
         Behavior.WRONG_GRADIENT,
+        Behavior.CHOSEN_COLUMNS,
+        Behavior.COVARIANCE_JUMP,
     )
 )
 FORGING_BEHAVIORS = TRACE_FORGERIES | {Behavior.FORGED_PROBES, Behavior.COPIED_DELTA, Behavior.SHEARED_FRAME}
@@ -74,9 +89,13 @@ class Action(StrEnum):
     RESTORE_OLD_DISK = "restore_old_disk"
     FILL_DISK = "fill_disk"
     CORRUPT_BLOB = "corrupt_blob"
+    FLAP = "flap"
+    SLOW_DISK = "slow_disk"
+    SLOW_LINK = "slow_link"
 
 
 DATA_LOSS_ACTIONS = frozenset((Action.WIPE_DISK, Action.RESTORE_OLD_DISK, Action.CORRUPT_BLOB))
+RATE_LIMIT_ACTIONS = frozenset((Action.SLOW_DISK, Action.SLOW_LINK))
 
 
 class Trigger(StrEnum):
@@ -132,6 +151,8 @@ class PoolSpec(Table, frozen=True, kw_only=True):
     deadline_s: PositiveSeconds = 120.0
     extension_s: Seconds | None = None  # Default: deadline_s, at most 30.
     challenge_timeout_s: PositiveSeconds | None = None  # Default: deadline_s, from 15 to 60.
+    interval_s: Seconds = 0.0  # 0 opens a round once every site holds the revision.
+    delta_encoding: Literal["compact", "exact"] = "compact"
     tls: bool = True
     genesis_seed: Count = 1
     node: dict[str, Any] = {}  # Node settings that replace the defaults.
@@ -194,8 +215,13 @@ class Fault(Table, frozen=True, kw_only=True):
     action: Action = Action.KILL
     target: Count | str = "leader"
     duration_s: Seconds = 10.0
+    rate_mb_s: PositiveNumber | None = None  # For RATE_LIMIT_ACTIONS, in 10**6 bytes a second.
 
     def __post_init__(self) -> None:
+        if self.action in RATE_LIMIT_ACTIONS and self.rate_mb_s is None:
+            raise ValueError(f"the action {self.action} needs rate_mb_s")
+        if self.action not in RATE_LIMIT_ACTIONS and self.rate_mb_s is not None:
+            raise ValueError(f"rate_mb_s applies to the actions slow_disk and slow_link, but action is {self.action}")
         if isinstance(self.target, str) and self.target not in TARGET_NAMES:
             raise ValueError(f"target is {self.target!r}, expected a node index or one of: {', '.join(TARGET_NAMES)}")
         if self.trigger is Trigger.CRASH_POINT:
