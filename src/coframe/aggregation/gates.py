@@ -1,30 +1,23 @@
 """Alignment and the gates: everything that decides a delta's weight, apart from the audit."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.networks import Layers, embed_probes
+from coframe.aggregation.deltas import DeltaAligner
+from coframe.aggregation.networks import Layers
 from coframe.aggregation.payload import Payload
-from coframe.aggregation.threads import Segment, map_in_threads, split_segments
-from coframe.aggregation.validation import MAX_RATIO, draw_validation_sample, measure_weights
-from coframe.alignment.frames import FRAME_ENTRY_LIMIT, FRAME_LAYERS, rotate_layers
+from coframe.aggregation.validation import MAX_RATIO, draw_validation_sample, measure_network
 from coframe.alignment.procrustes import (
     ROTATION_BITS,
     Alignment,
     Rotation,
     compute_mean_cosine,
     compute_orthogonality_error,
-    solve_procrustes,
 )
-from coframe.model.formats import MASTER_LIMIT
-from coframe.model.layout import LAYER_COUNT, split_layers
-from coframe.model.optimizer import get_displacement_limits
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, IncreaseGate, Measurements
@@ -38,21 +31,6 @@ FRAME_TOLERANCE = 1024  # Q24, about 6e-5: admits an orthogonal matrix that was 
 class GatedDelta(NamedTuple):
     verdict: Verdict
     aligned_layers: Layers
-
-
-class _Extent(NamedTuple):
-    magnitude: int
-    squared_norm: int
-    dot_product: int  # With the base weights.
-
-
-def _measure_delta(delta: NDArray[np.int32], base: NDArray[np.int32]) -> _Extent:
-    return _Extent(*_native.measure_values(delta, base))
-
-
-def _merge_extents(left: _Extent, right: _Extent) -> _Extent:
-    magnitude = max(left.magnitude, right.magnitude)
-    return _Extent(magnitude, left.squared_norm + right.squared_norm, left.dot_product + right.dot_product)
 
 
 def compute_weight(gate: IncreaseGate, increase: int) -> int:
@@ -75,42 +53,17 @@ def check_frame(frame: Rotation) -> Refusal | None:
     return Refusal(Reason.INVALID_FRAME, f"the starting frame has orthogonality error {actual:.3g}, limit {limit:.3g}")
 
 
-class Gates:
+class Gates(DeltaAligner):
     """The gates for one set of base weights and one validation sample. Thread-safe."""
 
     def __init__(self, config: PoolConfig, assets: PoolAssets, base_weights: NDArray[np.int32], seed: bytes) -> None:
-        self._model, self._limits, self._probes, self._seed = config.model, config.gates, assets.probes, seed
-        self._delta_limits = get_displacement_limits(config.model, config.recipe)[:, -1].clip(max=2 * MASTER_LIMIT)
-        self._base_weights, self._base_layers = base_weights, split_layers(config.model, base_weights)
-        self._base_squared_norm = _measure_delta(base_weights, base_weights).squared_norm
+        super().__init__(config, assets, base_weights)
+        self._limits, self._probes, self._seed = config.gates, assets.probes, seed
         self._sample = draw_validation_sample(
             assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
         )
-        self.base_embeddings = embed_probes(config.model, assets.probes, self._base_layers)
-        self._base_ratios, self._base_latent_norm = measure_weights(config.model, self._sample, self._base_layers)
-
-    def compute_start_layers(self, payload: Payload) -> Layers:
-        """Return the base weights in the payload's frame. Raises ``RefusalError`` if an entry is too large to fold."""
-        magnitude = int(np.abs(payload.frame, dtype=np.int64).max())
-        if magnitude > FRAME_ENTRY_LIMIT:
-            message = f"the starting frame has an entry of magnitude {magnitude}, limit {FRAME_ENTRY_LIMIT} (Q24)"
-            raise RefusalError(Reason.INVALID_FRAME, message)
-        return rotate_layers(self._base_layers, payload.frame)
-
-    def align_delta(self, payload: Payload, start_layers: Layers) -> tuple[Alignment, Layers]:
-        """Return the alignment, and the trained weights in the base frame minus the base weights.
-
-        Layers that do not depend on the frame stay views of the payload.
-        """
-        alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings)
-        layers = list(split_layers(self._model, payload.delta))
-        for index in FRAME_LAYERS:
-            layers[index] = (start_layers[index] + layers[index]).clip(-MASTER_LIMIT, MASTER_LIMIT)
-        if self._limits.is_aligned:
-            layers = rotate_layers(layers, alignment.rotation)
-        for index in FRAME_LAYERS:
-            layers[index] -= self._base_layers[index]
-        return alignment, layers
+        with self.borrow_scaled_network(None, Q16_ONE, 1) as network:
+            self._base_ratios, self._base_latent_norm = measure_network(network, self._sample)
 
     def check_delta(
         self, payload: Payload, start_layers: Layers, delta_id: bytes = b"", thread_count: int = 1
@@ -119,16 +72,12 @@ class Gates:
 
         Each ``delta_id`` gets an independent validation scale.
         """
-        extents = self._check_range(payload, thread_count)
+        extents = self.check_range(payload, thread_count)
         self._check_probes(payload, start_layers, thread_count)
-        alignment, layers = self.align_delta(payload, start_layers)
-        for index in FRAME_LAYERS:
-            extents[index] = _measure_delta(layers[index], self._base_layers[index])
-        norm = math.isqrt(sum(extent.squared_norm for extent in extents))
+        alignment, layers, norm, outward_product = self.measure_aligned_delta(payload, start_layers, extents)
         clip = min(Q16_ONE, self._limits.clip_norm * Q16_ONE // max(norm, 1))
         # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
-        dot_product = sum(max(extent.dot_product, 0) for extent in extents)
-        growth = min(MAX_RATIO, clip * dot_product // max(self._base_squared_norm, 1))
+        growth = min(MAX_RATIO, clip * outward_product // max(self.base_squared_norm, 1))
         measurements = Measurements(
             compute_mean_cosine(alignment.rotation), alignment.residual, norm, clip, growth=growth
         )
@@ -136,26 +85,8 @@ class Gates:
             return GatedDelta(Verdict(refusal, measurements), layers)
         return GatedDelta(self._validate_delta(layers, measurements, delta_id, thread_count), layers)
 
-    def _check_range(self, payload: Payload, thread_count: int) -> list[_Extent]:
-        """Return the extent of each layer of the delta. The range check makes its sums exact."""
-
-        def measure_segment(segment: Segment) -> _Extent:
-            return _measure_delta(segment.values, self._base_weights[segment.offset :][: len(segment.values)])
-
-        segments, extents = split_segments(split_layers(self._model, payload.delta)), [_Extent(0, 0, 0)] * LAYER_COUNT
-        for segment, extent in zip(segments, map_in_threads(measure_segment, segments, thread_count), strict=True):
-            extents[segment.layer_index] = _merge_extents(extents[segment.layer_index], extent)
-        for index, (extent, limit) in enumerate(zip(extents, self._delta_limits, strict=True)):
-            if extent.magnitude > limit:
-                raise RefusalError(
-                    Reason.OUT_OF_RANGE,
-                    f"a weight of layer {index} moves by {extent.magnitude}, above the recipe's limit of {limit} (Q24)",
-                )
-        return extents
-
     def _check_probes(self, payload: Payload, start_layers: Layers, thread_count: int) -> None:
-        delta_layers = split_layers(self._model, payload.delta)
-        expected = embed_probes(self._model, self._probes, start_layers, delta_layers, thread_count)
+        expected = self.embed_with_delta(self._probes, payload, start_layers, thread_count)
         if mismatch_count := np.count_nonzero(expected != payload.probe_embeddings):
             raise RefusalError(
                 Reason.PROBE_MISMATCH,
@@ -176,9 +107,8 @@ class Gates:
         # With a known scale, a coalition could make its delta harmless up to that scale and harmful beyond it.
         draw = int.from_bytes(derive_bytes("validation scale", self._seed, delta_id, length=8), "little")
         scale = limits.min_validation_scale + draw % (limits.max_validation_scale - limits.min_validation_scale + 1)
-        ratios, latent_norm = measure_weights(
-            self._model, self._sample, self._base_layers, layers, measurements.clip * scale >> 16, thread_count
-        )
+        with self.borrow_scaled_network(layers, measurements.clip * scale >> 16, thread_count) as network:
+            ratios, latent_norm = measure_network(network, self._sample)
         # An honest delta's increase grows with the square of the scale.
         one_step = (ratios.one_step - self._base_ratios.one_step) * REFERENCE_SCALE**2 // scale**2
         five_step = (ratios.five_step - self._base_ratios.five_step) * REFERENCE_SCALE**2 // scale**2

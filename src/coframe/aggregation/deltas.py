@@ -1,0 +1,120 @@
+"""The passes over one delta that the gates need: its range, its alignment, its norm and its networks."""
+
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.aggregation import _native
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.networks import Layers, borrow_network, embed_probes
+from coframe.aggregation.payload import Payload
+from coframe.aggregation.threads import Segment, map_in_threads, split_segments
+from coframe.alignment.frames import FRAME_ENTRY_LIMIT, FRAME_LAYERS, rotate_layers
+from coframe.alignment.procrustes import (
+    Alignment,
+    solve_procrustes,
+)
+from coframe.model.formats import MASTER_LIMIT
+from coframe.model.layout import LAYER_COUNT, split_layers
+from coframe.model.network import Network
+from coframe.model.optimizer import get_displacement_limits
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.pool_config import PoolConfig
+
+
+class AlignedDelta(NamedTuple):
+    alignment: Alignment
+    layers: Layers  # The trained weights in the base frame, minus the base weights.
+    norm: int  # Q24
+    outward_product: int  # The sum over the layers of the positive dot products with the base weights.
+
+
+class Extent(NamedTuple):
+    magnitude: int
+    squared_norm: int
+    dot_product: int  # With the base weights.
+
+
+def _measure_delta(delta: NDArray[np.int32], base: NDArray[np.int32]) -> Extent:
+    return Extent(*_native.measure_values(delta, base))
+
+
+def _merge_extents(left: Extent, right: Extent) -> Extent:
+    magnitude = max(left.magnitude, right.magnitude)
+    return Extent(magnitude, left.squared_norm + right.squared_norm, left.dot_product + right.dot_product)
+
+
+class DeltaAligner:
+    """Measures and aligns deltas against one set of base weights. Thread-safe."""
+
+    def __init__(self, config: PoolConfig, assets: PoolAssets, base_weights: NDArray[np.int32]) -> None:
+        self._model, self._is_aligned = config.model, config.gates.is_aligned
+        self._delta_limits = get_displacement_limits(config.model, config.recipe)[:, -1].clip(max=2 * MASTER_LIMIT)
+        self._base_weights, self._base_layers = base_weights, split_layers(config.model, base_weights)
+        self.base_squared_norm = _measure_delta(base_weights, base_weights).squared_norm
+        self.base_embeddings = embed_probes(config.model, assets.probes, self._base_layers)
+
+    def compute_start_layers(self, payload: Payload) -> Layers:
+        """Return the base weights in the payload's frame. Raises ``RefusalError`` if an entry is too large to fold."""
+        magnitude = int(np.abs(payload.frame, dtype=np.int64).max())
+        if magnitude > FRAME_ENTRY_LIMIT:
+            message = f"the starting frame has an entry of magnitude {magnitude}, limit {FRAME_ENTRY_LIMIT} (Q24)"
+            raise RefusalError(Reason.INVALID_FRAME, message)
+        return rotate_layers(self._base_layers, payload.frame)
+
+    def align_delta(self, payload: Payload, start_layers: Layers) -> tuple[Alignment, Layers]:
+        """Return the alignment, and the trained weights in the base frame minus the base weights.
+
+        Layers that do not depend on the frame stay views of the payload.
+        """
+        alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings)
+        layers = list(split_layers(self._model, payload.delta))
+        for index in FRAME_LAYERS:
+            layers[index] = (start_layers[index] + layers[index]).clip(-MASTER_LIMIT, MASTER_LIMIT)
+        if self._is_aligned:
+            layers = rotate_layers(layers, alignment.rotation)
+        for index in FRAME_LAYERS:
+            layers[index] -= self._base_layers[index]
+        return alignment, layers
+
+    def measure_aligned_delta(self, payload: Payload, start_layers: Layers, extents: list[Extent]) -> AlignedDelta:
+        """Align the delta. ``extents`` is the result of ``check_range``."""
+        alignment, layers = self.align_delta(payload, start_layers)
+        for index in FRAME_LAYERS:
+            extents[index] = _measure_delta(layers[index], self._base_layers[index])
+        norm = math.isqrt(sum(extent.squared_norm for extent in extents))
+        return AlignedDelta(alignment, layers, norm, sum(max(extent.dot_product, 0) for extent in extents))
+
+    def check_range(self, payload: Payload, thread_count: int) -> list[Extent]:
+        """Return the extent of each layer of the delta. The range check makes its sums exact."""
+
+        def measure_segment(segment: Segment) -> Extent:
+            return _measure_delta(segment.values, self._base_weights[segment.offset :][: len(segment.values)])
+
+        segments, extents = split_segments(split_layers(self._model, payload.delta)), [Extent(0, 0, 0)] * LAYER_COUNT
+        for segment, extent in zip(segments, map_in_threads(measure_segment, segments, thread_count), strict=True):
+            extents[segment.layer_index] = _merge_extents(extents[segment.layer_index], extent)
+        for index, (extent, limit) in enumerate(zip(extents, self._delta_limits, strict=True)):
+            if extent.magnitude > limit:
+                raise RefusalError(
+                    Reason.OUT_OF_RANGE,
+                    f"a weight of layer {index} moves by {extent.magnitude}, above the recipe's limit of {limit} (Q24)",
+                )
+        return extents
+
+    def embed_with_delta(
+        self, frames: NDArray[np.int16], payload: Payload, start_layers: Layers, thread_count: int
+    ) -> NDArray[np.int16]:
+        """Return the latents of ``frames`` under the submitted weights, in the site's frame."""
+        return embed_probes(self._model, frames, start_layers, split_layers(self._model, payload.delta), thread_count)
+
+    @contextmanager
+    def borrow_scaled_network(self, layers: Layers | None, scale: int, thread_count: int) -> Iterator[Network]:
+        """Lend a network with the base weights plus ``layers * scale / 2**16``."""
+        with borrow_network(self._model, thread_count) as network:
+            network.load(self._base_layers, layers, scale)
+            yield network

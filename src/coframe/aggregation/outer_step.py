@@ -1,0 +1,20 @@
+"""The rate and the weight decay that turn a round's weighted sum into its update."""
+
+from coframe.aggregation.update import OuterStep
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateConfig
+from coframe.protocol.rounds import RoundRecord
+
+FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and both factors of the outer step.
+_TYPICAL_WEIGHT = 160  # Of an honest delta.
+
+
+def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: int) -> OuterStep:
+    # A rate above 1 would overshoot with the noisy mean of few or poor deltas, and with the large first updates.
+    eighths = min(total_weight // _TYPICAL_WEIGHT, 8 + record.parent_revision)
+    rate_limit = max(8, eighths) * Q16_ONE // 8
+    full_rate = min(limits.outer_rate, rate_limit) << FACTOR_BITS - 16
+    rate = min(full_rate, full_rate * limits.full_rate_revisions // (record.parent_revision + 1))
+    if total_weight == 0:  # No delta was accepted.
+        return OuterStep(0, 0, limits.update_bits)
+    sum_factor = (rate * FULL_WEIGHT << limits.contribution_shift) // total_weight
+    return OuterStep(sum_factor, rate * limits.weight_decay >> 16, limits.update_bits)

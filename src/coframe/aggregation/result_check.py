@@ -1,0 +1,117 @@
+"""Validation of a round's combined result, which decides whether the round publishes it."""
+
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.gates import describe_excess
+from coframe.aggregation.networks import borrow_network
+from coframe.aggregation.update import halve_update
+from coframe.aggregation.validation import draw_validation_sample, measure_network, measure_weights
+from coframe.alignment.procrustes import ROTATION_BITS, compute_mean_cosine, solve_procrustes
+from coframe.model.formats import ACTIVATION_BITS
+from coframe.model.layout import split_layers
+from coframe.protocol.encoding import Bytes
+from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import FrameChange, Ratios, RoundMetrics
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Refusal, RoundRecord
+
+
+class AppliedRevision(NamedTuple):
+    weights: NDArray[np.int32]
+    update_norm: int
+
+
+class FinishedRevision(NamedTuple):
+    weights: NDArray[np.int32]
+    metrics: RoundMetrics
+    skip: Refusal | None
+    is_new_best: bool
+
+
+class References(NamedTuple):
+    """What a result is compared with."""
+
+    base_weights: NDArray[np.int32]
+    best_weights: NDArray[np.int32]
+    base_embeddings: NDArray[np.int16]
+
+
+def _measure_frame_change(embeddings: NDArray[np.int16], reference: NDArray[np.int16]) -> FrameChange:
+    rotation, residual = solve_procrustes(embeddings, reference)
+    matrix = (rotation + (1 << ROTATION_BITS - 15) >> ROTATION_BITS - 14).astype("<i2")
+    return FrameChange(compute_mean_cosine(rotation), residual, matrix.tobytes())
+
+
+class ResultCheck:
+    """The check of one round's result. Thread-safe. It does not retain the weights in ``references``."""
+
+    def __init__(
+        self, config: PoolConfig, assets: PoolAssets, record: RoundRecord, seed: bytes, references: References
+    ) -> None:
+        self._model, self._limits, self._assets, self._record = config.model, config.gates, assets, record
+        self._base_embeddings = references.base_embeddings
+        # The result is validated once a round, so it can afford a larger sample, which no delta was selected on.
+        counts = 2 * config.gates.validation_count, 2 * config.gates.rollout_count
+        self._sample = draw_validation_sample(assets.validation, seed + b"result", *counts)
+        self._base_ratios = self._best_ratios = self._measure_ratios(references.base_weights)
+        if record.best_weights.digest != record.base_weights.digest:
+            self._best_ratios = self._measure_ratios(references.best_weights)
+
+    def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
+        """Measure the new weights, and decide whether the round publishes them."""
+        weights, update_norm = applied
+        with borrow_network(self._model, thread_count) as network:
+            network.load(weights)
+            embeddings, ratios = network.encode(self._assets.probes), measure_network(network, self._sample).ratios
+        squared_latents = int(np.square(embeddings, dtype=np.int64).sum())
+        metrics = RoundMetrics(
+            ratios=ratios,
+            base_ratios=self._base_ratios,
+            best_ratios=self._best_ratios,
+            total_weight=total_weight,
+            update_norm=update_norm,
+            latent_rms=math.isqrt((squared_latents << 2 * (16 - ACTIVATION_BITS)) // embeddings.size),
+            to_base=_measure_frame_change(embeddings, self._base_embeddings),
+            to_genesis=_measure_frame_change(embeddings, self._assets.genesis_embeddings),
+        )
+        skip = self._check_regression(ratios)
+        return FinishedRevision(weights, metrics, skip, skip is None and ratios.total <= self._best_ratios.total)
+
+    def halve_harmful_update(
+        self, update: Bytes, finished: FinishedRevision, finish_update: Callable[[Bytes], FinishedRevision]
+    ) -> tuple[Bytes, FinishedRevision]:
+        """Return the round's final update and result: the arguments, unless a fraction of a harmful update does better.
+
+        Every accepted delta is harmless at a small share, so a coalition that is harmful at its full share cannot stall
+        the pool. ``finish_update`` applies and validates a candidate.
+        """
+        limits, halved = self._limits, update
+        for halving_count in range(1, limits.max_halving_count + 1):
+            total = finished.metrics.ratios.total
+            if finished.skip is None and total - self._base_ratios.total <= limits.regression_limit // 2:
+                break
+            halved = halve_update(halved, len(finished.weights))
+            candidate = finish_update(halved)
+            if (candidate.skip is not None, candidate.metrics.ratios.total) < (finished.skip is not None, total):
+                update = halved
+                finished = candidate._replace(metrics=replace(candidate.metrics, halving_count=halving_count))
+        return update, finished
+
+    def _measure_ratios(self, weights: NDArray[np.int32]) -> Ratios:
+        return measure_weights(self._model, self._sample, split_layers(self._model, weights)).ratios
+
+    def _check_regression(self, ratios: Ratios) -> Refusal | None:
+        best, limit = self._best_ratios, self._limits.regression_limit
+        increases = {"1-step": ratios.one_step - best.one_step, "5-step": ratios.five_step - best.five_step}
+        for name, increase in increases.items():
+            if increase > limit:
+                subject = f"the increase of the {name} validation ratio over revision {self._record.best_revision}"
+                return Refusal(Reason.REGRESSION, describe_excess(subject, increase, limit))
+        return None
