@@ -4,17 +4,23 @@ import math
 from typing import Annotated
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message, PositiveCount
+from coframe.protocol.members import MemberName
 
 Q16_ONE = 1 << 16
 Q24_ONE = 1 << 24
 FULL_WEIGHT = 256
+SKETCH_LENGTH = 1024
 
 SignedQ16 = Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]
 FractionQ16 = Annotated[int, msgspec.Meta(ge=0, le=Q16_ONE)]
 ScaleQ16 = Annotated[int, msgspec.Meta(ge=Q16_ONE // 64, le=Q16_ONE)]
 SampleCount = Annotated[int, msgspec.Meta(ge=1, le=8192)]
+Weight = Annotated[int, msgspec.Meta(ge=0, le=FULL_WEIGHT)]
+Sketch = Annotated[bytes, msgspec.Meta(min_length=SKETCH_LENGTH, max_length=SKETCH_LENGTH)]
+"""A random int8 projection of a delta. It is as confidential as the delta, so no report holds it."""
 
 
 class IncreaseGate(Message, frozen=True):
@@ -67,10 +73,12 @@ class Measurements(Message, frozen=True):
     clip: FractionQ16  # The factor that brings the norm down to ``GateConfig.clip_norm``.
     one_step_increase: SignedQ16 | None = None  # At a quarter of the delta; None if refused before validation.
     five_step_increase: SignedQ16 | None = None
-    weight: Annotated[int, msgspec.Meta(ge=0, le=FULL_WEIGHT)] = 0  # At least 1 exactly if the delta is accepted.
+    weight: Weight = 0  # At least 1 exactly if the delta is accepted.
     checksum: Count = 0  # Linear checksum of the contribution to the partial sum, modulo 2**32.
     growth: Count = 0  # Q16 relative increase in the length of the layers that the clipped delta lengthens.
     shrinkage: SignedQ16 | None = None  # Relative decrease of the latents' length, at a quarter of the delta.
+    # Version 2. The factor in ``weight`` that comes from the site's penalty in the round's record.
+    reputation: Weight | UnsetType = UNSET
 
     @property
     def rotation_degrees(self) -> float:
@@ -78,10 +86,14 @@ class Measurements(Message, frozen=True):
 
 
 class Ratios(Message, frozen=True):
-    """Q16 prediction errors, divided by the error of copying the last latent."""
+    """Q16 prediction errors, divided by the error of predicting no change.
+
+    They are errors of the stem features if the model has a decoder, and otherwise of the latents.
+    """
 
     one_step: Count
     five_step: Count
+    shuffled: Count | UnsetType = UNSET  # Version 2. The 1-step ratio with the actions of other transitions.
 
     @property
     def total(self) -> int:
@@ -112,6 +124,29 @@ class RoundMetrics(Message, frozen=True):
     to_base: FrameChange
     to_genesis: FrameChange
     halving_count: Count = 0  # How often the update was halved because the result was worse than the base.
+
+
+class GateHistory(Message, frozen=True):
+    """What the gates carry from one round to the next. The round's record pins it."""
+
+    penalties: dict[MemberName, PositiveCount] = msgspec.field(default_factory=dict)  # Q16. Most sites have none.
+    reverts_to_best: bool = False  # The round starts from the best revision, because the head is worse.
+    rate_halving_count: Annotated[int, msgspec.Meta(ge=0, le=8)] = 0  # Of the outer rate, after regressions.
+
+
+class Comparison(Message, frozen=True):
+    """How an accepted delta relates to the others of its sealed round."""
+
+    agreement: SignedQ16  # Its projection onto the other deltas' mean, as a fraction of the median site's.
+    multiplicity: Count  # Q16. The number of deltas that share its deviation from the mean; 1 if it is unique.
+    excess_increase: SignedQ16  # Its mean validation increase, minus the median site's.
+
+
+class RoundReview(Message, frozen=True):
+    """The part of a version 2 report that follows from all verdicts together. It changes no weight of its round."""
+
+    comparisons: dict[MemberName, Comparison]  # Empty if too few deltas were accepted.
+    history: GateHistory  # For the next round's record.
 
 
 def convert_cosine_to_degrees(cosine: int) -> float:
