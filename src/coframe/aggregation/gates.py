@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -17,6 +18,7 @@ from coframe.alignment.procrustes import (
     Rotation,
     compute_mean_cosine,
     compute_orthogonality_error,
+    multiply_q24,
 )
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
@@ -66,15 +68,19 @@ class Gates(DeltaAligner):
             self._base_ratios, self._base_latent_norm = measure_network(network, self._sample)
 
     def check_delta(
-        self, payload: Payload, start_layers: Layers, delta_id: bytes = b"", thread_count: int = 1
+        self, payload: Payload, start_layers: Layers, delta_id: bytes = b"", thread_count: int = 1, penalty: int = 0
     ) -> GatedDelta:
-        """Run every gate. A refusal that comes before the alignment is raised as ``RefusalError``.
+        """Run every gate. A refusal that has no measurements is raised as ``RefusalError``.
 
-        Each ``delta_id`` gets an independent validation scale.
+        Each ``delta_id`` gets independent random draws. ``penalty`` is the site's entry in the round's history.
         """
-        extents = self.check_range(payload, thread_count)
-        self._check_probes(payload, start_layers, thread_count)
+        extents, checked_count = self.check_range(payload, thread_count), self._limits.checked_probe_count
+        if checked_count is UNSET:
+            self._check_probes(payload, start_layers, np.arange(len(self._probes)), thread_count)
         alignment, layers, norm, outward_product = self.measure_aligned_delta(payload, start_layers, extents)
+        if checked_count is not UNSET:
+            rows = self._select_probes(payload, alignment, checked_count, delta_id)
+            self._check_probes(payload, start_layers, rows, thread_count)
         clip = min(Q16_ONE, self._limits.clip_norm * Q16_ONE // max(norm, 1))
         # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
         growth = min(MAX_RATIO, clip * outward_product // max(self.base_squared_norm, 1))
@@ -85,9 +91,22 @@ class Gates(DeltaAligner):
             return GatedDelta(Verdict(refusal, measurements), layers)
         return GatedDelta(self._validate_delta(layers, measurements, delta_id, thread_count), layers)
 
-    def _check_probes(self, payload: Payload, start_layers: Layers, thread_count: int) -> None:
-        expected = self.embed_with_delta(self._probes, payload, start_layers, thread_count)
-        if mismatch_count := np.count_nonzero(expected != payload.probe_embeddings):
+    def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
+        """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret.
+
+        A forged embedding can escape only if it is as near to the base's as a true one, and so barely moves the
+        rotation.
+        """
+        errors = np.square(multiply_q24(payload.probe_embeddings, alignment.rotation) - self.base_embeddings).sum(
+            axis=1
+        )
+        largest, others = np.split(np.argsort(-errors, kind="stable"), [count // 3])
+        draws = np.frombuffer(derive_bytes("checked probes", self._seed, delta_id, length=8 * len(others)), "<u8")
+        return np.concatenate([largest, others[np.argsort(draws, kind="stable")[: count - len(largest)]]])
+
+    def _check_probes(self, payload: Payload, start_layers: Layers, rows: NDArray[np.intp], thread_count: int) -> None:
+        expected = self.embed_with_delta(self._probes[rows], payload, start_layers, thread_count)
+        if mismatch_count := np.count_nonzero(expected != payload.probe_embeddings[rows]):
             raise RefusalError(
                 Reason.PROBE_MISMATCH,
                 f"{mismatch_count} of {expected.size} probe embedding values differ from those of the submitted "

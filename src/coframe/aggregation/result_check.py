@@ -15,7 +15,6 @@ from coframe.aggregation.update import halve_update
 from coframe.aggregation.validation import draw_validation_sample, measure_network, measure_weights
 from coframe.alignment.procrustes import ROTATION_BITS, compute_mean_cosine, solve_procrustes
 from coframe.model.formats import ACTIVATION_BITS
-from coframe.model.layout import split_layers
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import FrameChange, Ratios, RoundMetrics
@@ -69,7 +68,8 @@ class ResultCheck:
         weights, update_norm = applied
         with borrow_network(self._model, thread_count) as network:
             network.load(weights)
-            embeddings, ratios = network.encode(self._assets.probes), measure_network(network, self._sample).ratios
+            embeddings = network.encode(self._assets.probes)
+            ratios = measure_network(network, self._sample, measures_shuffled=self._model.has_decoder).ratios
         squared_latents = int(np.square(embeddings, dtype=np.int64).sum())
         metrics = RoundMetrics(
             ratios=ratios,
@@ -105,7 +105,7 @@ class ResultCheck:
         return update, finished
 
     def _measure_ratios(self, weights: NDArray[np.int32]) -> Ratios:
-        return measure_weights(self._model, self._sample, split_layers(self._model, weights)).ratios
+        return measure_weights(self._model, self._sample, weights).ratios
 
     def _check_regression(self, ratios: Ratios) -> Refusal | None:
         best, limit = self._best_ratios, self._limits.regression_limit

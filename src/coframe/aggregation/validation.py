@@ -1,15 +1,23 @@
-"""Prediction error on public episodes, relative to the error of copying the last latent."""
+"""Prediction error on episodes, relative to the error of predicting no change.
+
+A model with a decoder g gets the feature ratio, whose target and divisor no weight can change:
+
+    sum |g(predicted z[h]) - g(z[0]) - (f[h] - f[0])|^2 / sum |f[h] - f[0]|^2
+
+A model without one, as in format version 1, gets the same ratio with its latents in place of the features.
+"""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
-from coframe.aggregation.networks import Layers, borrow_network
+from coframe.aggregation.networks import borrow_network
 from coframe.model.data import Episodes
-from coframe.model.layout import split_layers
-from coframe.model.network import Network
+from coframe.model.network import Network, Weights
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import Q16_ONE, Ratios
@@ -17,6 +25,7 @@ from coframe.protocol.model_config import ModelConfig
 
 HORIZON = 5
 MAX_RATIO = 1000 * Q16_ONE
+MIN_ACTION_GAP = 0.05  # Shuffled actions raise the ratio of a model that uses them by at least this.
 
 
 class ValidationSample(NamedTuple):
@@ -32,6 +41,16 @@ class ValidationSample(NamedTuple):
 class Scores(NamedTuple):
     ratios: Ratios
     latent_norm: int  # Q10, over the current frames. The ratios do not depend on the latent's scale.
+
+
+class HeldOutRatios(NamedTuple):
+    one_step: float
+    five_step: float
+    shuffled: float  # The 1-step ratio with the actions of other transitions.
+
+    @property
+    def ignores_actions(self) -> bool:
+        return self.shuffled - self.one_step < MIN_ACTION_GAP
 
 
 def draw_validation_sample(episodes: Episodes, seed: bytes, count: int, rollout_count: int) -> ValidationSample:
@@ -59,44 +78,71 @@ def draw_validation_sample(episodes: Episodes, seed: bytes, count: int, rollout_
     )
 
 
-def _compute_ratio(predicted: NDArray[np.int16], current: NDArray[np.int16], target: NDArray[np.int16]) -> int:
+def _compute_ratio(predicted_changes: NDArray[np.int32], changes: NDArray[np.int32]) -> int:
     error, copy_error = (
-        int(np.square(np.subtract(estimate, target, dtype=np.int64)).sum()) for estimate in (predicted, current)
+        int(np.einsum("ij,ij->", values, values, dtype=np.int64)) for values in (predicted_changes - changes, changes)
     )
     return min(error * Q16_ONE // copy_error, MAX_RATIO) if copy_error else MAX_RATIO
 
 
-def measure_network(network: Network, sample: ValidationSample) -> Scores:
-    count = len(sample.current_frames)
-    current, following, final = np.split(network.encode(np.concatenate(sample[:3])), [count, 2 * count])
+def _subtract_start(blocks: list[NDArray[np.int16]]) -> list[NDArray[np.int32]]:
+    """Return each later block minus the same rows of the first."""
+    return [np.subtract(block, blocks[0][: len(block)], dtype=np.int32) for block in blocks[1:]]
+
+
+def _map_blocks(
+    function: Callable[[NDArray[np.int16]], NDArray[np.int16]], blocks: list[NDArray[np.int16]]
+) -> list[NDArray[np.int16]]:
+    """Apply ``function`` in one call, which reads its weights once."""
+    return np.split(function(np.concatenate(blocks)), np.cumsum([len(block) for block in blocks[:-1]]))
+
+
+def measure_network(network: Network, sample: ValidationSample, measures_shuffled: bool = False) -> Scores:
+    targets = [sample.current_frames, sample.next_frames, sample.final_frames]
+    if network.model.has_decoder:
+        current = network.encode(sample.current_frames)
+    else:
+        targets = _map_blocks(network.encode, targets)
+        current = targets[0]
     predicted = network.predict(current, sample.first_actions)
-    rollout = predicted[: len(final)]
+    rollout = predicted[: len(sample.final_frames)]
     for actions in sample.later_actions:
         rollout = network.predict(rollout, actions)
+    estimates = [current, predicted, rollout]
+    if measures_shuffled:  # The transitions are independent draws, so a neighbor's action is a random one.
+        estimates.append(network.predict(current, np.roll(sample.first_actions, 1, axis=0)))
+    if network.model.has_decoder:
+        estimates = _map_blocks(network.decode, estimates)
+    (next_changes, final_changes), predicted_changes = _subtract_start(targets), _subtract_start(estimates)
     ratios = Ratios(
-        _compute_ratio(predicted, current, following), _compute_ratio(rollout, current[: len(final)], final)
+        _compute_ratio(predicted_changes[0], next_changes),
+        _compute_ratio(predicted_changes[1], final_changes),
+        _compute_ratio(predicted_changes[2], next_changes) if measures_shuffled else UNSET,
     )
     return Scores(ratios, math.isqrt(int(np.square(current, dtype=np.int64).sum())))
 
 
 def measure_weights(
-    model: ModelConfig,
-    sample: ValidationSample,
-    layers: Layers,
-    delta_layers: Layers | None = None,
-    delta_scale: int = Q16_ONE,
-    thread_count: int = 1,
+    model: ModelConfig, sample: ValidationSample, weights: Weights, measures_shuffled: bool = False
 ) -> Scores:
-    """Return the scores of the weights ``layers + delta_layers * delta_scale / 2**16``."""
-    with borrow_network(model, thread_count) as network:
-        network.load(layers, delta_layers, delta_scale)
-        return measure_network(network, sample)
+    with borrow_network(model) as network:
+        network.load(weights)
+        return measure_network(network, sample, measures_shuffled)
+
+
+def measure_held_out_ratios(
+    model: ModelConfig, weights: NDArray[np.int32], episodes: Episodes, sample_count: int = 4096
+) -> HeldOutRatios:
+    """Return the ratios on a fixed sample of all transitions of ``episodes``, and of all their 5-step windows."""
+    transitions = draw_validation_sample(episodes, b"held out transitions", sample_count, 1)
+    windows = draw_validation_sample(episodes, b"held out", sample_count // 2, sample_count // 2)
+    ratios = measure_weights(model, transitions, weights, measures_shuffled=True).ratios
+    five_step = measure_weights(model, windows, weights).ratios.five_step
+    return HeldOutRatios(ratios.one_step / Q16_ONE, five_step / Q16_ONE, (ratios.shuffled or 0) / Q16_ONE)
 
 
 def compute_held_out_ratios(
     model: ModelConfig, weights: NDArray[np.int32], episodes: Episodes, sample_count: int = 4096
 ) -> tuple[float, float]:
-    """Return the 1-step and 5-step ratios on a fixed sample of ``episodes``."""
-    sample = draw_validation_sample(episodes, b"held out", sample_count, sample_count)
-    ratios = measure_weights(model, sample, split_layers(model, weights)).ratios
-    return ratios.one_step / Q16_ONE, ratios.five_step / Q16_ONE
+    """Return the 1-step and 5-step ratios of ``measure_held_out_ratios``."""
+    return measure_held_out_ratios(model, weights, episodes, sample_count)[:2]

@@ -31,6 +31,13 @@ class IncreaseGate(Message, frozen=True):
     limit: SignedQ16 = MAX_INTEGER  # Above this, the delta is refused.
 
 
+class ReviewPolicy(Message, frozen=True):
+    """How a sealed round changes the sites' penalties. A penalty of 1.0 above ``free_penalty`` halves the weight."""
+
+    free_penalty: Count = Q16_ONE  # Q16. Absorbs the noise of single rounds.
+    max_penalty: Count = 7 * Q16_ONE  # Q16. 0 turns the penalties off.
+
+
 class GateConfig(Message, frozen=True):
     """Limits and the combining rule, fixed when the pool is calibrated. The defaults set no limit."""
 
@@ -56,6 +63,9 @@ class GateConfig(Message, frozen=True):
     update_bits: Annotated[int, msgspec.Meta(ge=2, le=16)] = 4  # Per weight of the blob that sites download.
     # False averages unaligned deltas. It gains nothing and exists as the control in plots; see journal/alignment.md.
     is_aligned: bool = True
+    # Version 2 adds the remaining fields.
+    checked_probe_count: SampleCount | UnsetType = UNSET  # Embeddings that are recomputed. UNSET means all.
+    review: ReviewPolicy | UnsetType = UNSET  # UNSET keeps no history: no penalties, and no remedy for a regression.
 
     def __post_init__(self) -> None:
         if self.min_validation_scale > self.max_validation_scale:
