@@ -21,7 +21,7 @@ FULL_PAYLOAD_SIZE = 80 << 20
 
 def find_worker(pool, module_name):
     children = psutil.Process(pool.cluster.get_process_id(0)).children()
-    return next(child for child in children if f"coframe.node.{module_name}" in child.cmdline())
+    return next(child for child in children if f"coframe.node.workers.{module_name}" in child.cmdline())
 
 
 @asynccontextmanager

@@ -42,7 +42,7 @@ from tests.audit.runs import Run
 from tests.release import vectors
 from tests.release.vectors import IDENTITY, KEY, MESSAGES, read_block, read_vector
 
-UNKNOWN_VERSION = "the format version is 2, expected 1"
+UNKNOWN_VERSION = "the format version is 3, expected at most 2"
 UNIX_TIME_S = 1_800_000_000
 
 NODE_SETTINGS = NodeSettings(node_index=0, nodes=(build_address("127.0.0.1", 7400),))
@@ -57,7 +57,7 @@ SITE_STATE = SiteState(last_committed_round=7, commitment_times_ms=(UNIX_TIME_S 
 
 def raise_version(data: bytes) -> bytes:
     """Return a later version of a JSON or TOML file, whose first field is one that version 1 lacks."""
-    changed = re.sub(rb'(version"?(?::| = ))1', rb"\g<1>2", data)
+    changed = re.sub(rb'(version"?(?::| = ))1', rb"\g<1>3", data)
     return b'{"added":0,' + changed[1:] if changed.startswith(b"{") else b"added = 0\n" + changed
 
 

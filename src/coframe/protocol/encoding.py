@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from coframe.protocol.errors import Reason, RefusalError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # The newest. Each record type lists the versions that it has.
 MAX_INTEGER = (1 << 53) - 1
 
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
@@ -55,16 +55,17 @@ def describe_decode_error(data: Bytes, error: Exception) -> str:
 
 
 def describe_unknown_version(value: object) -> str | None:
-    """Return an error message if ``value``, or a record inside it, has a ``version`` other than ``FORMAT_VERSION``."""
+    """Return an error message if ``value``, or a record inside it, has a ``version`` above ``FORMAT_VERSION``."""
     pending = [value]
     while pending:
         item = pending.pop()
         if isinstance(item, list):
             pending += item
         elif isinstance(item, dict):
-            if isinstance(version := item.get("version"), int) and version != FORMAT_VERSION:
+            if isinstance(version := item.get("version"), int) and version > FORMAT_VERSION:
                 return (
-                    f"the format version is {version}, expected {FORMAT_VERSION}; use the Coframe release that wrote it"
+                    f"the format version is {version}, expected at most {FORMAT_VERSION}; "
+                    "use the Coframe release that wrote it"
                 )
             pending += item.values()
     return None
