@@ -3,14 +3,20 @@
 from collections.abc import Iterable, Sequence
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, derive_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Measurements, RoundMetrics
+from coframe.protocol.hash_tree import HashTree
 from coframe.protocol.members import MemberName, Standing
 from coframe.protocol.signatures import Signed
 
 ZERO_DIGEST = "0" * 64
+
+RoundVersion = Literal[1, 2]
+"""The version of a round's configuration. A field that version 2 added is UNSET in version 1, and so not encoded."""
 
 
 class Revision(Message, frozen=True):
@@ -24,7 +30,7 @@ class Revision(Message, frozen=True):
     base_revision: Count  # The revision whose weights ``update`` applies to: the parent, except after a revert.
     weights: BlobRef  # Little-endian int32 master weights.
     update: BlobRef | None  # None in the genesis.
-    version: Literal[1] = 1
+    version: RoundVersion = 1
 
 
 class RoundRecord(Message, frozen=True):
@@ -35,7 +41,7 @@ class RoundRecord(Message, frozen=True):
     parent_revision: Count
     parent_hash: Digest
     base_revision: Count  # Sites train from these weights: the parent's, except after a revert.
-    base_weights: BlobRef
+    base_weights: BlobRef  # Converted to the model of ``config`` if the base revision has another model.
     best_revision: Count  # The result must not be much worse than this revision.
     best_weights: BlobRef
     config: BlobRef
@@ -43,7 +49,8 @@ class RoundRecord(Message, frozen=True):
     quorum: PositiveCount
     deadline_ms: PositiveCount
     secret_hash: Digest  # hash_round_secret
-    version: Literal[1] = 1
+    version: RoundVersion = 1
+    node_urls: tuple[str, ...] | UnsetType = UNSET  # The pool's API addresses when the round opened.
 
 
 class Commitment(Message, frozen=True):
@@ -90,6 +97,24 @@ class Submission(Message, frozen=True):
     verdict: Verdict
     decided_at_ms: Count  # Unix time on the deciding node; for diagnosis only.
 
+    @property
+    def participant(self) -> str:
+        return self.commitment.message.participant
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.verdict.refusal is None
+
+    def list_blobs(self) -> list[BlobRef]:
+        return [self.commitment.message.payload, *self.answers]
+
+
+class RefusedAttempt(Message, frozen=True):
+    """A site's request that was refused before a receipt. Replay cannot recompute it."""
+
+    participant: MemberName
+    refusal: Refusal
+
 
 class RoundReport(Message, frozen=True):
     """Everything that is needed, beside the blobs that it names, to recheck a round."""
@@ -102,16 +127,25 @@ class RoundReport(Message, frozen=True):
     metrics: RoundMetrics | None  # None if nothing was combined.
     best_revision: Count  # For the next round's record.
     standings: dict[MemberName, Standing]
-    version: Literal[1] = 1
+    version: RoundVersion = 1
+    refused_attempts: tuple[RefusedAttempt, ...] | UnsetType = UNSET  # Sorted by participant.
 
     def list_blobs(self) -> list[BlobRef]:
         """Return every blob that this report names directly."""
         blobs = [self.record.config, self.record.roster, self.record.base_weights, self.record.best_weights]
         for submission in self.submissions:
-            blobs += [submission.commitment.message.payload, *submission.answers]
+            blobs += submission.list_blobs()
         if self.revision is not None and self.revision.update is not None:
             blobs += [self.revision.weights, self.revision.update]
         return list(dict.fromkeys(blobs))
+
+
+class ReportSummary(Message, frozen=True):
+    """What a site needs to verify a ``ReportProof`` without the report."""
+
+    submissions_root: Digest  # Of the ``HashTree`` over ``hash_message`` of each of the report's submissions.
+    submission_count: Count
+    accepted_count: Count
 
 
 class RoundResult(Message, frozen=True):
@@ -122,16 +156,35 @@ class RoundResult(Message, frozen=True):
     head_revision: Count  # The newest revision after this round.
     head_hash: Digest
     skip: Refusal | None
-    version: Literal[1] = 1
+    version: RoundVersion = 1
+    summary: ReportSummary | UnsetType = UNSET
 
 
 def hash_round_secret(secret: str) -> str:
     return derive_bytes("round secret", bytes.fromhex(secret)).hex()
 
 
-def hash_accepted_commitments(commitments: Iterable[Commitment]) -> str:
-    commitment_hashes = sorted(bytes.fromhex(hash_message(commitment)) for commitment in commitments)
-    return derive_bytes("accepted commitments", *commitment_hashes).hex()
+def hash_accepted_commitments(commitments: Iterable[Commitment], version: RoundVersion = 1) -> str:
+    """Return ``Revision.accepted_hash``. From version 2 it is a Merkle root, so one commitment has a short proof."""
+    commitment_hashes = sorted(map(hash_message, commitments))
+    if version == 1:
+        return derive_bytes("accepted commitments", *map(bytes.fromhex, commitment_hashes)).hex()
+    return HashTree(commitment_hashes).root
+
+
+def build_revision(record: RoundRecord, accepted: Iterable[Submission], update: BlobRef, weights: BlobRef) -> Revision:
+    """Return the header that the round of ``record`` publishes."""
+    return Revision(
+        number=record.parent_revision + 1,
+        parent_hash=record.parent_hash,
+        round_number=record.round_number,
+        config=record.config,
+        accepted_hash=hash_accepted_commitments((entry.commitment.message for entry in accepted), record.version),
+        base_revision=record.base_revision,
+        weights=weights,
+        update=update,
+        version=record.version,
+    )
 
 
 def derive_trace_context(record: RoundRecord, participant: str) -> bytes:
