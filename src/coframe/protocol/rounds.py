@@ -4,11 +4,12 @@ from collections.abc import Iterable, Sequence
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, derive_bytes, hash_message
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import Measurements, RoundMetrics
+from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
 from coframe.protocol.hash_tree import HashTree
 from coframe.protocol.members import MemberName, Standing
 from coframe.protocol.signatures import Signed
@@ -51,6 +52,10 @@ class RoundRecord(Message, frozen=True):
     secret_hash: Digest  # hash_round_secret
     version: RoundVersion = 1
     node_urls: tuple[str, ...] | UnsetType = UNSET  # The pool's API addresses when the round opened.
+    history: GateHistory | UnsetType = UNSET
+
+    def get_history(self) -> GateHistory:
+        return GateHistory() if self.history is UNSET else self.history
 
 
 class Commitment(Message, frozen=True):
@@ -87,6 +92,10 @@ class Refusal(Message, frozen=True):
 class Verdict(Message, frozen=True):
     refusal: Refusal | None  # None if the delta is accepted.
     measurements: Measurements | None = None  # None if the delta was refused before it was aligned.
+    sketch: Sketch | UnsetType = UNSET  # As confidential as the delta: never in a report or an API reply.
+
+    def without_sketch(self) -> "Verdict":
+        return replace(self, sketch=UNSET)
 
 
 class Submission(Message, frozen=True):
@@ -129,6 +138,10 @@ class RoundReport(Message, frozen=True):
     standings: dict[MemberName, Standing]
     version: RoundVersion = 1
     refused_attempts: tuple[RefusedAttempt, ...] | UnsetType = UNSET  # Sorted by participant.
+    review: RoundReview | UnsetType = UNSET
+
+    def get_next_history(self) -> GateHistory:
+        return GateHistory() if self.review is UNSET else self.review.history
 
     def list_blobs(self) -> list[BlobRef]:
         """Return every blob that this report names directly."""
@@ -158,6 +171,10 @@ class RoundResult(Message, frozen=True):
     skip: Refusal | None
     version: RoundVersion = 1
     summary: ReportSummary | UnsetType = UNSET
+
+
+def select_accepted(submissions: Iterable[Submission]) -> list[Submission]:
+    return [submission for submission in submissions if submission.is_accepted]
 
 
 def hash_round_secret(secret: str) -> str:
