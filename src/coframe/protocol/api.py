@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.members import MemberName
@@ -70,3 +72,4 @@ class PoolSettings(Message, frozen=True):
     last_round: Count | None = None  # No later round opens; None sets no limit.
     revert_to: Count | None = None  # Rounds start from this revision's weights until one publishes.
     version: Literal[1] = 1
+    generation: Count | UnsetType = UNSET  # The ledger increments it on every write.

@@ -123,6 +123,7 @@ class RefusedAttempt(Message, frozen=True):
 
     participant: MemberName
     refusal: Refusal
+    round_number: Count  # The round that the request named. A late request is listed in the next round's report.
 
 
 class RoundReport(Message, frozen=True):
