@@ -28,3 +28,6 @@ class AuditPolicy(Message, frozen=True):
     # For each group of tensors. A check proves every elementwise operation on one unit's whole columns.
     uniform_circuit_count: CheckCount = 76
     weighted_circuit_count: CheckCount = 8
+
+
+VERSION_1_AUDIT_POLICY = AuditPolicy()
