@@ -40,7 +40,8 @@ REVISION_HASHES = {
 @pytest.fixture(params=REVISION_HASHES)
 def stored_state(request, tmp_path):
     with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added the filters.
+        archive.extractall(tmp_path)
     return tmp_path, REVISION_HASHES[request.param]
 
 
