@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from coframe.protocol.api import Phase
 from coframe.protocol.encoding import Count, Message
@@ -28,6 +28,11 @@ class MaintenanceStatus(Message, frozen=True):
     unarchived_bytes: Count
     last_error: str | None  # Of a round that is still pending.
     version: Literal[1] = 1
+    generation: Count | UnsetType = UNSET  # Of the node set that was checked; absent for the first.
+
+    @property
+    def node_generation(self) -> int:
+        return self.generation or 0
 
 
 class NodeHealth(Message, frozen=True):

@@ -7,6 +7,7 @@ from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.storage.blobs import Redundancy, store_local_blob
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
+from coframe.storage.blobs.messages import Ping
 from coframe.storage.blobs.peers import FAILURE_TICK_COUNT, TICK_S
 from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
 
@@ -161,7 +162,7 @@ async def test_peer_whose_connections_open_slowly_becomes_usable(start_cluster, 
         return await create_connection(*arguments, **options)
 
     monkeypatch.setattr(loop, "create_connection", create_connection_slowly)
-    assert list(await cluster.stores[0].get_statuses()) == [0]
+    assert list(await cluster.stores[0].peers.query_nodes(Ping())) == [0]
     await wait_until(lambda: 1 in cluster.stores[0].peers.list_live_nodes())
     blob, data = create_blob(LARGE_SIZE)
     await cluster.stores[0].put(blob, data)

@@ -67,7 +67,7 @@ class Channel:
     async def _read_replies(self, network: PeerNetwork, node_index: int) -> None:
         try:
             _, self._connection = await asyncio.get_running_loop().create_connection(
-                Connection, *network.addresses[node_index], ssl=network.client_ssl_context
+                Connection, *network.all_addresses[node_index], ssl=network.client_ssl_context
             )
             self._connection.write_frame(0, Hello(network.token, node_index, network.node_index))
             for request_id in list(self._unsent_frames):

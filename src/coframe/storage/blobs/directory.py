@@ -3,6 +3,7 @@
 All methods block. Any number of threads and processes may call them at once.
 """
 
+import fcntl
 import os
 import re
 import secrets
@@ -115,10 +116,21 @@ class PieceDirectory:
     def discard_partial_piece(self, piece: Piece, transfer_id: str) -> None:
         self._get_partial_path(piece, transfer_id).unlink(missing_ok=True)
 
-    def discard_partial_pieces(self) -> None:
-        """Fail every unfinished transfer. After a power loss, its file may lack chunks that were acknowledged."""
-        for name in list_names(self.partial_directory):
-            (self.partial_directory / name).unlink(missing_ok=True)
+    @contextmanager
+    def register_process(self) -> Iterator[None]:
+        """Mark the directory as in use. If no other process uses it, first fail every unfinished transfer.
+
+        Only then can the machine have lost power, after which a partial piece may lack acknowledged chunks.
+        """
+        with open_descriptor(self.partial_directory, os.O_RDONLY) as usage_lock:
+            with open_descriptor(self.path, os.O_RDONLY) as start_lock:
+                fcntl.flock(start_lock, fcntl.LOCK_EX)
+                with suppress(BlockingIOError):
+                    fcntl.flock(usage_lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    for name in list_names(self.partial_directory):
+                        (self.partial_directory / name).unlink(missing_ok=True)
+                fcntl.flock(usage_lock, fcntl.LOCK_SH)
+            yield
 
     def collect_partial_pieces(self, last_ended_round: int) -> None:
         """Delete the partial pieces whose senders died: those of ended rounds that nothing has written to lately."""

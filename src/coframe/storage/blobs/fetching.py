@@ -24,7 +24,7 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     # The second pass makes the holders check their pieces, and finds pieces that repair has recoded meanwhile.
     for verify in (False, True):
         holders: defaultdict[Piece, list[int]] = defaultdict(list)
-        replies = await peers.query_nodes(FindPieces(blob, verify))
+        replies = await peers.query_nodes(FindPieces(blob, verify), peers.readable_nodes)
         for node_index, reply in replies.items():
             for piece in reply.pieces:
                 holders[piece].append(node_index)
@@ -33,7 +33,7 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
                 data = await _Download(peers, piece, holders[piece]).read_blob()
                 if await run_compute_task(hash_bytes, data) == blob.digest:
                     return data
-    if len(replies) == peers.node_count and not holders:
+    if len(replies) == len(peers.readable_nodes) and not holders:
         raise RefusalError(Reason.NOT_FOUND, f"no node has the {blob.kind} blob {blob.digest}")
     raise UnavailableError(
         f"cannot rebuild the {blob.kind} blob {blob.digest}: {len(replies)} of {peers.node_count} nodes answered, "

@@ -27,27 +27,26 @@ _COMPUTE_THREADS = ThreadPoolExecutor(8, "blob-compute")
 
 
 async def run_disk_task(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
-    """Run a function that waits for the disk. An ``OSError`` becomes a retryable refusal."""
-    with _convert_os_errors():
-        return await asyncio.get_running_loop().run_in_executor(_DISK_THREADS, function, *arguments)
+    """Run a function that waits for the disk."""
+    return await _run_in_executor(_DISK_THREADS, function, *arguments)
 
 
 async def run_bulk_write(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
-    """Run a function that writes a chunk, without an fsync. An ``OSError`` becomes a retryable refusal."""
-    with _convert_os_errors():
-        return await asyncio.get_running_loop().run_in_executor(_BULK_WRITE_THREADS, function, *arguments)
+    """Run a function that writes a chunk, without an fsync."""
+    return await _run_in_executor(_BULK_WRITE_THREADS, function, *arguments)
 
 
 async def run_compute_task(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
-    """Run a function that works on memory or on the page cache. An ``OSError`` becomes a retryable refusal."""
-    with _convert_os_errors():
-        return await asyncio.get_running_loop().run_in_executor(_COMPUTE_THREADS, function, *arguments)
+    """Run a function that works on memory or on the page cache."""
+    return await _run_in_executor(_COMPUTE_THREADS, function, *arguments)
 
 
-@contextmanager
-def _convert_os_errors() -> Iterator[None]:
+async def _run_in_executor(
+    executor: ThreadPoolExecutor, function: Callable[[*Arguments], Result], *arguments: *Arguments
+) -> Result:
+    """An ``OSError`` becomes a retryable refusal."""
     try:
-        yield
+        return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)
     except OSError as error:
         if error.errno in STORAGE_FULL_ERRORS:
             raise RefusalError(Reason.STORAGE_FULL, f"the node's disk refused a write: {error.strerror}") from error

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 import structlog
+from msgspec import UNSET
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError
@@ -92,6 +93,7 @@ class Maintenance:
             stored_bytes=sum(self._stored_bytes.values()),
             unarchived_bytes=sum(check.unarchived_bytes for check in checks),
             last_error=next((check.error for check in checks if check.error), None),
+            generation=self._store.peers.generation or UNSET,
         )
         with suppress(RefusalError):  # A full disk must not stop the work that frees it.
             await run_disk_task(write_maintenance_status, self._directory.path, status)

@@ -70,7 +70,10 @@ class FindPieces(Message, frozen=True, tag=True):
 
 
 class ListPieces(Message, frozen=True, tag=True):
+    """A node with another ``generation`` refuses, because it may delete the pieces that this node set relies on."""
+
     round_number: Count
+    generation: Count = 0
 
 
 class ReadChunk(Message, frozen=True, tag=True):

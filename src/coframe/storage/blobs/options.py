@@ -56,3 +56,10 @@ class PeerNetwork:
     listen_host: str | None = None  # None for the host of this node's own address.
     server_ssl_context: SSLContext | None = None
     client_ssl_context: SSLContext | None = None
+    generation: int = 0  # Of the pool's node set.
+    # Nodes that are being removed, whose indices follow those of ``addresses``. They are read, and never written.
+    draining_addresses: tuple[tuple[str, int], ...] = ()
+
+    @property
+    def all_addresses(self) -> tuple[tuple[str, int], ...]:
+        return self.addresses + self.draining_addresses

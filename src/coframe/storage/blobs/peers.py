@@ -5,7 +5,7 @@ Detection affects only speed and the choice of holders. The storage invariant re
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 import structlog
@@ -40,7 +40,7 @@ class Peer:
         self._network = network
         self._node_index = node_index
         self._channels: dict[int, Channel] = {}
-        self._bulk_indices = range(1, 1 + max(1, BULK_CHANNEL_COUNT // (len(network.addresses) - 1)))
+        self._bulk_indices = range(1, 1 + max(1, BULK_CHANNEL_COUNT // (len(network.all_addresses) - 1)))
         self._silent_tick_count = 0
         self._monitor: asyncio.Task[None] | None = None
 
@@ -134,10 +134,12 @@ class PeerGroup:
         self.fault_tolerance = get_fault_tolerance(self.node_count)
         self._directory = directory
         self._uses_tls = network.client_ssl_context is not None
-        self._peers = {index: Peer(network, index) for index in range(self.node_count) if index != self.node_index}
+        self.generation = network.generation
+        self.readable_nodes = range(len(network.all_addresses))  # The serving nodes, then the draining ones.
+        self._peers = {index: Peer(network, index) for index in self.readable_nodes if index != self.node_index}
 
     def list_live_nodes(self) -> list[int]:
-        return [self.node_index, *(index for index, peer in self._peers.items() if peer.is_live)]
+        return [index for index in range(self.node_count) if index == self.node_index or self._peers[index].is_live]
 
     def record_request(self, sender_index: int) -> None:
         if sender_index in self._peers:
@@ -163,30 +165,39 @@ class PeerGroup:
             raise RefusalError(reply.refusal.reason, f"node {node_index}: {reply.refusal.message}")
         return reply, reply_body
 
-    async def query_nodes(self, request: Request, node_indices: Iterable[int] | None = None) -> dict[int, Reply]:
-        """Return the replies of those nodes that answer, by default out of all nodes."""
-        replies = {}
+    async def query_nodes(
+        self,
+        request: Request,
+        node_indices: Iterable[int] | None = None,
+        is_sufficient: Callable[[dict[int, Reply]], bool] = lambda _: False,
+        timeout_s: float = REQUEST_TIMEOUT_S,
+    ) -> dict[int, Reply]:
+        """Return the replies, by default out of all serving nodes, as soon as they are sufficient or complete."""
+        replies: dict[int, Reply] = {}
 
         async def query_node(node_index: int) -> None:
             with suppress(RefusalError):
                 replies[node_index], _ = await self.send_request(node_index, request)
 
-        await asyncio.gather(*map(query_node, range(self.node_count) if node_indices is None else node_indices))
+        indices = range(self.node_count) if node_indices is None else node_indices
+        queries = {asyncio.create_task(query_node(index)) for index in indices}
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    while queries and not is_sufficient(replies):
+                        _, queries = await asyncio.wait(queries, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for query in queries:
+                query.cancel()
         return replies
 
     async def ping_majority(self) -> bool:
         """Return whether a majority of the nodes, this one included, answers a ping. It waits for no further node."""
-        pings = [asyncio.create_task(self.query_nodes(Ping(), [index])) for index in range(self.node_count)]
-        reply_count = 0
-        try:
-            for ping in asyncio.as_completed(pings):
-                reply_count += len(await ping)
-                if reply_count > self.fault_tolerance:
-                    return True
-            return False
-        finally:
-            for task in pings:
-                task.cancel()
+
+        def is_majority(replies: dict[int, Reply]) -> bool:
+            return len(replies) > self.fault_tolerance
+
+        return is_majority(await self.query_nodes(Ping(), is_sufficient=is_majority))
 
     async def close(self) -> None:
         for peer in self._peers.values():

@@ -34,25 +34,36 @@ class RoundCheck:
 
 
 class Inventory:
-    """The pieces that the reachable nodes hold of one round."""
+    """The pieces that the reachable nodes, draining ones included, hold of one round."""
 
-    def __init__(self, pieces_by_node: dict[int, tuple[Piece, ...]], node_count: int) -> None:
-        self.is_complete = len(pieces_by_node) == node_count
+    def __init__(self, pieces_by_node: dict[int, tuple[Piece, ...]], node_count: int, readable_count: int) -> None:
+        # A majority of the former node set can rebuild every blob that it acknowledged.
+        has_majority = len(pieces_by_node) > get_fault_tolerance(readable_count)
+        self.is_complete = has_majority and all(index in pieces_by_node for index in range(node_count))
         self.holdings: defaultdict[BlobRef, dict[int, set[int]]] = defaultdict(dict)
         for node_index, pieces in pieces_by_node.items():
             for piece in pieces:
                 self.holdings[piece.blob].setdefault(node_index, set()).add(piece.data_shard_count)
 
 
-def choose_repair_code(holdings: Holdings, node_index: int, node_count: int) -> int | None:
+def select_serving_holdings(holdings: Holdings, node_count: int) -> Holdings:
+    return {node_index: codes for node_index, codes in holdings.items() if node_index < node_count}
+
+
+def choose_repair_code(holdings: Holdings, node_index: int, node_count: int, at_rest_code: int) -> int | None:
     """Return the code of the smallest piece with which the node raises a redundancy that is too low, if any."""
-    tolerated_count = count_tolerated_losses(holdings)
-    if not 0 <= tolerated_count < get_fault_tolerance(node_count):
+    serving, fault_tolerance = select_serving_holdings(holdings, node_count), get_fault_tolerance(node_count)
+    tolerated_count, own_codes = count_tolerated_losses(serving), holdings.get(node_index, ())
+    if count_tolerated_losses(holdings) < 0 or tolerated_count >= fault_tolerance:
         return None
-    for code in sorted({code for codes in holdings.values() for code in codes}, reverse=True):
-        if count_tolerated_losses({**holdings, node_index: {*holdings.get(node_index, ()), code}}) > tolerated_count:
+    codes = {code for codes in serving.values() for code in codes}
+    usable_codes = {code for code in codes if code <= node_count - fault_tolerance}
+    for code in sorted(usable_codes, reverse=True):
+        if count_tolerated_losses({**serving, node_index: {*own_codes, code}}) > tolerated_count:
             return code
-    return None
+    # After the pool has shrunk, the nodes start a new code, whose first pieces raise nothing.
+    is_from_larger_pool = codes != usable_codes or len(serving) < len(holdings)
+    return at_rest_code if is_from_larger_pool and not {at_rest_code, FULL_COPY} & set(own_codes) else None
 
 
 class Repairer:
@@ -64,8 +75,10 @@ class Repairer:
         self._node_count = store.peers.node_count
 
     async def fetch_inventory(self, round_number: int) -> Inventory:
-        replies = await self._store.peers.query_nodes(ListPieces(round_number))
-        return Inventory({node_index: reply.pieces for node_index, reply in replies.items()}, self._node_count)
+        peers = self._store.peers
+        replies = await peers.query_nodes(ListPieces(round_number, peers.generation), peers.readable_nodes)
+        pieces_by_node = {node_index: reply.pieces for node_index, reply in replies.items()}
+        return Inventory(pieces_by_node, self._node_count, len(peers.readable_nodes))
 
     async def repair_blobs(
         self, blobs: Iterable[BlobRef], inventory: Inventory, may_have_lost_pieces: bool, check: RoundCheck
@@ -80,11 +93,12 @@ class Repairer:
             if blob.kind is not BlobKind.SUBMISSION and blob.round_number == 0 and self._node_index not in holdings:
                 code = FULL_COPY if holdings else None  # Every node needs the configuration and the assets.
             elif inventory.is_complete or may_have_lost_pieces:
-                code = choose_repair_code(holdings, self._node_index, self._node_count)
+                at_rest_code = self._store.get_at_rest_piece(blob).data_shard_count
+                code = choose_repair_code(holdings, self._node_index, self._node_count, at_rest_code)
             if code is not None and await self._add_piece(Piece(blob, code), holdings, check):
                 self.repaired_count += 1
-            tolerated_count = count_tolerated_losses(holdings)
-            if tolerated_count < 0 and inventory.is_complete:
+            tolerated_count = count_tolerated_losses(select_serving_holdings(holdings, self._node_count))
+            if count_tolerated_losses(holdings) < 0 and inventory.is_complete:
                 check.lost_count += 1
             elif tolerated_count < self._store.peers.fault_tolerance:
                 check.missing_count += 1
@@ -93,7 +107,7 @@ class Repairer:
         """Replace full copies and degraded writes with one shard a node. The round must have ended."""
         for blob in blobs:
             holdings, piece = inventory.holdings[blob], self._store.get_at_rest_piece(blob)
-            if piece.is_full_copy or count_tolerated_losses(holdings) < 0:
+            if (piece.is_full_copy and self._node_count > 1) or count_tolerated_losses(holdings) < 0:
                 continue
             code = piece.data_shard_count
             if code not in holdings.get(self._node_index, ()) and not await self._add_piece(piece, holdings, check):

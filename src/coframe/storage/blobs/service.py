@@ -104,8 +104,7 @@ async def serve_peer_port(
         tasks[task] = connection
         task.add_done_callback(tasks.pop)
 
-    await run_disk_task(directory.discard_partial_pieces)
-    host, port = network.addresses[network.node_index]
+    host, port = network.all_addresses[network.node_index]
     server = await asyncio.get_running_loop().create_server(
         lambda: Connection(start_connection),
         network.listen_host or host,
@@ -130,7 +129,11 @@ async def _serve_connection(
 
     async def answer_request(request_id: int, request: Request, body: memoryview) -> None:
         with suppress(OSError):
-            connection.write_frame(request_id, *await handle_request(directory, request, body))
+            if isinstance(request, messages.ListPieces) and request.generation != network.generation:
+                message = f"the node set has generation {network.generation}, expected {request.generation}"
+                connection.write_frame(request_id, Reply(refusal=Refusal(Reason.UNAVAILABLE, message)))
+            else:
+                connection.write_frame(request_id, *await handle_request(directory, request, body))
 
     try:
         with suppress(OSError):

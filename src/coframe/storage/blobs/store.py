@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from contextlib import AbstractAsyncContextManager, suppress
+from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Self
@@ -16,13 +16,15 @@ from coframe.storage.blobs.fetching import fetch_blob
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.ingest import BodyReader, UploadReceiver
 from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Piece
-from coframe.storage.blobs.messages import GetStatus, StorageStatus
+from coframe.storage.blobs.messages import GetStatus, Reply
 from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOptions
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.service import serve_peer_port
 from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.blobs.working_copies import WorkingCopies
+
+CAPACITY_TIMEOUT_S = 2.0
 
 
 def store_local_blob(blobs_directory: Path, blob: BlobRef, data: Bytes) -> None:
@@ -44,14 +46,17 @@ class BlobStore:
         self._replicator = Replicator(self.peers)
         self._receiver = UploadReceiver(self._replicator)
         self._path_tasks: dict[BlobRef, asyncio.Task[Path]] = {}
+        self._registration = ExitStack()
 
     async def __aenter__(self) -> Self:
+        await run_disk_task(self._registration.enter_context, self.directory.register_process())
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await asyncio.gather(*self._path_tasks.values(), return_exceptions=True)
         await self._replicator.close()
         await self.peers.close()
+        self._registration.close()
 
     def serve_peers(self) -> AbstractAsyncContextManager[None]:
         return serve_peer_port(self.directory, self._network, self.peers.record_request)
@@ -117,20 +122,23 @@ class BlobStore:
         with suppress(RefusalError):
             await run_compute_task(self.working_copies.release, blob)
 
-    async def get_statuses(self) -> dict[int, StorageStatus]:
-        """Return the status of each reachable node."""
-        replies = await self.peers.query_nodes(GetStatus())
-        return {node_index: reply.status for node_index, reply in replies.items() if reply.status is not None}
-
     async def has_capacity(self, byte_count: int) -> bool:
         """Return whether the reachable nodes can store ``byte_count`` bytes of submissions outside their reserves."""
-        available = sorted((status.available_bytes for status in (await self.get_statuses()).values()), reverse=True)
         fault_tolerance = self.peers.fault_tolerance
-        for node_count in range(len(available), fault_tolerance, -1):
-            data_shard_count = node_count - fault_tolerance if self.options.redundancy is Redundancy.CODED else 1
-            stored_bytes = byte_count * (data_shard_count + fault_tolerance) // data_shard_count
-            if available[node_count - 1] * node_count >= stored_bytes:
-                return True
+
+        def is_sufficient(replies: dict[int, Reply]) -> bool:
+            available = sorted(
+                (reply.status.available_bytes for reply in replies.values() if reply.status), reverse=True
+            )
+            for node_count in range(len(available), fault_tolerance, -1):
+                data_shard_count = node_count - fault_tolerance if self.options.redundancy is Redundancy.CODED else 1
+                stored_bytes = byte_count * (data_shard_count + fault_tolerance) // data_shard_count
+                if available[node_count - 1] * node_count >= stored_bytes:
+                    return True
+            return False
+
+        if is_sufficient(await self.peers.query_nodes(GetStatus(), None, is_sufficient, CAPACITY_TIMEOUT_S)):
+            return True
         with suppress(RefusalError):
             await run_compute_task(self.directory.space.request_space)
         return False
