@@ -18,7 +18,7 @@ from coframe.aggregation.partial_sum import Contribution, PartialSum, Stripe, ad
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import VERSION_1_AUDIT_POLICY
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
@@ -46,7 +46,7 @@ UNKNOWN_VERSION = "the format version is 3, expected at most 2"
 UNIX_TIME_S = 1_800_000_000
 
 NODE_SETTINGS = NodeSettings(node_index=0, nodes=(build_address("127.0.0.1", 7400),))
-TRACE_MANIFEST = TraceManifest(vectors.MODEL, Recipe(8), AuditPolicy(), "11" * 32, "22" * 32, False)
+TRACE_MANIFEST = TraceManifest(vectors.MODEL, Recipe(8), VERSION_1_AUDIT_POLICY, "11" * 32, "22" * 32, False)
 HISTORY_ENTRY = HistoryEntry(
     1, UNIX_TIME_S * 1000, None, vectors.SKIP, KEY.sign_message(vectors.RECEIPT), vectors.VERDICT
 )
@@ -271,7 +271,7 @@ def test_simulation_summary(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("has_step_records", [False, True])
 def test_trace_arrays(tmp_path: Path, has_step_records: bool) -> None:
-    assert Run(tmp_path, has_step_records=has_step_records).trained
+    assert Run(tmp_path, policy=VERSION_1_AUDIT_POLICY, has_step_records=has_step_records).trained
     expected = dict(line.split() for line in read_block("audit", "trace arrays").decode().splitlines())
     actual = {path.name: hash_bytes(path.read_bytes()) for path in tmp_path.glob("*.bin")}
     assert actual.items() <= expected.items()

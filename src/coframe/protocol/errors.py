@@ -39,10 +39,13 @@ class Reason(StrEnum):
     PROBE_MISMATCH = "probe_mismatch"
     RESIDUAL_LIMIT = "residual_limit"
     VALIDATION_LIMIT = "validation_limit"
+    ROUND_TIMEOUT = "round_timeout"  # The round's time ran out while the coordinator owed the site time.
+    EVALUATION_FAILED = "evaluation_failed"  # The evaluation raised an error on the nodes.
 
     # Skipped rounds.
     BELOW_QUORUM = "below_quorum"
     REGRESSION = "regression"
+    ROUND_ABORTED = "round_aborted"  # By an administrator. Also the verdict of each undecided delta.
     ROUND_LOST = "round_lost"  # The round ran after the backup that the pool was restored from.
 
     @property

@@ -60,7 +60,7 @@ _SETUP_COMMANDS = (
         Option(["--quorum"], type=int, help="The fewest accepted deltas in a revision (3)."),
         Option(["--local-steps"], type=int, help="Training steps of a site in each round (500)."),
         Option(["--interval-s"], type=float, help="Seconds between openings (900); 0 for no pause."),
-        Option(["--deadline-s"], type=float, help="Seconds that a round stays open (720)."),
+        Option(["--deadline-s"], type=float, help="Seconds that a round stays open (600)."),
         Option(["--tls/--no-tls"], default=None, help="Encrypt the API and the replication (the default)."),
         Option(["--seed"], type=int, help="Seeds the genesis weights and the calibration."),
         *LOG_OPTIONS,
@@ -200,6 +200,9 @@ _ROUND_COMMANDS = (
         "pool.settings:pause_pool",
         "Open no further round. A round that is open now ends as usual.",
         _CREDENTIALS_OPTION,
+    ),
+    LazyCommand(
+        "abort", "pool.settings:abort_round", "End the current round now, without a revision.", _CREDENTIALS_OPTION
     ),
     LazyCommand("resume", "pool.settings:resume_pool", "Open rounds again after `pause`.", _CREDENTIALS_OPTION),
 )
