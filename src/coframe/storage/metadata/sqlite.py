@@ -34,7 +34,7 @@ T = TypeVar("T")
 def create_database(path: Path) -> None:
     """Create an empty database, unless ``path`` already is one."""
     path.touch(PRIVATE_FILE_MODE)
-    connection = sqlite3.connect(path, BUSY_TIMEOUT_S, isolation_level=None)
+    connection = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
     try:
         connection.executescript(_SCHEMA)
     finally:
@@ -50,7 +50,7 @@ class _Connection:
         try:
             uri = f"{path.absolute().as_uri()}?mode=rw"
             self._connection = sqlite3.connect(
-                uri, BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False, uri=True
+                uri, timeout=BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False, uri=True
             )
             self._connection.execute("PRAGMA synchronous = FULL")
             (version,) = self._connection.execute("PRAGMA user_version").fetchone()
