@@ -14,12 +14,12 @@ DeltaAccess = Literal["restricted", "open"]
 
 
 class RoundPolicy(Message, frozen=True):
-    """When rounds open and close."""
+    """When rounds open and close. ``compute_round_budget`` shortens what does not fit the interval."""
 
     quorum: PositiveCount
     interval_ms: Count = 900_000  # 0 opens each round as soon as the previous one has ended.
-    deadline_ms: PositiveCount = 720_000
-    extension_ms: Count = 120_000
+    deadline_ms: PositiveCount = 600_000
+    extension_ms: Count = 60_000
     challenge_timeout_ms: PositiveCount = 60_000
 
 
