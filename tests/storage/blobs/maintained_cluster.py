@@ -40,7 +40,7 @@ class MaintainedCluster:
         return self._maintenances[node]
 
     async def run_passes(self) -> list[MaintenanceStatus]:
-        return await asyncio.gather(*(self.get_maintenance(node).run_pass() for node in self.cluster.stores))
+        return await asyncio.gather(*(self.get_maintenance(node).run_pass() for node in range(self.cluster.node_count)))
 
     async def run_until_idle(self) -> list[MaintenanceStatus]:
         async with asyncio.timeout(60):

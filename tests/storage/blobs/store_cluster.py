@@ -72,6 +72,8 @@ class StoreCluster:
         self.directory = directory
         self.node_count = node_count
         self.options = options
+        self._readable_count = node_count
+        self._generation = 0
         self.stores: dict[int, BlobStore] = {}
         self._stacks: dict[int, AsyncExitStack] = {}
         # Bound but not listening: the ports stay reserved, and refuse connections while their node is stopped.
@@ -84,7 +86,23 @@ class StoreCluster:
         self.addresses = tuple(reservation.getsockname() for reservation in self._sockets)
 
     def create_store(self, node: int) -> BlobStore:
-        return BlobStore(self.directory / str(node), PeerNetwork(node, self.addresses, TOKEN), self.options)
+        network = PeerNetwork(
+            node,
+            self.addresses[: self.node_count],
+            TOKEN,
+            generation=self._generation,
+            draining_addresses=self.addresses[self.node_count : self._readable_count],
+        )
+        return BlobStore(self.directory / str(node), network, self.options)
+
+    async def resize(self, node_count: int, readable_count: int) -> None:
+        """Restart with ``node_count`` serving nodes. Those up to ``readable_count`` are draining."""
+        for node in list(self._stacks):
+            await self.stop_node(node)
+        self.stores.clear()
+        self.node_count, self._readable_count, self._generation = node_count, readable_count, self._generation + 1
+        for node in range(readable_count):
+            await self.start_node(node)
 
     async def start_node(self, node: int) -> None:
         stack = self._stacks[node] = AsyncExitStack()

@@ -6,7 +6,7 @@ import pytest
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.blobs import StorageOptions
-from coframe.storage.blobs.archive import open_archive
+from coframe.storage.blobs.archive import S3_PART_SIZE, open_archive
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.s3_server import S3Server
 from tests.storage.blobs.store_cluster import create_blob
@@ -148,3 +148,33 @@ async def test_a_panic_of_obstore_is_a_refusal(monkeypatch):
     options = {"endpoint": "http://127.0.0.1:1", "access_key_id": "a", "secret_access_key": "b"}
     with pytest.raises(CoframeError, match="s3://bucket failed: rust future panicked"):
         await open_archive(StorageOptions(archive_url="s3://bucket", archive_options=options)).list_keys(1)
+
+
+@pytest.mark.parametrize("server", [S3Server], indirect=True)
+async def test_no_s3_request_moves_more_than_one_part(server):
+    """The timeout covers a whole request, so a larger body would fail on a slow link."""
+    burst_sizes = []
+
+    async def relay_connection(client_reader, client_writer):
+        host, port = server.options["endpoint"].removeprefix("http://").split(":")
+        server_reader, server_writer = await asyncio.open_connection(host, port)
+        sizes = [0, 0]
+
+        async def copy_bytes(reader, writer, direction):
+            while data := await reader.read(1 << 20):
+                sizes[direction] += len(data)
+                sizes[1 - direction] = 0
+                burst_sizes.append(sizes[direction])
+                writer.write(data)
+            writer.close()
+
+        await asyncio.gather(copy_bytes(client_reader, server_writer, 0), copy_bytes(server_reader, client_writer, 1))
+
+    relay = await asyncio.start_server(relay_connection, "127.0.0.1")
+    options = server.options | {"endpoint": f"http://127.0.0.1:{relay.sockets[0].getsockname()[1]}"}
+    archive = open_archive(StorageOptions(archive_url=server.url, archive_options=options))
+    blob, data = create_blob(3 * S3_PART_SIZE + 1)
+    await archive.write_blob(blob, memoryview(data))
+    assert bytes(await archive.read_blob(blob)) == data
+    relay.close()
+    assert S3_PART_SIZE <= max(burst_sizes) < S3_PART_SIZE + 4096

@@ -7,7 +7,7 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.storage.blobs.ingest import RECEIVE_SLOT_COUNT
+from coframe.storage.blobs.ingest import RECEIVE_PERMIT_COUNT
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.scheduling import PrioritySemaphore
 from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
@@ -163,15 +163,15 @@ async def test_write_error_of_the_file_system_is_storage_full(start_cluster):
     assert reasons == [Reason.STORAGE_FULL] * 2
 
 
-async def test_slots_go_to_the_lowest_priority_value_without_starvation():
+async def test_permits_go_to_the_lowest_priority_value_without_starvation():
     semaphore, order = PrioritySemaphore(1), []
 
-    async def use_slot(priority):
-        async with semaphore.acquire_slot(lambda: (priority, 0)):
+    async def use_permit(priority):
+        async with semaphore.acquire_permit(lambda: (priority, 0)):
             order.append(priority)
             await asyncio.sleep(0)
 
-    await asyncio.gather(*map(use_slot, range(10, 0, -1)))
+    await asyncio.gather(*map(use_permit, range(10, 0, -1)))
     assert order == [10, 1, 2, 3, 4, 5, 6, 9, 7, 8]
 
 
@@ -190,9 +190,9 @@ async def test_node_that_is_behind_sheds_waiting_uploads(
     for index in range(peer_upload_count):
         cluster.stores[1].working_copies.open_upload(str(index), BLOB, 0)
     store = cluster.stores[0]
-    async with AsyncExitStack() as occupied_slots:
-        for _ in range(RECEIVE_SLOT_COUNT):
-            await occupied_slots.enter_async_context(store._receiver.slots.acquire_slot(lambda: (0, 0)))
+    async with AsyncExitStack() as occupied_permits:
+        for _ in range(RECEIVE_PERMIT_COUNT):
+            await occupied_permits.enter_async_context(store._receiver.permits.acquire_permit(lambda: (0, 0)))
         uploads = [asyncio.create_task(store.receive_upload(str(i), BLOB, 0, stream_bytes(DATA))) for i in range(12)]
         await wait_until(lambda: sum(upload.done() for upload in uploads) >= expected_shed_count)
         await asyncio.sleep(1)

@@ -13,9 +13,13 @@ from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import list_names, read_range, run_compute_task, run_disk_task
 from coframe.storage.blobs.options import StorageOptions
+from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.files import create_directory, write_file_atomically
 
 S3_SCHEME = "s3://"
+S3_PART_SIZE = 5 << 20  # The smallest that S3 allows. obstore's timeout covers a request with its whole body.
+S3_CONCURRENCY = 4
+S3_REQUEST_TIMEOUT = timedelta(seconds=120)  # So any link above 1.4 Mbit/s suffices, whatever the object's size.
 
 
 def format_round_prefix(round_number: int) -> str:
@@ -107,7 +111,7 @@ class S3Archive(Archive):
             self._store = S3Store.from_url(
                 url,
                 config=config,
-                client_options={"allow_http": True, "connect_timeout": "5s", "timeout": "120s"},
+                client_options={"allow_http": True, "connect_timeout": "5s", "timeout": S3_REQUEST_TIMEOUT},
                 # Callers retry by themselves. obstore's default is 10 retries over 3 minutes.
                 retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)},
             )
@@ -118,7 +122,7 @@ class S3Archive(Archive):
 
     async def write_blob(self, blob: BlobRef, data: memoryview) -> None:
         with self._convert_errors():
-            await self._store.put_async(format_key(blob), data, chunk_size=16 << 20, max_concurrency=4)
+            await self._store.put_async(format_key(blob), data, chunk_size=S3_PART_SIZE, max_concurrency=S3_CONCURRENCY)
 
     async def delete_blob(self, blob: BlobRef) -> None:
         with self._convert_errors():
@@ -130,12 +134,20 @@ class S3Archive(Archive):
         return {metadata["path"] for metadata in objects}
 
     async def _read_object(self, key: str, size: int) -> memoryview | None:
+        async def read_parts() -> None:
+            for start in starts:
+                end = min(size, start + S3_PART_SIZE)
+                data[start:end] = memoryview(await self._store.get_range_async(key, start=start, end=end))
+
         with self._convert_errors():
             try:
-                response = await self._store.get_async(key)
+                if (await self._store.head_async(key))["size"] != size:
+                    return None
+                data, starts = allocate_buffer(size), iter(range(0, size, S3_PART_SIZE))
+                await run_tasks(read_parts() for _ in range(S3_CONCURRENCY))
             except FileNotFoundError:
                 return None
-            return memoryview(await response.bytes_async()) if response.meta["size"] == size else None
+            return data
 
     @contextmanager
     def _convert_errors(self) -> Iterator[None]:

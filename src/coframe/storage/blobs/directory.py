@@ -113,6 +113,16 @@ class PieceDirectory:
         # The directory fsync makes the rename durable; the receipt must not precede it.
         fsync_directory(path.parent)
 
+    def probe_write(self, data: memoryview) -> None:
+        """Load the disk as a piece with ``data`` does, and keep nothing."""
+        path = self.partial_directory / f"0-{create_transfer_id()}"
+        try:
+            with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+                write_range(path, 0, data, is_direct=True)
+                os.fsync(descriptor)
+        finally:
+            path.unlink(missing_ok=True)
+
     def discard_partial_piece(self, piece: Piece, transfer_id: str) -> None:
         self._get_partial_path(piece, transfer_id).unlink(missing_ok=True)
 

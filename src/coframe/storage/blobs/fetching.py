@@ -1,6 +1,8 @@
 """Rebuilding a blob from the pieces that the nodes hold."""
 
+import asyncio
 import random
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -11,26 +13,28 @@ from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.erasure import decode_chunks
 from coframe.storage.blobs.file_io import run_compute_task
+from coframe.storage.blobs.lag import MIN_LAG_S, MIN_LINK_BYTES_PER_S
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece, count_stripes
-from coframe.storage.blobs.messages import FindPieces, ReadChunk
+from coframe.storage.blobs.messages import FindPieces, ReadChunk, Reply
 from coframe.storage.blobs.peers import PeerGroup
-from coframe.storage.blobs.scheduling import await_all, run_tasks
+from coframe.storage.blobs.scheduling import run_tasks
 
 CONCURRENT_STRIPE_COUNT = 4
 
 
 async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece."""
-    # The second pass makes the holders check their pieces, and finds pieces that repair has recoded meanwhile.
+    # The first pass uses the nodes that answer first. The second waits for all, makes the holders check their pieces,
+    # and finds pieces that repair has recoded meanwhile.
     for verify in (False, True):
-        holders: defaultdict[Piece, list[int]] = defaultdict(list)
-        replies = await peers.query_nodes(FindPieces(blob, verify), peers.readable_nodes)
-        for node_index, reply in replies.items():
-            for piece in reply.pieces:
-                holders[piece].append(node_index)
-        for piece in sorted(holders, key=lambda piece: piece.data_shard_count):
+        is_sufficient = (lambda _: False) if verify else _has_enough_holders
+        replies = await peers.query_nodes(FindPieces(blob, verify), peers.readable_nodes, is_sufficient)
+        holders, unknown_nodes = _list_holders(replies), set(peers.readable_nodes) - replies.keys()
+        pieces = [piece for piece, nodes in holders.items() if len(nodes) >= piece.data_shard_count]
+        pieces.sort(key=lambda piece: (not _can_avoid_lag(peers, piece, holders[piece]), piece.data_shard_count))
+        for piece in pieces:
             with suppress(RefusalError):
-                data = await _Download(peers, piece, holders[piece]).read_blob()
+                data = await _Download(peers, piece, holders[piece], unknown_nodes).read_blob()
                 if await run_compute_task(hash_bytes, data) == blob.digest:
                     return data
     if len(replies) == len(peers.readable_nodes) and not holders:
@@ -41,13 +45,32 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     )
 
 
-class _Download:
-    """Reads each stripe from a random choice among the holders of one code, and drops holders that fail."""
+def _list_holders(replies: dict[int, Reply]) -> dict[Piece, set[int]]:
+    holders: defaultdict[Piece, set[int]] = defaultdict(set)
+    for node_index, reply in replies.items():
+        for piece in reply.pieces:
+            holders[piece].add(node_index)
+    return holders
 
-    def __init__(self, peers: PeerGroup, piece: Piece, holders: list[int]) -> None:
+
+def _can_avoid_lag(peers: PeerGroup, piece: Piece, holders: set[int]) -> bool:
+    return sum(not peers.lag.is_avoided(node) for node in holders) >= piece.data_shard_count
+
+
+def _has_enough_holders(replies: dict[int, Reply]) -> bool:
+    """A silent node may hold a piece too, so a download can try it before a holder that lags."""
+    return any(len(nodes) >= piece.data_shard_count for piece, nodes in _list_holders(replies).items())
+
+
+class _Download:
+    """Reads each stripe from the holders of one code. It asks one more node whenever a read fails or is overdue."""
+
+    def __init__(self, peers: PeerGroup, piece: Piece, holders: set[int], unknown_nodes: set[int]) -> None:
         self._peers = peers
         self._piece = piece
-        self._holders = set(holders)
+        self._holders = holders
+        self._candidates = holders | unknown_nodes
+        self._overdue_nodes: set[int] = set()
 
     async def read_blob(self) -> memoryview:
         data = allocate_buffer(self._piece.size * self._piece.data_shard_count)
@@ -57,21 +80,47 @@ class _Download:
 
     async def _read_stripes(self, data: memoryview, stripe_indices: Iterator[int]) -> None:
         for stripe_index in stripe_indices:
-            chunks: dict[int, memoryview] = {}
-            while missing_count := self._piece.data_shard_count - len(chunks):
-                nodes = list(self._holders - chunks.keys())
-                if len(nodes) < missing_count:
-                    raise UnavailableError(f"{len(nodes)} more holders are left, expected {missing_count}")
-                random.shuffle(nodes)
-                nodes.sort(key=lambda node: (node != self._peers.node_index, self._peers.is_slow(node)))
-                await await_all(self._read_chunk(node, stripe_index, chunks) for node in nodes[:missing_count])
+            chunks = await self._read_chunks(stripe_index)
             if self._piece.is_full_copy:
                 chunks = {0: chunks.popitem()[1]}
             stripe = data[stripe_index * STRIPE_SIZE : (stripe_index + 1) * STRIPE_SIZE]
             await run_compute_task(decode_chunks, stripe, chunks)
 
-    async def _read_chunk(self, node_index: int, stripe_index: int, chunks: dict[int, memoryview]) -> None:
+    async def _read_chunks(self, stripe_index: int) -> dict[int, memoryview]:
+        required_count, started_at = self._piece.data_shard_count, time.monotonic()
+        limit_s = MIN_LAG_S + self._piece.get_chunk_size(stripe_index) / MIN_LINK_BYTES_PER_S
+        chunks: dict[int, memoryview] = {}
+        reads: dict[asyncio.Task[memoryview | None], int] = {}
+        spare_count = 0
         try:
-            _, chunks[node_index] = await self._peers.send_request(node_index, ReadChunk(self._piece, stripe_index))
+            while (missing_count := required_count - len(chunks)) > 0:
+                nodes = sorted(self._candidates - {*chunks, *reads.values()}, key=self._rank_node)
+                if len(nodes) + len(reads) < missing_count:
+                    raise UnavailableError(f"{len(nodes) + len(reads)} more holders are left, expected {missing_count}")
+                for node in nodes[: max(0, missing_count + spare_count - len(reads))]:
+                    reads[asyncio.create_task(self._read_chunk(node, stripe_index))] = node
+                done, _ = await asyncio.wait(reads, timeout=limit_s, return_when=asyncio.FIRST_COMPLETED)
+                if not done:
+                    self._overdue_nodes.update(reads.values())
+                    spare_count += 1
+                for read in done:
+                    node = reads.pop(read)
+                    if (chunk := read.result()) is not None:
+                        chunks[node] = chunk
+                        if node != self._peers.node_index:
+                            limit_s = MIN_LAG_S + time.monotonic() - started_at
+        finally:
+            for read in reads:
+                read.cancel()
+        return dict(list(chunks.items())[:required_count])
+
+    def _rank_node(self, node_index: int) -> tuple[bool, bool, bool, float]:
+        is_avoided = node_index in self._overdue_nodes or self._peers.lag.is_avoided(node_index)
+        return is_avoided, node_index not in self._holders, node_index != self._peers.node_index, random.random()
+
+    async def _read_chunk(self, node_index: int, stripe_index: int) -> memoryview | None:
+        try:
+            return (await self._peers.send_request(node_index, ReadChunk(self._piece, stripe_index)))[1]
         except RefusalError:
-            self._holders.discard(node_index)
+            self._candidates.discard(node_index)
+            return None

@@ -16,14 +16,14 @@ from coframe.storage.blobs.shedding import Shedder
 from coframe.storage.blobs.stripes import allocate_stripe
 from coframe.storage.blobs.working_copies import Upload
 
-BATCH_BUDGET_BYTES = 24 << 20  # Streams without a slot hold at most twice this between them.
+BATCH_BUDGET_BYTES = 24 << 20  # Streams without a permit hold at most twice this between them.
 READ_INTERVAL_S = 0.5  # What a slow sender has sent by then is written, so that a new stream can resume after it.
 WATCH_INTERVAL_S = 0.25
-RECEIVE_SLOT_COUNT = 1
+RECEIVE_PERMIT_COUNT = 1
 MAX_FAST_STRIPE_TIME_S = 1.0
-MAX_SLOT_READ_TIME_S = 0.02  # A slower sender passes its slot on, so that it does not limit the others.
+MAX_PERMIT_READ_TIME_S = 0.02  # A slower sender passes its permit on, so that it does not limit the others.
 MAX_STRIPE_READ_TIME_S = 0.06  # A slower sender finishes its stripe in batches within the budget.
-MAX_SLOT_TIME_S = 2.0
+MAX_PERMIT_TIME_S = 2.0
 MAX_CACHED_STRIPE_COUNT = 3
 
 BodyReader = Callable[[memoryview, float], Awaitable[int]]
@@ -38,7 +38,7 @@ class UploadReceiver:
 
     def __init__(self, replicator: Replicator) -> None:
         self.streams: set[_Stream] = set()
-        self.slots = PrioritySemaphore(RECEIVE_SLOT_COUNT)
+        self.permits = PrioritySemaphore(RECEIVE_PERMIT_COUNT)
         self.shedder = Shedder(replicator.peers)
         self.buffered_size = 0
         self._replicator = replicator
@@ -85,7 +85,7 @@ class _Stream:
         is_fast = True
         try:
             while upload.offset < blob.size:
-                is_fast = await self._receive_stripe(needs_slot=is_fast and blob.size > STRIPE_SIZE)
+                is_fast = await self._receive_stripe(needs_permit=is_fast and blob.size > STRIPE_SIZE)
         except EOFError:
             message = f"upload ends at offset {upload.offset}, expected {blob.size}"
             raise RefusalError(Reason.OFFSET_MISMATCH, message) from None
@@ -112,7 +112,7 @@ class _Stream:
     def _get_priority(self) -> Priority:
         return self._blob.size - self._upload.offset, 0
 
-    async def _receive_stripe(self, needs_slot: bool) -> bool:
+    async def _receive_stripe(self, needs_permit: bool) -> bool:
         """Receive up to the end of a stripe, and return whether the sender is fast.
 
         Fast senders take turns, and a turn lasts until replication has room for the next stripe. So in a burst a few
@@ -120,10 +120,11 @@ class _Stream:
         """
         upload, receiver, reading_s = self._upload, self._receiver, 0.0
         end = min(self._blob.size, (upload.offset // STRIPE_SIZE + 1) * STRIPE_SIZE)
-        if needs_slot:
-            async with receiver.slots.acquire_slot(self._get_priority, MAX_SLOT_TIME_S) as release_slot:
+        if needs_permit:
+            async with receiver.permits.acquire_permit(self._get_priority) as release_permit:
                 loop = asyncio.get_running_loop()
-                timer = loop.call_later(MAX_SLOT_READ_TIME_S, lambda: release_slot() if self._is_reading else None)
+                loop.call_later(MAX_PERMIT_TIME_S, release_permit)
+                timer = loop.call_later(MAX_PERMIT_READ_TIME_S, lambda: release_permit() if self._is_reading else None)
                 reading_s += await self._receive_batch(end - upload.offset, MAX_STRIPE_READ_TIME_S)
                 timer.cancel()
                 await self.replication.wait_for_window()

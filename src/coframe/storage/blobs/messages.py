@@ -87,6 +87,10 @@ class CountUploads(Message, frozen=True, tag=True):
     pass
 
 
+class ProbeWrite(Message, frozen=True, tag=True):
+    """Write and fsync the body, and delete it."""
+
+
 class GetStatus(Message, frozen=True, tag=True):
     pass
 
@@ -102,6 +106,7 @@ Request = (
     | ListPieces
     | ReadChunk
     | CountUploads
+    | ProbeWrite
     | GetStatus
 )
 

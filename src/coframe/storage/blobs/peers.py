@@ -4,7 +4,6 @@ Detection affects only speed and the choice of holders. The storage invariant re
 """
 
 import asyncio
-import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
@@ -13,6 +12,7 @@ import structlog
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs.channel import Channel
 from coframe.storage.blobs.directory import PieceDirectory
+from coframe.storage.blobs.lag import LagMonitor
 from coframe.storage.blobs.layout import get_fault_tolerance
 from coframe.storage.blobs.messages import Ping, ReadChunk, Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
@@ -23,7 +23,6 @@ PING_TICK_COUNT = 2
 FAILURE_TICK_COUNT = 10  # Silence is counted in ticks, so that a stall of this process is not blamed on the peer.
 RECONNECT_TICK_COUNT = 30  # A new connection needs three round trips, and must succeed also on a slow link.
 REQUEST_TIMEOUT_S = 20.0  # For a peer that answers pings, but whose disk hangs.
-SLOW_PEER_PENALTY_S = 60.0
 BULK_CHANNEL_COUNT = 8  # Over all peers. Several to one peer spread the work over its processes.
 CONTROL_INDEX = 0
 MAX_CONTROL_BODY_SIZE = 32 << 10
@@ -36,7 +35,6 @@ class Peer:
 
     def __init__(self, network: PeerNetwork, node_index: int) -> None:
         self.is_live = True
-        self.slow_until = 0.0
         self._network = network
         self._node_index = node_index
         self._channels: dict[int, Channel] = {}
@@ -80,7 +78,6 @@ class Peer:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 return await channel.send_request(request, body)
         except TimeoutError:
-            self.slow_until = time.monotonic() + SLOW_PEER_PENALTY_S
             channel.close(ConnectionAbortedError(f"a request took over {REQUEST_TIMEOUT_S} s"))
             raise
 
@@ -132,6 +129,7 @@ class PeerGroup:
         self.node_index = network.node_index
         self.node_count = len(network.addresses)
         self.fault_tolerance = get_fault_tolerance(self.node_count)
+        self.lag = LagMonitor(directory.path, network.node_index)
         self._directory = directory
         self._uses_tls = network.client_ssl_context is not None
         self.generation = network.generation
@@ -148,10 +146,6 @@ class PeerGroup:
     def is_link_protected(self, node_index: int) -> bool:
         """Return whether bytes reach the node under a stronger check than TCP's."""
         return node_index == self.node_index or self._uses_tls
-
-    def is_slow(self, node_index: int) -> bool:
-        """Return whether a request to the node has timed out recently although it answered pings."""
-        return node_index in self._peers and time.monotonic() < self._peers[node_index].slow_until
 
     async def send_request(
         self, node_index: int, request: Request, body: memoryview = EMPTY_BODY
@@ -200,5 +194,6 @@ class PeerGroup:
         return is_majority(await self.query_nodes(Ping(), is_sufficient=is_majority))
 
     async def close(self) -> None:
+        await self.lag.close()
         for peer in self._peers.values():
             await peer.close()

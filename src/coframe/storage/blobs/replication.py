@@ -2,13 +2,13 @@
 
 With ``f`` tolerated losses, a write is complete when ``k + f`` nodes have acknowledged a durable piece of the code with
 ``k`` data shards. Any ``f`` of them may then be lost, whatever happens to the nodes that took no part. When fewer nodes
-are live, ``k`` shrinks, down to full copies on a majority.
+are live and keep up, ``k`` shrinks, down to full copies on a majority.
 """
 
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass, field
 
 from coframe.protocol.blobs import BlobRef
@@ -19,7 +19,7 @@ from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.layout import FULL_COPY, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import BeginPiece, CommitPiece, DiscardPartialPiece, Request, StorePiece, WriteChunk
 from coframe.storage.blobs.peers import TICK_S, PeerGroup
-from coframe.storage.blobs.scheduling import Priority, PrioritySemaphore, await_all, run_tasks
+from coframe.storage.blobs.scheduling import Priority, PrioritySemaphore, run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
 
 PROCESS_STRIPE_LIMIT = 4  # Stripes in flight, and so in memory, over all blobs.
@@ -41,6 +41,7 @@ class Transfer:
     piece: Piece
     transfer_id: str = field(default_factory=create_transfer_id)
     checksums: dict[int, int] = field(default_factory=dict)  # Of the acknowledged chunks, by stripe index.
+    is_requested: bool = False
     is_begun: bool = False
     is_durable: bool = False
     error: RefusalError | None = None
@@ -51,15 +52,15 @@ class Replicator:
 
     def __init__(self, peers: PeerGroup) -> None:
         self.peers = peers
-        self.stripe_slots = PrioritySemaphore(PROCESS_STRIPE_LIMIT)
+        self.stripe_permits = PrioritySemaphore(PROCESS_STRIPE_LIMIT)
         # The one request of a small blob includes the fsync, so these have their own limit.
-        self.small_blob_slots = PrioritySemaphore(SMALL_BLOB_LIMIT)
+        self.small_blob_permits = PrioritySemaphore(SMALL_BLOB_LIMIT)
         self.transfer_counts: Counter[int] = Counter()
         self._cleanup_tasks: set[asyncio.Task[object]] = set()
 
     def end_transfer(self, transfer: Transfer) -> None:
         self.transfer_counts[transfer.node_index] -= 1
-        if not transfer.is_durable:
+        if transfer.is_requested and not transfer.is_durable:
             request = DiscardPartialPiece(transfer.piece, transfer.transfer_id)
             task: asyncio.Task[object] = asyncio.create_task(self.peers.query_nodes(request, [transfer.node_index]))
             self._cleanup_tasks.add(task)
@@ -114,20 +115,18 @@ class Replication:
         """Return once the storage invariant holds."""
         try:
             while True:
-                await self._choose_holders()
-                pending = [transfer for transfer in self._transfers.values() if not transfer.is_durable]
                 try:
-                    await self._run_transfers(pending)
+                    await (self._write_single_stripe() if self._stripe_count == 1 else self._write_stripes())
                     self._sent_stripe_count = self._stripe_count
                     self._notify_progress()
                     return
                 except RefusalError:
-                    if not any(transfer.error for transfer in pending):
+                    errors = {node: transfer.error for node, transfer in self._transfers.items() if transfer.error}
+                    if not errors:
                         raise  # The source failed, not a holder.
-                for transfer in pending:
-                    if transfer.error is not None:
-                        self._errors.setdefault(transfer.node_index, []).append(transfer.error)
-                        self._replicator.end_transfer(self._transfers.pop(transfer.node_index))
+                for node_index, error in errors.items():
+                    self._errors.setdefault(node_index, []).append(error)
+                    self._replicator.end_transfer(self._transfers.pop(node_index))
         finally:
             for transfer in self._transfers.values():
                 self._replicator.end_transfer(transfer)
@@ -135,14 +134,16 @@ class Replication:
     async def _choose_holders(self) -> None:
         fault_tolerance = self._peers.fault_tolerance
         candidates = await self._wait_for_candidates()
-        if len(fast_nodes := [node for node in candidates if not self._peers.is_slow(node)]) > fault_tolerance:
-            candidates = fast_nodes
-        piece = Piece(self._blob, max(FULL_COPY, min(self._max_data_shard_count, len(candidates) - fault_tolerance)))
-        self._max_data_shard_count = piece.data_shard_count  # A node that comes and goes must not restart the write.
+        avoided_nodes = set(filter(self._peers.lag.is_avoided, candidates))
+        piece = Piece(
+            self._blob,
+            max(FULL_COPY, min(self._max_data_shard_count, len(candidates) - len(avoided_nodes) - fault_tolerance)),
+        )
         # Keep the present holders, then prefer this node and the least busy peers, which spreads load over all pairs.
         random.shuffle(candidates)
         candidates.sort(
             key=lambda node: (
+                node in avoided_nodes,
                 node not in self._transfers,
                 node != self._peers.node_index,
                 self._replicator.transfer_counts[node],
@@ -177,17 +178,78 @@ class Replication:
             f"{len(candidates)} nodes can store a piece, expected {required_count}{cause}"
         )
 
-    async def _run_transfers(self, transfers: list[Transfer]) -> None:
-        if self._stripe_count > 1:
-            await await_all(self._begin_transfer(transfer) for transfer in transfers if not transfer.is_begun)
-        transfers = [transfer for transfer in transfers if not transfer.is_durable]
+    def _list_pending_transfers(self) -> list[Transfer]:
+        return [transfer for transfer in self._transfers.values() if not transfer.is_durable]
+
+    async def _write_single_stripe(self) -> None:
+        await self._choose_holders()  # Refuses a write that cannot succeed before its bytes arrive.
+        await self._wait_until(lambda: self._is_verified)
+        is_small = self._blob.size <= MAX_SMALL_SIZE
+        permits = self._replicator.small_blob_permits if is_small else self._replicator.stripe_permits
+        async with permits.acquire_permit(self._get_priority) as release_permit:
+            await self._choose_holders()  # Again, because nodes start and stop lagging while the write waits.
+            await self._send_stripe(self._list_pending_transfers(), 0, release_permit)
+
+    async def _write_stripes(self) -> None:
+        await self._choose_holders()
+        await self._await_requests(
+            {
+                node: self._begin_transfer(transfer)
+                for node, transfer in self._transfers.items()
+                if not transfer.is_begun
+            }
+        )
+        transfers = self._list_pending_transfers()
         self._sent_stripe_count = 0 if transfers else self._stripe_count
         self._notify_progress()
         stripe_indices = iter(range(self._stripe_count))
         sender_count = min(BLOB_STRIPE_LIMIT, self._stripe_count)
         await run_tasks(self._send_stripes(transfers, stripe_indices) for _ in range(sender_count))
         await self._wait_until(lambda: self._is_verified)
-        await await_all(self._commit_transfer(transfer) for transfer in transfers if not transfer.is_durable)
+        await self._await_requests({transfer.node_index: self._commit_transfer(transfer) for transfer in transfers})
+
+    async def _await_requests(
+        self,
+        coroutines: dict[int, Coroutine[object, None, None]],
+        byte_count: int = 0,
+        on_overdue: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Run one request for each node. Fail the transfers that lag far behind, if other nodes can replace them."""
+        peers, holder_count = self._peers, len(self._transfers)
+
+        def can_replace(nodes: set[int]) -> bool:
+            others = (node for node in peers.list_live_nodes() if node not in nodes and node not in self._errors)
+            return sum(not peers.lag.is_avoided(node) for node in others) > peers.fault_tolerance
+
+        async def run_request(transfer: Transfer) -> None:
+            transfer.is_requested = True
+            # A node that comes and goes must not restart the write.
+            self._max_data_shard_count = transfer.piece.data_shard_count
+            try:
+                await coroutines[transfer.node_index]
+            except RefusalError as error:
+                transfer.error = error
+
+        requests = {node: asyncio.create_task(run_request(self._transfers[node])) for node in coroutines}
+        # A holder that needs no request counts as one that has answered.
+        reference_count = min(holder_count - 1, peers.fault_tolerance + 1) - (holder_count - len(requests))
+        try:
+            if holder_count == 1:
+                await asyncio.gather(*requests.values())
+            for node in await peers.lag.wait_for_requests(
+                requests, reference_count, byte_count, on_overdue, can_replace
+            ):
+                self._transfers[node].error = UnavailableError(f"node {node} lags behind the other nodes")
+        except asyncio.CancelledError:
+            for request in requests.values():
+                request.cancel()
+            await asyncio.gather(*requests.values(), return_exceptions=True)
+            for coroutine in coroutines.values():
+                coroutine.close()
+            raise
+        for node in requests:
+            if (error := self._transfers[node].error) is not None:
+                raise error
 
     async def _begin_transfer(self, transfer: Transfer) -> None:
         request = BeginPiece(transfer.piece, transfer.transfer_id, self._may_use_reserve)
@@ -202,20 +264,24 @@ class Replication:
     async def _send_stripes(self, transfers: list[Transfer], stripe_indices: Iterator[int]) -> None:
         for stripe_index in stripe_indices:
             if targets := [transfer for transfer in transfers if stripe_index not in transfer.checksums]:
-                await self._send_stripe(targets, stripe_index)
+                await self._wait_for_stripe(stripe_index)
+                async with self._replicator.stripe_permits.acquire_permit(self._get_priority) as release_permit:
+                    await self._send_stripe(targets, stripe_index, release_permit)
             self._sent_stripe_count += 1
             self._notify_progress()
 
-    async def _send_stripe(self, transfers: list[Transfer], stripe_index: int) -> None:
+    async def _wait_for_stripe(self, stripe_index: int) -> None:
         end = (stripe_index + 1) * STRIPE_SIZE
         await self._wait_until(lambda: self._is_verified or end <= min(self._received_size, self._blob.size - 1))
-        slots = (
-            self._replicator.small_blob_slots if self._blob.size <= MAX_SMALL_SIZE else self._replicator.stripe_slots
-        )
-        async with slots.acquire_slot(self._get_priority):
+
+    async def _send_stripe(
+        self, transfers: list[Transfer], stripe_index: int, release_permit: Callable[[], None]
+    ) -> None:
+        if transfers:
             chunks = await run_compute_task(self._encode_stripe, transfers, stripe_index)
             pairs = zip(transfers, chunks, strict=True)
-            await await_all(self._send_chunk(transfer, stripe_index, *chunk) for transfer, chunk in pairs)
+            requests = {item.node_index: self._send_chunk(item, stripe_index, *chunk) for item, chunk in pairs}
+            await self._await_requests(requests, len(chunks[0][0]), release_permit)
 
     def _encode_stripe(self, transfers: list[Transfer], stripe_index: int) -> list[tuple[memoryview, int]]:
         piece = transfers[0].piece
@@ -240,11 +306,7 @@ class Replication:
 
     async def _send_request(self, transfer: Transfer, request: Request, body: memoryview = EMPTY_BODY) -> bool:
         """Return whether the node reports that it has the piece."""
-        try:
-            reply, _ = await self._peers.send_request(transfer.node_index, request, body)
-        except RefusalError as error:
-            transfer.error = error
-            raise
+        reply, _ = await self._peers.send_request(transfer.node_index, request, body)
         return transfer.piece in reply.pieces
 
     def _get_priority(self) -> Priority:

@@ -30,44 +30,37 @@ async def await_all(awaitables: Iterable[Awaitable[None]]) -> None:
 
 
 class PrioritySemaphore:
-    """Grants slots to the waiter with the lowest priority value, and every eighth to the one that waited longest.
+    """Grants permits to the waiter with the lowest priority value, and every eighth to the one that waited longest.
 
     If a burst of uploads shared the bandwidth equally, all would end together and no audit could overlap the burst.
     """
 
-    def __init__(self, slot_count: int) -> None:
-        self._slot_count = slot_count
+    def __init__(self, permit_count: int) -> None:
+        self._permit_count = permit_count
         self._holders: set[asyncio.Future[None]] = set()
         self._grant_count = 0
         self._waiters: dict[asyncio.Future[None], Callable[[], Priority]] = {}
 
     @asynccontextmanager
-    async def acquire_slot(
-        self, get_priority: Callable[[], Priority], max_time_s: float = 0
-    ) -> AsyncIterator[Callable[[], None]]:
-        """Yield a function that passes the slot on early, as ``max_time_s`` does. The body continues without it."""
-        loop = asyncio.get_running_loop()
-        waiter, timer = loop.create_future(), None
+    async def acquire_permit(self, get_priority: Callable[[], Priority]) -> AsyncIterator[Callable[[], None]]:
+        """Yield a function that passes the permit on early. The body then continues without it."""
+        waiter = asyncio.get_running_loop().create_future()
         self._waiters[waiter] = get_priority
-        self._grant_slots()
+        self._grant_permits()
         try:
             await waiter
-            if max_time_s:
-                timer = loop.call_later(max_time_s, self._release_slot, waiter)
-            yield partial(self._release_slot, waiter)
+            yield partial(self._release_permit, waiter)
         finally:
-            if timer is not None:
-                timer.cancel()
-            self._release_slot(waiter)
+            self._release_permit(waiter)
 
-    def _release_slot(self, waiter: asyncio.Future[None]) -> None:
+    def _release_permit(self, waiter: asyncio.Future[None]) -> None:
         self._waiters.pop(waiter, None)
         self._holders.discard(waiter)
-        # Deferred, so that the releasing blob can compete for the slot with its next stripe.
-        asyncio.get_running_loop().call_soon(self._grant_slots)
+        # Deferred, so that the releasing blob can compete for the permit with its next stripe.
+        asyncio.get_running_loop().call_soon(self._grant_permits)
 
-    def _grant_slots(self) -> None:
-        while len(self._holders) < self._slot_count and self._waiters:
+    def _grant_permits(self) -> None:
+        while len(self._holders) < self._permit_count and self._waiters:
             self._grant_count += 1
             if self._grant_count % FAIR_GRANT_INTERVAL == 0:
                 waiter = next(iter(self._waiters))

@@ -77,6 +77,8 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
             return directory.read_chunk(piece, stripe_index)
         case messages.CountUploads():
             return Reply(upload_count=count_active_uploads(directory.path))
+        case messages.ProbeWrite():
+            directory.probe_write(body)
         case messages.GetStatus():
             available_bytes = max(
                 0, directory.space.measure_free_bytes(use_estimate=False) - directory.space.reserved_bytes

@@ -1,0 +1,141 @@
+"""Finds the nodes that answer later than their peers. ``journal/slow-nodes.md`` compares the designs.
+
+The requests of one stripe have equal sizes and start together, so their completion times compare the nodes under the
+same load. Saturation of all nodes delays every request, and makes no node lag.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+import structlog
+
+from coframe.protocol.errors import RefusalError
+from coframe.storage.blobs.file_io import list_names, run_compute_task
+
+LAG_TICK_S = 0.05  # Lag is counted in ticks, so that a stall of this process is not blamed on a peer.
+MIN_LAG_S = 0.25
+MIN_LINK_BYTES_PER_S = 5_000_000  # Assumed while no other peer has answered, and so nothing compares the link.
+HEDGE_LAG_FACTOR = 4  # A write gives a request up after this many times the lag limit.
+SLOW_SCORE_S = 1.5  # A node is slow once it has lagged for this much longer than it has not.
+REFRESH_INTERVAL_S = 0.25
+SLOW_DIRECTORY_NAME = "slow-nodes"
+
+logger = structlog.get_logger()
+
+Requests = Mapping[int, asyncio.Task[None]]
+
+
+class LagMonitor:
+    """A node *lags* while it owes this process an overdue reply, and new writes leave it out meanwhile.
+
+    So a node that is a little slower than the others gets the share of the writes that it can take. One that lags most
+    of the time is *slow*: a marker file tells all processes of this node, until ``probing.py`` removes it.
+    """
+
+    def __init__(self, blobs_directory: Path, node_index: int) -> None:
+        self._directory = blobs_directory / SLOW_DIRECTORY_NAME
+        self._node_index = node_index
+        self._overdue_requests: dict[asyncio.Task[None], int] = {}
+        self._slow_nodes: frozenset[int] = frozenset()
+        self._refresh_time = 0.0
+        self._refresher: asyncio.Task[None] | None = None
+        self._scorer: asyncio.Task[None] | None = None
+        self._unwritten_markers: dict[int, asyncio.Task[None]] = {}
+
+    def get_slow_nodes(self) -> frozenset[int]:
+        """Return the nodes that any process of this node has found slow. Never waits for the disk."""
+        if time.monotonic() >= self._refresh_time and (self._refresher is None or self._refresher.done()):
+            self._refresh_time = time.monotonic() + REFRESH_INTERVAL_S
+            self._refresher = asyncio.create_task(self.refresh_slow_nodes())
+        return self._slow_nodes.union(self._unwritten_markers)
+
+    def is_avoided(self, node_index: int) -> bool:
+        return node_index in self._overdue_requests.values() or node_index in self.get_slow_nodes()
+
+    async def refresh_slow_nodes(self) -> None:
+        with contextlib.suppress(RefusalError):
+            names = await run_compute_task(list_names, self._directory)
+            self._slow_nodes = frozenset(int(name) for name in names if name.isdecimal())
+
+    async def mark_recovered(self, node_index: int) -> None:
+        await run_compute_task((self._directory / str(node_index)).unlink, True)
+        self._slow_nodes -= {node_index}
+        logger.info("blob_peer_recovered", peer=node_index)
+
+    async def wait_for_requests(
+        self,
+        requests: Requests,
+        reference_count: int,
+        byte_count: int,
+        on_overdue: Callable[[], None],
+        can_replace: Callable[[set[int]], bool],
+    ) -> set[int]:
+        """Wait for ``requests`` of ``byte_count`` bytes each, and return the nodes whose requests were given up.
+
+        Requests that were given up keep running, and their nodes lag until they end.
+        """
+        limit_s = await self.wait_until_overdue(requests, reference_count, byte_count)
+        for node_index in _list_pending_nodes(requests):
+            self._record_overdue(node_index, requests[node_index])
+        waited_s = limit_s
+        while nodes := _list_pending_nodes(requests):
+            on_overdue()
+            if (waited_s >= HEDGE_LAG_FACTOR * limit_s or nodes <= self.get_slow_nodes()) and can_replace(nodes):
+                break
+            await asyncio.wait(requests.values(), timeout=LAG_TICK_S)
+            waited_s += LAG_TICK_S
+        return nodes
+
+    async def wait_until_overdue(self, requests: Requests, reference_count: int, byte_count: int) -> float:
+        """Wait for the first ``reference_count`` requests, then up to the lag limit for the rest. Return that limit."""
+        started_at = time.monotonic()
+        while len(requests) - len(pending := _list_pending_nodes(requests)) < reference_count:
+            await asyncio.wait([requests[node] for node in pending], return_when=asyncio.FIRST_COMPLETED)
+        limit_s = MIN_LAG_S + time.monotonic() - started_at
+        if requests.keys() - pending <= {self._node_index}:
+            limit_s += byte_count / MIN_LINK_BYTES_PER_S
+        for _ in range(round(limit_s / LAG_TICK_S)):
+            if not _list_pending_nodes(requests):
+                break
+            await asyncio.wait(requests.values(), timeout=LAG_TICK_S)
+        return limit_s
+
+    async def close(self) -> None:
+        tasks = [*self._overdue_requests, *self._unwritten_markers.values(), self._refresher, self._scorer]
+        await asyncio.gather(*(task for task in tasks if task is not None and task.cancel()), return_exceptions=True)
+
+    def _record_overdue(self, node_index: int, request: asyncio.Task[None]) -> None:
+        self._overdue_requests[request] = node_index
+        request.add_done_callback(self._overdue_requests.pop)
+        if self._scorer is None or self._scorer.done():
+            self._scorer = asyncio.create_task(self._score_nodes())
+
+    async def _score_nodes(self) -> None:
+        tick_counts: Counter[int] = Counter()
+        while self._overdue_requests or tick_counts:
+            await asyncio.sleep(LAG_TICK_S)
+            lagging_nodes = set(self._overdue_requests.values())
+            tick_counts = tick_counts + Counter(lagging_nodes) - Counter(tick_counts.keys() - lagging_nodes)
+            for node_index in [node for node, count in tick_counts.items() if count * LAG_TICK_S >= SLOW_SCORE_S]:
+                del tick_counts[node_index]
+                if node_index not in self.get_slow_nodes():
+                    logger.warning("blob_peer_slow", peer=node_index)
+                    self._unwritten_markers[node_index] = asyncio.create_task(self._write_marker(node_index))
+
+    async def _write_marker(self, node_index: int) -> None:
+        def create_file() -> None:
+            self._directory.mkdir(exist_ok=True)
+            (self._directory / str(node_index)).touch()
+
+        with contextlib.suppress(RefusalError):
+            await run_compute_task(create_file)
+        self._slow_nodes |= {node_index}
+        del self._unwritten_markers[node_index]
+
+
+def _list_pending_nodes(requests: Requests) -> set[int]:
+    return {node_index for node_index, request in requests.items() if not request.done()}

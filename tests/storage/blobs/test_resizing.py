@@ -1,0 +1,53 @@
+import pytest
+
+from coframe.protocol.blobs import BlobKind
+from coframe.storage.blobs.layout import Piece
+from tests.storage.blobs.maintained_cluster import MaintainedCluster
+from tests.storage.blobs.store_cluster import create_blob
+
+
+async def create_pool(start_cluster, old_count, new_count):
+    """Return a pool with an ended and an open round, just after its node count has changed."""
+    cluster = await start_cluster(max(old_count, new_count))
+    await cluster.resize(old_count, old_count)
+    pool = MaintainedCluster(cluster)
+    for is_ended in (True, False):
+        for size, kind in ((100_000, BlobKind.SUBMISSION), (100, BlobKind.SUBMISSION), (50_000, BlobKind.REVISION)):
+            await pool.save_blob(size, kind, old_count - 1)
+        if is_ended:
+            await pool.end_round()
+    await cluster.resize(new_count, max(old_count, new_count))
+    return pool
+
+
+@pytest.mark.parametrize(("old_count", "new_count"), [(1, 3), (3, 5), (1, 7), (3, 1), (5, 3), (7, 3), (7, 5)])
+async def test_repair_is_complete_once_the_new_size_has_its_guarantee(start_cluster, old_count, new_count):
+    pool = await create_pool(start_cluster, old_count, new_count)
+    with pytest.raises(AssertionError):
+        pool.check_invariant()
+    statuses = await pool.run_until_idle()
+    assert {(status.is_repair_complete, status.node_generation) for status in statuses} == {(True, 2)}
+    pool.check_invariant()
+
+
+async def test_repair_is_incomplete_while_too_many_draining_nodes_are_silent(start_cluster):
+    pool = await create_pool(start_cluster, 3, 1)
+    pool.ended_round_number = 0  # No report names the blobs, so only the listings can tell that they exist.
+    for node in (1, 2):
+        await pool.cluster.stop_node(node)
+    assert not (await pool.run_passes())[0].is_repair_complete
+    await pool.cluster.start_node(2)
+    pool.ended_round_number = 2
+    await pool.run_until_idle()
+    pool.check_invariant()
+
+
+async def test_restart_of_one_process_keeps_the_transfers_of_the_others(start_cluster):
+    cluster = await start_cluster(1)
+    blob, data = create_blob(1000)
+    directory, piece = cluster.stores[0].directory, Piece(blob, 1)
+    directory.begin_piece(piece, "0" * 32, False)
+    directory.write_chunk(piece, "0" * 32, 0, memoryview(data), False)
+    async with cluster.create_store(0) as store, store.serve_peers():
+        directory.commit_piece(piece, "0" * 32, [])
+        assert bytes(await store.get(blob)) == data

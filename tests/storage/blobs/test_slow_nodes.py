@@ -1,0 +1,111 @@
+import asyncio
+import threading
+from contextlib import contextmanager
+
+import pytest
+
+from coframe.protocol.blobs import BlobKind
+from coframe.storage.blobs.layout import STRIPE_SIZE
+from coframe.storage.blobs.probing import RECOVERY_PROBE_SIZES, RecoveryProber
+from tests.storage.blobs.store_cluster import create_blob, stream_bytes, wait_until
+
+DISK_METHODS = ("begin_piece", "write_chunk", "read_chunk", "probe_write")
+
+
+@pytest.fixture(autouse=True)
+def disable_request_timeout(monkeypatch):
+    """A step that waits for a hung disk then never ends."""
+    monkeypatch.setattr("coframe.storage.blobs.peers.REQUEST_TIMEOUT_S", 3600)
+    monkeypatch.setattr("coframe.storage.blobs.store.CAPACITY_TIMEOUT_S", 3600)
+
+
+@contextmanager
+def hang_disks(cluster, nodes, method_names=DISK_METHODS):
+    is_released = threading.Event()
+    with pytest.MonkeyPatch.context() as patch:
+        for directory in (cluster.stores[node].directory for node in nodes):
+            for name in method_names:
+                owner = directory if hasattr(directory, name) else directory.space
+                method = getattr(owner, name)
+                patch.setattr(owner, name, lambda *a, method=method, **k: is_released.wait() and method(*a, **k))
+        try:
+            yield
+        finally:
+            is_released.set()
+
+
+@pytest.mark.parametrize("hung_method", ["begin_piece", "write_chunk", "commit_piece"])
+@pytest.mark.parametrize(
+    ("node_count", "hung_nodes", "size"), [(3, [1], 100_000), (5, [0], STRIPE_SIZE + 5), (7, [2, 5], 100_000)]
+)
+async def test_write_leaves_hung_disks_out(start_cluster, node_count, hung_nodes, size, hung_method):
+    cluster = await start_cluster(node_count)
+    blob, data = create_blob(size)
+    with hang_disks(cluster, hung_nodes, [hung_method]):
+        await asyncio.wait_for(cluster.stores[0].receive_upload("upload", blob, 0, stream_bytes(data)), 60)
+        assert not cluster.get_holdings(blob).keys() & hung_nodes
+        cluster.check_invariant(blob, data)
+
+
+async def test_records_and_capacity_checks_do_not_wait_for_a_hung_disk(start_cluster):
+    cluster = await start_cluster(3)
+    blobs = [create_blob(100, seed, BlobKind.RECORD) for seed in range(4)]
+    with hang_disks(cluster, [1], ["measure_free_bytes"]):
+        async with asyncio.timeout(60):
+            await asyncio.gather(*(cluster.stores[0].put(*item) for item in blobs))
+            assert await cluster.stores[0].has_capacity(1000)
+        for item in blobs:
+            cluster.check_invariant(*item)
+
+
+@pytest.mark.parametrize("hung_method", ["list_codes", "read_chunk"])
+@pytest.mark.parametrize("hung_nodes", [[0, 1], [2, 3]])
+async def test_read_does_not_wait_for_hung_disks(start_cluster, hung_nodes, hung_method):
+    cluster = await start_cluster(5)
+    blob, data = create_blob(STRIPE_SIZE + 5)
+    await cluster.stores[4].put(blob, data)
+    with hang_disks(cluster, hung_nodes, [hung_method]):
+        assert bytes(await asyncio.wait_for(cluster.stores[0].get(blob), 19)) == data
+
+
+async def test_slow_node_is_named_in_all_processes_and_returns(start_cluster, monkeypatch):
+    cluster = await start_cluster(5)
+    async with cluster.create_store(0) as other_process:
+        prober, lag = RecoveryProber(other_process.peers), other_process.peers.lag
+        with hang_disks(cluster, [3]), monkeypatch.context() as patch:
+            patch.setattr("coframe.storage.blobs.probing.MAX_PROBE_TIME_S", 0.2)
+            await cluster.stores[0].put(*create_blob(100_000))
+            await wait_until(lambda: 3 in lag.get_slow_nodes())
+            for _ in RECOVERY_PROBE_SIZES:
+                await prober.probe_slow_nodes()
+            assert lag.get_slow_nodes() == {3}
+        async with asyncio.timeout(60):
+            while lag.get_slow_nodes():
+                await prober.probe_slow_nodes()
+    await wait_until(lambda: not cluster.stores[0].peers.lag.is_avoided(3))
+    blob, data = create_blob(100_000, 1)
+    await cluster.stores[0].put(blob, data)
+    await wait_until(lambda: 3 in cluster.get_holdings(blob))
+
+
+async def test_a_stall_of_all_disks_names_no_node(start_cluster):
+    cluster = await start_cluster(5)
+    blob, data = create_blob(100_000)
+    with hang_disks(cluster, range(5)):
+        write = asyncio.create_task(cluster.stores[0].put(blob, data))
+        await asyncio.sleep(2.5)
+    await write
+    assert cluster.get_holdings(blob) == {node: [3] for node in range(5)}
+    assert not cluster.stores[0].peers.lag.get_slow_nodes()
+
+
+async def test_write_waits_for_a_slow_node_that_the_majority_needs(start_cluster):
+    cluster = await start_cluster(3)
+    await cluster.stop_node(2)
+    blob, data = create_blob(100_000)
+    with hang_disks(cluster, [1]):
+        write = asyncio.create_task(cluster.stores[0].put(blob, data))
+        await wait_until(lambda: 1 in cluster.stores[0].peers.lag.get_slow_nodes())
+        assert not write.done()
+    await write
+    cluster.check_invariant(blob, data)
