@@ -39,18 +39,20 @@ TARGET static void pack_panel(const struct matrix *packed, const struct matrix *
     }
 }
 
-TARGET static void multiply_panel(const struct matrix *output, ptrdiff_t panel) {
+TARGET static void multiply_panel(const struct matrix *output, ptrdiff_t item, ptrdiff_t item_length) {
     const struct matrix *left = output + 1, *right = output + 2;
+    ptrdiff_t items_per_panel = divide_up(output->row_count, item_length), panel = item / items_per_panel;
+    ptrdiff_t row = item % items_per_panel * item_length, end_row = get_minimum(row + item_length, output->row_count);
     ptrdiff_t start = panel * PANEL_WIDTH, count = get_minimum(PANEL_WIDTH, output->column_count - start);
     int32_t sums[TILE_ROW_COUNT][PANEL_WIDTH] ALIGNED;
     struct tile tile = {NULL, left->stride / 2, 1, get_pair_count(right), get_row16(right, panel), NULL, sums[0]};
     /* The first four tiles each prefetch a quarter of the next panel. */
-    ptrdiff_t quarter = panel + 1 < right->row_count ? 0 : 4;
-    for (ptrdiff_t row = 0; row < output->row_count; quarter++) {
+    ptrdiff_t quarter = panel + 1 < right->row_count ? row / TILE_ROW_COUNT : 4;
+    for (; row < end_row; quarter++) {
         tile.left = (const pair *)get_row16(left, row);
         tile.prefetch = quarter < 4 ? (const char *)get_row16(right, panel + 1) + quarter * tile.pair_count * CACHE_LINE_SIZE
                                     : (const char *)tile.panel;
-        ptrdiff_t row_count = multiply_rows(&tile, output->row_count - row);
+        ptrdiff_t row_count = multiply_rows(&tile, end_row - row);
         for (ptrdiff_t index = 0; index < row_count; index++, row++) {
             if (count == PANEL_WIDTH) memcpy(get_row32(output, row) + start, sums[index], sizeof sums[index]);
             else memcpy(get_row32(output, row) + start, sums[index], count * sizeof(int32_t));
@@ -125,12 +127,14 @@ TARGET static inline void apply_row(int32_t *restrict weights, int32_t *restrict
 }
 
 /* The weight gradient never leaves the L1 cache: each tile goes straight through the optimizer into the strips. */
-TARGET static void update_block(const struct matrix *weights, ptrdiff_t step, ptrdiff_t block) {
+TARGET static void update_block(const struct matrix *weights, ptrdiff_t step, ptrdiff_t item, ptrdiff_t item_length) {
     const struct matrix *momentum = weights + 1, *forward = weights + 5;
+    ptrdiff_t items_per_block = divide_up(weights->column_count, item_length), block = item / items_per_block;
+    ptrdiff_t start = item % items_per_block * item_length, end = get_minimum(start + item_length, weights->column_count);
     int32_t step_size = get_row32(weights + 4, 0)[step], sums[TILE_ROW_COUNT][PANEL_WIDTH] ALIGNED;
     ptrdiff_t first_row = block * PANEL_WIDTH, row_count = get_minimum(PANEL_WIDTH, weights->row_count - first_row);
     int16_t values[PANEL_WIDTH][PANEL_WIDTH] ALIGNED;
-    for (ptrdiff_t start = 0; start < weights->column_count; start += PANEL_WIDTH) {
+    for (; start < end; start += PANEL_WIDTH) {
         struct tile tile = get_transposed_tile(weights + 2, weights + 3, block, start / PANEL_WIDTH, sums[0]);
         ptrdiff_t count = get_minimum(PANEL_WIDTH, weights->column_count - start);
         for (ptrdiff_t row = 0; row < row_count;) {
@@ -216,12 +220,12 @@ TARGET void EXECUTE(const struct instruction *instruction, ptrdiff_t step, ptrdi
         case COPY: copy_row(output, item, item); break;
         case GATHER: copy_row(output, item, (uint32_t)get_row32(output + 2, step)[item] % output[1].row_count); break;
         case PACK: pack_panel(output, output + 1, item); break;
-        case MULTIPLY: multiply_panel(output, item); break;
+        case MULTIPLY: multiply_panel(output, item, instruction->item_length); break;
         case MULTIPLY_TRANSPOSED: multiply_transposed_block(output, item); break;
         case APPLY_LAYER: run_layer_item(instruction, item); break;
         case EVALUATE: evaluate_chunk(instruction, item); break;
         case QUANTIZE: quantize_block(output, item); break;
-        case UPDATE: update_block(output, step, item); break;
+        case UPDATE: update_block(output, step, item, instruction->item_length); break;
         case APPLY_GRADIENTS:
             apply_row(get_row32(output, item), get_row32(output + 1, item), get_row32(output + 2, item),
                       output->column_count, parameter);

@@ -39,6 +39,7 @@ struct instruction {
     int32_t parameters[MAXIMUM_PARAMETER_COUNT];
     ptrdiff_t item_count; /* Items write disjoint outputs, so threads can split them. */
     ptrdiff_t setup_count; /* This many of the items come first, and finish before any other starts. */
+    ptrdiff_t item_length; /* The rows of a panel in one item of MULTIPLY, or the columns of a block in one of UPDATE. */
     ptrdiff_t step_limit; /* Steps from this one on would read past an operand. */
     int64_t cost;         /* In multiply-accumulates, or their equivalent in time. */
 };
@@ -50,6 +51,10 @@ execute_function execute_portable, execute_avx2, execute_avx512_vnni;
 
 /* Checks the operand shapes and fills in the derived fields. Returns 0 if the instruction is invalid. */
 int validate_instruction(struct instruction *instruction);
+
+/* Runs all instructions once for each step. Returns 0 if it is out of memory. */
+int run_instructions(execute_function *execute, const struct instruction *instructions, ptrdiff_t instruction_count,
+                     ptrdiff_t first_step, ptrdiff_t end_step, ptrdiff_t thread_count);
 
 static inline ptrdiff_t divide_up(ptrdiff_t value, ptrdiff_t divisor) { return (value + divisor - 1) / divisor; }
 

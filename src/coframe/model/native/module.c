@@ -1,16 +1,9 @@
 /* Python bindings: compiles instructions against their buffers once, then runs them without the GIL. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <pthread.h>
-#include <stdatomic.h>
 
 #include "instruction.h"
 
-#define MAXIMUM_THREAD_COUNT 64
-#define CLAIMS_PER_THREAD 16
-#define THREAD_STACK_SIZE (1 << 20) /* APPLY_LAYER needs 200 kB, and the default of musl is 128 kB. */
-/* Starting a thread takes about as long as a quarter of this many multiply-accumulates. */
-#define MINIMUM_THREAD_COST 32000000
 #define CAPSULE_NAME "coframe.model.program"
 
 struct kernel {
@@ -26,50 +19,6 @@ struct program {
     struct instruction *instructions;
     Py_buffer *views;
 };
-
-/* Threads claim items a few at a time, so one that starts late or shares its core does not delay the others. */
-struct task {
-    execute_function *execute;
-    const struct instruction *instruction;
-    ptrdiff_t step, end_item, claim_length;
-    _Atomic ptrdiff_t next_item;
-};
-
-static void *run_task(void *argument) {
-    struct task *task = argument;
-    for (ptrdiff_t item; (item = atomic_fetch_add(&task->next_item, task->claim_length)) < task->end_item;)
-        task->execute(task->instruction, task->step, item, get_minimum(item + task->claim_length, task->end_item));
-    return NULL;
-}
-
-static void run_items(execute_function *execute, const struct instruction *instruction, ptrdiff_t step,
-                      ptrdiff_t first_item, ptrdiff_t end_item, ptrdiff_t thread_count) {
-    thread_count = get_minimum(get_minimum(thread_count, MAXIMUM_THREAD_COUNT), end_item - first_item);
-    thread_count = get_minimum(thread_count, instruction->cost / MINIMUM_THREAD_COST);
-    if (thread_count <= 1) {
-        execute(instruction, step, first_item, end_item);
-        return;
-    }
-    ptrdiff_t claim_length = divide_up(end_item - first_item, CLAIMS_PER_THREAD * thread_count);
-    struct task task = {execute, instruction, step, end_item, claim_length, first_item};
-    pthread_t threads[MAXIMUM_THREAD_COUNT];
-    pthread_attr_t attributes;
-    pthread_attr_init(&attributes);
-    pthread_attr_setstacksize(&attributes, THREAD_STACK_SIZE);
-    int started_count = 0;
-    while (started_count + 1 < thread_count && !pthread_create(&threads[started_count], &attributes, run_task, &task))
-        started_count++;
-    pthread_attr_destroy(&attributes);
-    run_task(&task);
-    while (started_count) pthread_join(threads[--started_count], NULL);
-}
-
-static void run_instruction(execute_function *execute, const struct instruction *instruction, ptrdiff_t step,
-                            ptrdiff_t thread_count) {
-    ptrdiff_t setup_count = instruction->setup_count;
-    if (setup_count) run_items(execute, instruction, step, 0, setup_count, thread_count);
-    run_items(execute, instruction, step, setup_count, instruction->item_count, thread_count);
-}
 
 static void free_program(PyObject *capsule) {
     struct program *program = PyCapsule_GetPointer(capsule, CAPSULE_NAME);
@@ -162,11 +111,12 @@ static PyObject *run_program(PyObject *module, PyObject *arguments) {
         if (first_step < 0 || end_step > program->instructions[index].step_limit)
             return PyErr_Format(PyExc_ValueError, "steps are %zd to %zd, expected 0 to %zd", first_step, end_step,
                                 (Py_ssize_t)program->instructions[index].step_limit);
+    int has_run;
     Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t step = first_step; step < end_step; step++)
-        for (Py_ssize_t index = 0; index < program->instruction_count; index++)
-            run_instruction(kernels[kernel_index].execute, &program->instructions[index], step, thread_count);
+    has_run = run_instructions(kernels[kernel_index].execute, program->instructions, program->instruction_count,
+                               first_step, end_step, thread_count);
     Py_END_ALLOW_THREADS
+    if (!has_run) return PyErr_NoMemory();
     Py_RETURN_NONE;
 }
 

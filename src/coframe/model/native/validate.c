@@ -5,6 +5,12 @@
 /* Touching one weight in memory takes about as long as this many multiply-accumulates. */
 #define ELEMENT_COST 64
 
+/* Makes one item of each part, or several of short_length if the parts are too few to occupy the threads. */
+static void split_items(struct instruction *instruction, ptrdiff_t part_count, ptrdiff_t length, ptrdiff_t short_length) {
+    instruction->item_length = part_count < 16 || length < short_length ? short_length : length;
+    instruction->item_count = part_count * divide_up(length, instruction->item_length);
+}
+
 static int has_shape(const struct matrix *matrix, int item_size, ptrdiff_t row_count, ptrdiff_t column_count) {
     return matrix->item_size == item_size && matrix->row_count == row_count && matrix->column_count == column_count;
 }
@@ -79,7 +85,7 @@ int validate_instruction(struct instruction *instruction) {
     switch (instruction->opcode) {
     case COPY:
         instruction->item_count = row_count;
-        instruction->cost = 0;
+        instruction->cost /= 2;
         return output->item_size == 2 && is_like(&operands[1], 2, output);
     case GATHER:
         instruction->item_count = row_count;
@@ -90,10 +96,9 @@ int validate_instruction(struct instruction *instruction) {
                has_shape(&operands[2], 4, instruction->step_limit, row_count);
     case PACK:
         instruction->item_count = row_count;
-        instruction->cost = 0;
         return operands[1].item_size == 2 && is_packed(output, operands[1].row_count, operands[1].column_count);
     case MULTIPLY:
-        instruction->item_count = operands[2].row_count;
+        split_items(instruction, operands[2].row_count, row_count, 12);
         instruction->cost = size * operands[1].column_count;
         return output->item_size == 4 && has_shape(&operands[1], 2, row_count, 2 * get_pair_count(&operands[2])) &&
                operands[1].stride % 2 == 0 && is_packed(&operands[2], operands[1].column_count, column_count);
@@ -106,11 +111,12 @@ int validate_instruction(struct instruction *instruction) {
         return are_factors(output, &operands[1], &operands[2]);
     case EVALUATE:
         instruction->item_count = divide_up(column_count, EXPRESSION_CHUNK_LENGTH);
-        instruction->cost = 0;
+        instruction->cost *= 2;
         return is_expression(instruction);
     case QUANTIZE:
         return output->item_size == 4 && operands[1].data && are_strips(output, &operands[1], &operands[2]);
     case UPDATE:
+        split_items(instruction, instruction->item_count, column_count, 4 * PANEL_WIDTH);
         instruction->step_limit = operands[4].column_count;
         instruction->cost += size * 2 * get_pair_count(&operands[2]);
         return is_like(&operands[1], 4, output) && are_factors(output, &operands[2], &operands[3]) &&
