@@ -1,4 +1,5 @@
 import runpy
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -11,14 +12,14 @@ from coframe.model.export import export_model
 from coframe.model.formats import ShapeError
 from coframe.model.layout import initialize_weights
 from coframe.model.network import Network
-from coframe.model.stem import resize_frames
+from coframe.model.stem import StateMap, resize_frames
 from coframe.model.trainer import train
 from coframe.model.world_model import WorldModel
-from coframe.protocol.errors import IntegrityError
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.model_config import VERSION_2_PRESETS, Architecture, ModelConfig, Recipe
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes, generate_raw_episodes
 
-MODEL = MODEL_PRESETS["small"]
+MODEL = VERSION_2_PRESETS["small"]
 STEM = create_stem(MODEL)
 TOLERANCE = 0.01  # docs/model.md states it.
 
@@ -44,8 +45,39 @@ def test_float_model_matches_the_integer_model(path, weights):
     for step in range(5):
         expected = network.predict(expected, STEM.compute_action_features(raw.actions[:, step]))
         np.testing.assert_allclose(rollout[:, step], expected / 1024, atol=TOLERANCE, rtol=0)
+    np.testing.assert_allclose(model.decode_latents(expected / 1024), network.decode(expected) / 1024, atol=TOLERANCE)
     assert (model.metadata["revision"], model.frame_stride, model.action_width) == ("7", 1, 3)
     assert {tensor.dtype for tensor in safetensors.numpy.load_file(path).values()} == {np.dtype(np.float32)}
+
+
+def test_two_cameras_and_a_state_vector_match_the_integer_model(tmp_path):
+    config, generator = ModelConfig(256, 16, 64, Architecture(3, 1, 0)), np.random.default_rng(0)
+    state_map = StateMap(
+        np.ones(5, np.float32), np.full(5, 40, np.float32), generator.integers(-512, 512, (5, 256), np.int16)
+    )
+    projection = generator.integers(-64, 64, (2 * 8, 12, 3, 256), np.int16)
+    stem = replace(STEM, frame_projection=projection, camera_count=2, state=state_map)
+    weights, path = initialize_weights(config, 0), tmp_path / "model.safetensors"
+    path.write_bytes(export_model(config, stem, weights, {}))
+    frames = [generator.integers(0, 256, (4, 7, height, 24, 3), np.uint8) for height in (16, 40)]
+    model, states = WorldModel.load(path), generator.normal(size=(4, 7, 5))
+    expected = Network(config, weights).encode(stem.compute_frame_features(frames, states))
+    np.testing.assert_allclose(model.encode_frames(frames, states), expected / 1024, atol=TOLERANCE, rtol=0)
+    with pytest.raises(ShapeError, match=r"states has shape \(4, 7, 0\), expected \(4, 7, 5\)"):
+        model.encode_frames(frames)
+    with pytest.raises(ShapeError, match="expected a list of 2 arrays"):
+        model.encode_frames(frames[0], states)
+
+
+def test_version_1_export_loads(tmp_path):
+    config, path = ModelConfig(256, 16, 128), tmp_path / "model.safetensors"
+    weights, frames = initialize_weights(config, 0), generate_raw_episodes(99, 4).frames
+    tensors = safetensors.numpy.load(export_model(config, STEM, weights, {}))  # tests/release pins these tensors.
+    safetensors.numpy.save_file(tensors, path, {"coframe_format": "coframe world model 1", "frame_stride": "1"})
+    model, expected = WorldModel.load(path), Network(config, weights).encode(STEM.compute_frame_features(frames))
+    np.testing.assert_allclose(model.encode_frames(frames), expected / 1024, atol=TOLERANCE, rtol=0)
+    with pytest.raises(CoframeError, match="the model has no decoder"):
+        model.decode_latents(np.zeros(64))
 
 
 def test_planning_beats_random_actions(path):

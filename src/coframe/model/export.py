@@ -2,16 +2,16 @@
 
 from collections.abc import Mapping
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 
 from coframe.model.formats import ACTIVATION_BITS, WEIGHT_BITS, Int32Array, quantize_weights
-from coframe.model.layout import split_layers
+from coframe.model.layout import list_layers, split_layers
 from coframe.model.stem import FRAME_PROJECTION_SHIFT, Stem
 from coframe.protocol.model_config import ModelConfig
 
-EXPORT_FORMAT = "coframe world model 1"
-LAYER_NAMES = tuple(f"{half}.{index}" for half in ("encoder", "predictor") for index in range(3))
+EXPORT_FORMAT = "coframe world model 2"
 
 
 def export_model(model: ModelConfig, stem: Stem, weights: Int32Array, metadata: Mapping[str, str]) -> bytes:
@@ -24,10 +24,21 @@ def export_model(model: ModelConfig, stem: Stem, weights: Int32Array, metadata: 
         "stem.action.scale": stem.action_scale,
         "stem.action.weight": stem.action_projection.T * 2.0**-ACTIVATION_BITS,
     }
-    for name, layer in zip(LAYER_NAMES, split_layers(model, weights), strict=True):
-        values = quantize_weights(layer) * np.float32(2.0**-WEIGHT_BITS)
-        tensors[f"{name}.weight"], tensors[f"{name}.bias"] = values[:-1].T, values[-1]
+    if stem.state is not None:
+        tensors["stem.state.center"], tensors["stem.state.scale"] = stem.state.center, stem.state.scale
+        tensors["stem.state.weight"] = stem.state.projection.T * frame_unit
+    for layer, matrix in zip(list_layers(model), split_layers(model, weights), strict=True):
+        values = quantize_weights(matrix) * np.float32(2.0**-WEIGHT_BITS)
+        tensors[f"{layer.name}.weight"], tensors[f"{layer.name}.bias"] = values[:-1].T, values[-1]
+    description = {
+        "coframe_format": EXPORT_FORMAT,
+        "activation": model.get_architecture().activation,
+        "camera_count": str(stem.camera_count),
+        "frame_stride": str(stem.frame_stride),
+    }
+    if stem.inputs is not None:
+        description["inputs"] = msgspec.json.encode(stem.inputs).decode()
     return safetensors.numpy.save(
         {name: np.ascontiguousarray(tensor, np.float32) for name, tensor in tensors.items()},
-        {**metadata, "coframe_format": EXPORT_FORMAT, "frame_stride": str(stem.frame_stride)},
+        {**metadata, **description},
     )

@@ -7,20 +7,35 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from safetensors import SafetensorError, safe_open
 
-from coframe.model.export import EXPORT_FORMAT, LAYER_NAMES
-from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, STEM_LIMIT, ShapeError, check_shape
-from coframe.model.layout import LATENT_WIDTH
-from coframe.model.stem import center_pixels, quantize_actions, resize_frames
-from coframe.protocol.errors import IntegrityError
+from coframe.model.export import EXPORT_FORMAT
+from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMIT, ShapeError, check_shape
+from coframe.model.layout import LATENT_WIDTH, Part
+from coframe.model.stem import CameraFrames, prepare_pixels, quantize_actions
+from coframe.protocol.errors import CoframeError, IntegrityError
 
 Float32Array = NDArray[np.float32]
 
 _FEATURE_LIMIT = STEM_LIMIT / BIAS_INPUT
 _ACTIVATION_LIMIT = INT16_LIMIT / BIAS_INPUT
+_NEGATIVE_SLOPES = {"relu": 0.0, "leaky_relu": 2.0**-LEAK_SHIFT}
+# For each readable format, the metadata that it implies.
+_FORMATS = {"coframe world model 1": {"activation": "relu", "camera_count": "1"}, EXPORT_FORMAT: {}}
+
+
+def _apply_weight(values: NDArray[np.number], weight: Float32Array) -> Float32Array:
+    """Return `values @ weight.T` as one matrix product over all leading axes."""
+    products: Float32Array = values.reshape(-1, values.shape[-1]) @ weight.reshape(len(weight), -1).T
+    return products.reshape(*values.shape[:-1], len(weight))
+
+
+def _convert_latents(latents: ArrayLike) -> Float32Array:
+    values = np.asarray(latents, np.float32)
+    check_shape("latents", values, (*values.shape[:-1], LATENT_WIDTH))
+    return values
 
 
 class WorldModel:
-    """An encoder from camera frames to latents of width 64, and a predictor of the next latent under an action."""
+    """An encoder from camera frames to latents of width 64, a predictor of the next latent, and a decoder."""
 
     def __init__(self, tensors: Mapping[str, Float32Array], metadata: Mapping[str, str]) -> None:
         self.tensors, self.metadata = tensors, metadata
@@ -31,10 +46,10 @@ class WorldModel:
         try:
             with safe_open(path, "numpy") as file:
                 metadata = file.metadata() or {}
-                if (actual := metadata.get("coframe_format")) != EXPORT_FORMAT:
-                    raise IntegrityError(f"{path} has coframe_format {actual!r}, expected {EXPORT_FORMAT!r}")
+                if (actual := metadata.get("coframe_format")) not in _FORMATS:
+                    raise IntegrityError(f"{path} has coframe_format {actual!r}, expected one of {list(_FORMATS)}")
                 names = file.keys()
-                return cls({name: file.get_tensor(name) for name in names}, metadata)
+                return cls({name: file.get_tensor(name) for name in names}, _FORMATS[actual] | metadata)
         except SafetensorError as error:
             raise IntegrityError(f"{path} is not a complete safetensors file: {error}") from error
 
@@ -43,30 +58,49 @@ class WorldModel:
         return len(self.tensors["stem.action.center"])
 
     @property
+    def camera_count(self) -> int:
+        return int(self.metadata["camera_count"])
+
+    @property
+    def state_width(self) -> int:
+        """The width of the robot's state vector, or 0 if the model takes none."""
+        return len(self.tensors.get("stem.state.center", ()))
+
+    @property
     def frame_stride(self) -> int:
         """The number of logged frames that one prediction step spans."""
         return int(self.metadata["frame_stride"])
 
-    def encode_frames(self, frames: NDArray[np.uint8]) -> Float32Array:
-        """Map RGB frames [..., height, width, 3] of any size to latents [..., 64]."""
+    def compute_features(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
+        """Map the arguments of `encode_frames` to the stem's features [..., feature]."""
         weight = self.tensors["stem.frame.weight"]
-        pixels = center_pixels(resize_frames(frames, weight.shape[1], weight.shape[2]))
-        features = pixels @ weight.reshape(len(weight), -1).T + self.tensors["stem.frame.bias"]
-        latents = self._run_layers(LAYER_NAMES[:3], features.clip(-_FEATURE_LIMIT, _FEATURE_LIMIT))
-        return latents.reshape(*frames.shape[:-3], LATENT_WIDTH)
+        pixels = prepare_pixels(frames, self.camera_count, (weight.shape[1] // self.camera_count, weight.shape[2]))
+        features = _apply_weight(pixels, weight) + self.tensors["stem.frame.bias"]
+        state_values = np.empty((*pixels.shape[:-1], 0)) if states is None else np.asarray(states)
+        check_shape("states", state_values, (*pixels.shape[:-1], self.state_width))
+        if self.state_width:
+            features += self._project_vectors("state", state_values)
+        return features.clip(-_FEATURE_LIMIT, _FEATURE_LIMIT)
+
+    def encode_frames(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
+        """Map RGB frames [..., height, width, 3] of any size to latents [..., 64].
+
+        With several cameras, `frames` is a list of such arrays. `states` [..., state] are in the logs' units.
+        """
+        return self._run_layers("encoder", self.compute_features(frames, states))
+
+    def decode_latents(self, latents: ArrayLike) -> Float32Array:
+        """Map latents [..., 64] to estimates of the stem's features [..., feature]."""
+        return self._run_layers("decoder", _convert_latents(latents))
 
     def predict_step(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
         """Map latents [..., 64] and actions [..., action] in the logs' units to the next latents. Axes broadcast."""
-        current = np.asarray(latents, np.float32)
-        check_shape("latents", current, (*current.shape[:-1], LATENT_WIDTH))
-        center, scale, weight = (self.tensors[f"stem.action.{name}"] for name in ("center", "scale", "weight"))
-        features = (quantize_actions(np.asarray(actions), center, scale) @ weight.T).clip(
-            -_FEATURE_LIMIT, _FEATURE_LIMIT
-        )
+        current = _convert_latents(latents)
+        features = self._project_vectors("action", np.asarray(actions)).clip(-_FEATURE_LIMIT, _FEATURE_LIMIT)
         shape = np.broadcast_shapes(current.shape[:-1], features.shape[:-1])
         inputs = np.concatenate([np.broadcast_to(part, (*shape, part.shape[-1])) for part in (current, features)], -1)
-        increments = self._run_layers(LAYER_NAMES[3:], inputs.reshape(-1, inputs.shape[-1]))
-        return (current + increments.reshape(*shape, LATENT_WIDTH)).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
+        increments = self._run_layers("predictor", inputs)
+        return (current + increments).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
 
     def predict_rollout(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
         """Apply actions [..., step, action] in turn. Return the latents [..., step, 64] after each."""
@@ -79,8 +113,17 @@ class WorldModel:
             predictions.append(latents)
         return np.stack(predictions, axis=-2)
 
-    def _run_layers(self, names: tuple[str, ...], values: Float32Array) -> Float32Array:
-        for name in names:
-            values = values @ self.tensors[f"{name}.weight"].T + self.tensors[f"{name}.bias"]
-            values = values.clip(-_ACTIVATION_LIMIT if name == names[-1] else 0, _ACTIVATION_LIMIT)
+    def _project_vectors(self, kind: str, values: NDArray[np.number]) -> Float32Array:
+        center, scale, weight = (self.tensors[f"stem.{kind}.{name}"] for name in ("center", "scale", "weight"))
+        return _apply_weight(quantize_actions(values, center, scale, f"{kind}s"), weight)
+
+    def _run_layers(self, part: Part, values: Float32Array) -> Float32Array:
+        layer_count = sum(name.startswith(part) and name.endswith(".bias") for name in self.tensors)
+        if not layer_count:
+            raise CoframeError(f"the model has no {part}, expected the tensor '{part}.0.bias'")
+        for position in range(layer_count):
+            if position:
+                values = np.maximum(values, _NEGATIVE_SLOPES[self.metadata["activation"]] * values)
+            values = _apply_weight(values, self.tensors[f"{part}.{position}.weight"])
+            values = (values + self.tensors[f"{part}.{position}.bias"]).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
         return values
