@@ -8,9 +8,10 @@ from coframe.model.formats import MASTER_LIMIT, ShapeError, quantize_weights, sh
 from coframe.model.kernels import MAXIMUM_BATCH_SIZE, PackedMatrix, allocate_layer_scratch, multiply_matrices
 from coframe.model.optimizer import apply_gradients, replay_histories, update_block
 from coframe.model.program import KERNEL_VARIABLE, Instruction, Opcode, Program
+from coframe.model.reference import apply_sign_momentum, multiply_wrapped
 from coframe.model.step_table import Elementwise, build_step_table
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.protocol.model_config import Architecture, ModelConfig
 
 seeded = settings(
     derandomize=True, max_examples=40, deadline=None, suppress_health_check=[HealthCheck.function_scoped_fixture]
@@ -45,13 +46,16 @@ def check_layer(batch_size, input_count, unit_count, density, thread_count=1):
     forward_weights = quantize_weights(weights + shift_right(delta.astype(np.int64) * scale, 16))
     # Sums of full-range products nearly all saturate, so most rows get small inputs.
     inputs[generator.random(batch_size) < 0.7] >>= 9
-    sums = (inputs.astype(np.float64) @ forward_weights).astype(np.int64).astype(np.int32)
+    sums = multiply_wrapped(inputs, forward_weights)
+    expected, leak_shift = shift_right(sums, 12).clip(minimum, 32767), int(generator.choice([0, 3]))
     packed, scratch = PackedMatrix(input_count, unit_count), allocate_layer_scratch(input_count)
     for sources in [(weights, delta, None), (weights, delta, packed.panels), (None, None, packed.panels)]:
         outputs, scratch[:] = np.zeros((batch_size, unit_count), np.int16), 0x7FFF
-        instruction = Instruction(Opcode.APPLY_LAYER, (outputs, inputs, scratch, *sources), (minimum, scale))
+        instruction = Instruction(
+            Opcode.APPLY_LAYER, (outputs, inputs, scratch, *sources), (minimum, scale, leak_shift)
+        )
         Program([instruction], thread_count).run()
-        np.testing.assert_array_equal(outputs, shift_right(sums, 12).clip(minimum, 32767))
+        np.testing.assert_array_equal(outputs, np.maximum(expected, expected >> leak_shift))
     np.testing.assert_array_equal(packed.unpack(), forward_weights)
 
 
@@ -82,9 +86,9 @@ def test_fused_update_matches_the_definition(kernel, row_count, input_count, out
     gradients = draw_values(generator, (row_count, output_count), np.int16)
     weights = (draw_values(generator, (input_count, output_count), np.int32) >> 4).clip(-MASTER_LIMIT, MASTER_LIMIT)
     momentum = draw_values(generator, weights.shape, np.int32) >> 6
-    total = 7 * momentum.astype(np.int64) + shift_right((inputs.T.astype(np.int64) @ gradients).astype(np.int32), 6)
-    expected_momentum = np.sign(total) * (np.abs(total) >> 3)
-    expected_weights = np.clip(weights - 77 * np.sign(expected_momentum), -MASTER_LIMIT, MASTER_LIMIT)
+    expected_weights, expected_momentum = apply_sign_momentum(
+        weights, momentum, multiply_wrapped(inputs.T, gradients), 77
+    )
     update_block(weights, momentum, inputs, gradients, 77)
     np.testing.assert_array_equal(momentum, expected_momentum)
     np.testing.assert_array_equal(weights, expected_weights)
@@ -108,9 +112,10 @@ def test_replay_matches_repeated_steps():
         np.testing.assert_array_equal(replayed[:, step + 1], weights)
 
 
+@pytest.mark.parametrize("model", [ModelConfig(64, 16, 64), ModelConfig(64, 16, 64, Architecture())])
 @pytest.mark.parametrize("shift", [0, 8])
-def test_native_expressions_are_exact_for_every_operand(kernel, shift):
-    table, generator = build_step_table(MODEL_PRESETS["small"]), np.random.default_rng(0)
+def test_native_expressions_are_exact_for_every_operand(kernel, model, shift):
+    table, generator = build_step_table(model), np.random.default_rng(0)
     for operation in (item for item in table.operations if isinstance(item, Elementwise)):
         types = [np.int32 if table.tensors[cell.tensor].is_accumulator else np.int16 for cell in operation.cells]
         values = [draw_values(generator, 1000, dtype) >> shift for dtype in types]

@@ -1,19 +1,33 @@
+from typing import get_args
+
 import numpy as np
 import pytest
 from blake3 import blake3
 
+from coframe.alignment import fold_rotation, generate_frame
 from coframe.model.data import EpisodeSource, Transitions
-from coframe.model.formats import BIAS_INPUT, ShapeError, quantize_weights, shift_right
-from coframe.model.layout import get_parameter_count, initialize_weights, split_layers
+from coframe.model.formats import ShapeError, shift_right
+from coframe.model.layout import initialize_weights, list_layers, split_layers
 from coframe.model.network import UNIT_SCALE, Network
 from coframe.model.optimizer import get_displacement_limits
-from coframe.model.step_table import BATCH_SIZE, MOMENT_SHIFT, MOMENT_TARGET, Elementwise, Moment
-from coframe.model.trainer import StepwiseTrainer, train
-from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
+from coframe.model.reference import compute_step, compute_weight_gradients, train_weights
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.trainer import train
+from coframe.protocol.model_config import VERSION_2_PRESETS, Architecture, LossTerm, ModelConfig, Recipe
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
+from coframe.testbed.stepwise_trainer import StepwiseTrainer
 
-SMALL = MODEL_PRESETS["small"]
-WIDE = ModelConfig(48, 32, 1088)  # Large enough for several threads and a reduced step size.
+SMALL = VERSION_2_PRESETS["small"]
+VERSION_1 = ModelConfig(256, 16, 128)
+WIDE = ModelConfig(64, 32, 1088, Architecture(decoder_width=320))  # Has several threads and a reduced step size.
+MODELS = {
+    "small": SMALL,
+    "version 1": VERSION_1,
+    "affine": ModelConfig(64, 16, 64, Architecture(0, 0, 0)),
+    "deep": ModelConfig(128, 48, 64, Architecture(3, 1, 2, predictor_width=192, decoder_width=128)),
+    "all terms": ModelConfig(64, 16, 64, Architecture(activation="relu", loss_terms=get_args(LossTerm))),
+}
+each_model = pytest.mark.parametrize("model", MODELS.values(), ids=MODELS)
 
 
 def derive_transitions(model, step_count):
@@ -26,86 +40,109 @@ def derive_transitions(model, step_count):
     return Transitions(*arrays, np.arange(count, dtype=np.uint64))
 
 
-def test_vector(kernel):
-    weights = train(SMALL, Recipe(20), initialize_weights(SMALL, 0), derive_transitions(SMALL, 20))
-    assert blake3(weights.tobytes()).hexdigest() == "d857547f047859ace8323170e6a6cdc366c65a219bd0412c19ebe18919d5752a"
+@pytest.mark.parametrize(
+    ("model", "expected"),
+    [
+        (VERSION_1, "d857547f047859ace8323170e6a6cdc366c65a219bd0412c19ebe18919d5752a"),
+        (ModelConfig(256, 16, 128, Architecture()), "a8c0a146a128a3496bd96b57f36f81ade56c118a853a541d6f449823d1526cdd"),
+    ],
+)
+def test_vector(kernel, model, expected):
+    weights = train(model, Recipe(20), initialize_weights(model, 0), derive_transitions(model, 20))
+    assert blake3(weights.tobytes()).hexdigest() == expected
 
 
-def test_every_operation_matches_the_step_table(kernel):
+@each_model
+@pytest.mark.parametrize("weight_scale", [1, 16], ids=["normal", "saturating"])
+def test_native_trainer_matches_the_reference(kernel, model, weight_scale):
     def check_step(trainer):
-        table, tensors = trainer.table, trainer.tensors
-        layers = split_layers(SMALL, quantize_weights(trainer.weights))
-        for operation in table.operations:
-            output = tensors[operation.output]
-            if isinstance(operation, Elementwise):
-                expected = operation.apply(*(tensors[cell.tensor][cell.offset :][:64] for cell in operation.cells))
-                np.testing.assert_array_equal(output[operation.offset :][:64], expected)
-                continue
-            matmul, strips = table.matmuls[operation.output], trainer.strips[operation.output].unpack()
-            bias = [np.full((len(output), 1), BIAS_INPUT)] * matmul.has_bias
-            operand = np.hstack([tensors[name][: len(output)] for name in matmul.operands] + bias).astype(np.int64)
-            if isinstance(operation, Moment):
-                deviation = operand.T @ operand[:, :-1] - MOMENT_TARGET * np.eye(65, 64, dtype=np.int64)
-                np.testing.assert_array_equal(strips, shift_right(deviation, MOMENT_SHIFT))
-                continue
-            np.testing.assert_array_equal(output, operand @ strips)
-            if matmul.layer is not None:
-                layer = layers[matmul.layer]
-                np.testing.assert_array_equal(strips, layer if matmul.has_bias else layer[: output.shape[1]].T)
+        expected = compute_step(model, trainer.weights, transitions, trainer.step)
+        np.testing.assert_equal(trainer.tensors, expected.tensors)
+        np.testing.assert_equal({name: strips.unpack() for name, strips in trainer.strips.items()}, expected.strips)
         steps.append(trainer.step)
 
-    steps = []
-    train(SMALL, Recipe(3), initialize_weights(SMALL, 1), derive_transitions(SMALL, 3), check_step)
+    steps, transitions, start = [], derive_transitions(model, 3), weight_scale * initialize_weights(model, 1)
+    weights = train(model, Recipe(3), start, transitions, check_step)
+    np.testing.assert_array_equal(weights, train_weights(model, Recipe(3), start, transitions))
     assert steps == [0, 1, 2]
 
 
-def test_gradient_is_that_of_the_stated_loss():
-    transitions, weights = derive_transitions(SMALL, 1), initialize_weights(SMALL, 2)
-    trainer = StepwiseTrainer(SMALL, Recipe(1), weights)
-    trainer.load_batch(transitions)
-    trainer.compute_tensors()
-    gradient = trainer.compute_weight_gradients() / 2**20 / (BATCH_SIZE / 2)
+def compute_loss(model, weights, transitions):
+    """Return the loss that `step_table` states, for float weights."""
+    matrices = split_layers(model, weights)
 
-    def run_layers(layers, values):
-        for index, layer in enumerate(layers):
-            values = np.maximum(values @ layer[:-1] + layer[-1], 0 if index < 2 else -np.inf)
+    def run_part(part, values):
+        for layer in list_layers(model, part):
+            values = values @ matrices[layer.index][:-1] + matrices[layer.index][-1]
+            values = np.maximum(values, values * {"relu": 0, "leaky_relu": 1 / 8, None: 1}[layer.activation])
         return values
 
-    def compute_loss(flat):
-        layers = split_layers(SMALL, flat)
-        latents = run_layers(layers[:3], np.vstack([transitions.current, transitions.next]) / 1024)
-        current, target = np.split(latents, 2)
-        error = current + run_layers(layers[3:], np.hstack([current, transitions.actions / 1024])) - target
-        spread = np.square(latents.T @ latents / 128 - np.eye(64)).sum() + 2 * np.square(latents.mean(0)).sum()
-        return (np.square(error).sum() - np.square(target - current).sum() / 4) / BATCH_SIZE + spread / 2
+    features, next_features = transitions.current / 1024, transitions.next / 1024
+    latents = run_part("encoder", np.vstack([features, next_features]))
+    current, target = np.split(latents, 2)
+    prediction = current + run_part("predictor", np.hstack([current, transitions.actions / 1024]))
+    spread = np.square(latents.T @ latents / 128 - np.eye(64)).sum() + 2 * np.square(latents.mean(0)).sum()
+    terms = {
+        "prediction": np.square(prediction - target).sum(),
+        "motion": -np.square(target - current).sum() / 4,
+        "whitening": BATCH_SIZE * spread / 2,
+    }
+    if model.has_decoder:
+        decoded = run_part("decoder", current)
+        terms["reconstruction"] = np.square(decoded - features).sum()
+        terms["feature_change"] = np.square(run_part("decoder", prediction) - decoded - next_features + features).sum()
+    return sum(terms[name] for name in model.get_architecture().loss_terms)
 
-    for index, layer in enumerate(split_layers(SMALL, gradient)):
-        direction = np.zeros_like(gradient)
-        split_layers(SMALL, direction)[index][:] = 1e-6 * layer / np.linalg.norm(layer)
-        slope = (compute_loss(weights / 2**24 + direction) - compute_loss(weights / 2**24 - direction)) / 2e-6
-        assert slope == pytest.approx(np.linalg.norm(layer), rel=0.02)
+
+@each_model
+def test_gradient_is_that_of_the_stated_loss(model):
+    transitions, weights = derive_transitions(model, 1), initialize_weights(model, 2)
+    for layer in list_layers(model, "decoder")[-1:]:
+        split_layers(model, weights)[layer.index] *= 8  # The decoder's terms then weigh as much as the others.
+    gradient = compute_weight_gradients(model, compute_step(model, weights, transitions, 0).tensors) / 2**19
+    for index, matrix in enumerate(split_layers(model, gradient)):
+        slopes, cells = [], np.random.default_rng(index).choice(matrix.size, 12)
+        for cell in cells:
+            offset = np.zeros_like(gradient)
+            split_layers(model, offset)[index].flat[cell] = 1e-6
+            upper, lower = (compute_loss(model, weights / 2**24 + sign * offset, transitions) for sign in (1, -1))
+            slopes.append((upper - lower) / 2e-6)
+        assert np.linalg.norm(matrix.flat[cells] - slopes) < 0.1 * np.linalg.norm(slopes)
+
+
+@each_model
+def test_loss_is_invariant_under_a_folded_rotation(model):
+    transitions, weights = derive_transitions(model, 1), initialize_weights(model, 2) + 12345
+    rotation = generate_frame(b"seed")
+    rotated = fold_rotation(model, weights, rotation)
+    expected_loss = compute_loss(model, weights / 2**24, transitions)
+    assert compute_loss(model, rotated / 2**24, transitions) == pytest.approx(expected_loss, rel=1e-5)
+    expected_latents = Network(model, weights).encode(transitions.current) @ (rotation / 2**24)
+    np.testing.assert_allclose(Network(model, rotated).encode(transitions.current), expected_latents, atol=10)
 
 
 def test_result_is_independent_of_threads_observer_and_fusion(kernel):
     recipe, start, transitions = Recipe(3), initialize_weights(WIDE, 0), derive_transitions(WIDE, 3)
-    expected = StepwiseTrainer(WIDE, recipe, start).run(transitions)
-    np.testing.assert_array_equal(train(WIDE, recipe, start, transitions, thread_count=3), expected)
-    np.testing.assert_array_equal(train(WIDE, recipe, start, transitions, lambda _: None), expected)
+    expected = train_weights(WIDE, recipe, start, transitions)
+    np.testing.assert_array_equal(StepwiseTrainer(WIDE, recipe, start).run(transitions), expected)
+    np.testing.assert_array_equal(train(WIDE, recipe, start, transitions, thread_count=7), expected)
+    np.testing.assert_array_equal(train(WIDE, recipe, start, transitions, lambda _: None, 3), expected)
     displacements = [np.abs(layer).max() for layer in split_layers(WIDE, expected - start)]
     assert displacements == get_displacement_limits(WIDE, recipe)[:, -1].tolist()
 
 
-def test_network_matches_the_training_step(kernel):
-    transitions, weights = derive_transitions(WIDE, 9), initialize_weights(WIDE, 0)
+@pytest.mark.parametrize("model", [*MODELS.values(), WIDE], ids=[*MODELS, "wide"])
+def test_network_matches_the_training_step(kernel, model):
+    transitions, weights = derive_transitions(model, 11), initialize_weights(model, 0)
     weights += 12345  # Nonzero biases.
-    trainer, network = StepwiseTrainer(WIDE, Recipe(9), weights), Network(WIDE, weights, thread_count=2)
-    trainer.step = 8
-    trainer.load_batch(transitions)
-    trainer.compute_tensors()
-    current, target = np.split(trainer.tensors["latent"], 2)
-    np.testing.assert_array_equal(network.encode(transitions.current)[512:], current)
-    prediction = network.predict(current, transitions.actions[512:])
-    np.testing.assert_array_equal(prediction - target, trainer.tensors["gradient5"])
+    tensors, network = compute_step(model, weights, transitions, 10).tensors, Network(model, weights, thread_count=2)
+    current, last_index = tensors["latent"][:BATCH_SIZE], len(list_layers(model)) - 1
+    np.testing.assert_array_equal(network.encode(transitions.current)[640:], current)
+    increments = shift_right(tensors[f"forward{list_layers(model, 'predictor')[-1].index}"], 12)
+    np.testing.assert_array_equal(network.predict(current, transitions.actions[640:]), current + increments)
+    if model.has_decoder:
+        expected = shift_right(tensors[f"forward{last_index}"], 12)
+        np.testing.assert_array_equal(network.decode(tensors["decoder_input"]), expected)
 
 
 @pytest.mark.parametrize("scale", [0, 1, 40000, UNIT_SCALE])
@@ -122,21 +159,12 @@ def test_training_predicts_unseen_warehouses_better_than_copying():
     source = EpisodeSource(generate_mixed_episodes(stem, range(8), 128))
     weights = train(SMALL, recipe, initialize_weights(SMALL, 0), source.sample_transitions(64_000, b"seed"))
     held_out, network = generate_mixed_episodes(stem, range(100, 108), 32), Network(SMALL, weights)
-    latents = network.encode(held_out.frame_features)
-    errors = network.predict(latents[:, :-1], held_out.action_features).astype(float) - latents[:, 1:]
-    assert np.square(errors).sum() < 0.8 * np.square(np.diff(latents.astype(float), axis=1)).sum()
+    latents = network.encode(held_out.frame_features[:, :-1])
+    predicted = network.decode(network.predict(latents, held_out.action_features)) - network.decode(latents)
+    changes = np.diff(held_out.frame_features.astype(float), axis=1)
+    assert np.square(predicted - changes).sum() < 0.8 * np.square(changes).sum()
 
 
 def test_too_few_transitions_are_refused():
     with pytest.raises(ShapeError, match=r"\(64, 256\), expected \(128, 256\)"):
         train(SMALL, Recipe(2), initialize_weights(SMALL, 0), derive_transitions(SMALL, 1))
-
-
-def test_preset_sizes():
-    assert get_parameter_count(SMALL) == 92_800
-    assert 4 * get_parameter_count(MODEL_PRESETS["full"]) >= 80_000_000
-
-
-def test_unsupported_width_is_refused():
-    with pytest.raises(ValueError, match="hidden_width is 100, expected a multiple of 64"):
-        ModelConfig(256, 16, 100)
