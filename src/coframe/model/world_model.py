@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 from safetensors import SafetensorError, safe_open
 
 from coframe.model.export import EXPORT_FORMAT
-from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMIT, ShapeError, check_shape
+from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMIT, Int16Array, ShapeError, check_shape
 from coframe.model.layout import LATENT_WIDTH, Part
 from coframe.model.stem import CameraFrames, prepare_pixels, quantize_actions
 from coframe.protocol.errors import CoframeError, IntegrityError
@@ -22,9 +22,9 @@ _NEGATIVE_SLOPES = {"relu": 0.0, "leaky_relu": 2.0**-LEAK_SHIFT}
 _FORMATS = {"coframe world model 1": {"activation": "relu", "camera_count": "1"}, EXPORT_FORMAT: {}}
 
 
-def _apply_weight(values: NDArray[np.number], weight: Float32Array) -> Float32Array:
+def _apply_weight(values: Int16Array | Float32Array, weight: Float32Array) -> Float32Array:
     """Return `values @ weight.T` as one matrix product over all leading axes."""
-    products: Float32Array = values.reshape(-1, values.shape[-1]) @ weight.reshape(len(weight), -1).T
+    products = np.asarray(values, np.float32).reshape(-1, values.shape[-1]) @ weight.reshape(len(weight), -1).T
     return products.reshape(*values.shape[:-1], len(weight))
 
 
