@@ -10,6 +10,7 @@ from coframe.model.formats import ShapeError, shift_right
 from coframe.model.layout import initialize_weights, list_layers, split_layers
 from coframe.model.network import UNIT_SCALE, Network
 from coframe.model.optimizer import get_displacement_limits
+from coframe.model.partial_trainer import PartialTrainer, list_given_tensors
 from coframe.model.reference import compute_step, compute_weight_gradients, train_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
@@ -65,6 +66,29 @@ def test_native_trainer_matches_the_reference(kernel, model, weight_scale):
     weights = train(model, Recipe(3), start, transitions, check_step)
     np.testing.assert_array_equal(weights, train_weights(model, Recipe(3), start, transitions))
     assert steps == [0, 1, 2]
+
+
+@pytest.mark.parametrize("omitted_layers", [(), (1, 4), (0, 2, 7), (3, 5, 6), range(8)], ids=str)
+def test_partial_replay_reproduces_the_other_layers(omitted_layers):
+    def load_tensors(trainer):
+        for name in list_given_tensors(SMALL, omitted):
+            trainer.tensors[name][:] = steps[trainer.step].tensors[name]
+
+    def check_step(trainer):
+        expected = steps.pop(trainer.step)
+        np.testing.assert_equal(trainer.tensors, {name: expected.tensors[name] for name in trainer.tensors})
+        for name, strips in trainer.strips.items():
+            np.testing.assert_array_equal(strips.unpack(), expected.strips[name])
+        assert {index for index in range(8) if f"forward{index}" not in trainer.strips} == omitted
+
+    def record_step(trainer):
+        steps[trainer.step] = compute_step(SMALL, trainer.weights, transitions, trainer.step)
+
+    steps, omitted = {}, frozenset(omitted_layers)
+    start, transitions = initialize_weights(SMALL, 0), derive_transitions(SMALL, 3)
+    train(SMALL, Recipe(3), start, transitions, record_step)
+    PartialTrainer(SMALL, Recipe(3), start, 1, omitted).replay(transitions, load_tensors, check_step)
+    assert not steps
 
 
 def compute_loss(model, weights, transitions):

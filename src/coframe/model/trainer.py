@@ -21,6 +21,7 @@ from coframe.model.step_table import (
     Matmul,
     Moment,
     Operation,
+    StepTable,
     build_step_table,
 )
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -38,10 +39,12 @@ class Trainer:
     def __init__(self, model: ModelConfig, recipe: Recipe, start_weights: Int32Array, thread_count: int = 1) -> None:
         check_shape("start_weights", start_weights, (get_parameter_count(model),))
         self.model, self.recipe, self.thread_count, self.step = model, recipe, thread_count, 0
-        self.table = table = build_step_table(model)
+        self.table = table = self._build_table()
+        self._layer_indices = sorted({matmul.layer for matmul in table.matmuls.values() if matmul.layer is not None})
         self.step_sizes = get_step_sizes(model, recipe)
         self.weights = allocate_aligned(start_weights.shape, np.int32)
-        self.weights[:] = start_weights
+        for index in self._layer_indices:
+            split_layers(model, self.weights)[index][:] = split_layers(model, start_weights)[index]
         self.momentum = allocate_aligned(start_weights.shape, np.int32)
         self.tensors: dict[str, NDArray[Any]] = {
             name: allocate_aligned((spec.row_count, spec.width), np.int32 if spec.is_accumulator else np.int16)
@@ -57,16 +60,14 @@ class Trainer:
 
     def refresh_strips(self) -> None:
         """Quantize `weights` into the forward and backward strips."""
-        layers = enumerate(split_layers(self.model, self.weights))
-        instructions = [Instruction(Opcode.QUANTIZE, (layer, *self._get_panels(i))) for i, layer in layers]
+        layers = split_layers(self.model, self.weights)
+        instructions = [Instruction(Opcode.QUANTIZE, (layers[i], *self._get_panels(i))) for i in self._layer_indices]
         Program(instructions, self.thread_count).run()
 
     def run(self, transitions: TrainingExamples, observer: Observer | None = None) -> Int32Array:
         """Run the remaining steps, each on its BATCH_SIZE rows of `transitions`, and return `weights`."""
         step_count = self.recipe.local_steps
-        load = self._compile_batch(transitions)
-        compute = [item for operation in self.table.operations for item in self._compile_operation(operation)]
-        update = [instruction for layer in range(len(self.step_sizes)) for instruction in self._compile_update(layer)]
+        load, compute, update = self._compile_batch(transitions), self._compile_operations(), self._compile_updates()
         if observer is None:
             program = Program(load + compute + update, self.thread_count)
             while self.step < step_count:
@@ -82,6 +83,15 @@ class Trainer:
             (advance if self.step + 1 < step_count else Program(update, self.thread_count)).run(self.step)
             self.step += 1
         return self.weights
+
+    def _build_table(self) -> StepTable:
+        return build_step_table(self.model)
+
+    def _compile_operations(self) -> list[Instruction]:
+        return [item for operation in self.table.operations for item in self._compile_operation(operation)]
+
+    def _compile_updates(self) -> list[Instruction]:
+        return [item for index in self._layer_indices for item in self._compile_update(index)]
 
     def _get_panels(self, layer: int) -> tuple[Int16Array, Int16Array | None]:
         return self.strips[f"forward{layer}"].panels, self.strips[f"backward{layer - 1}"].panels if layer else None
