@@ -26,11 +26,14 @@ from coframe.testbed.disk_faults import (
 from coframe.testbed.history import FaultChanged, HistoryRecorder
 from coframe.testbed.local_pool import LocalPool
 from coframe.testbed.population import create_generator
+from coframe.testbed.slow_disk import set_disk_rate
 from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage
 from coframe.testbed.workload import DATA_LOSS_ACTIONS, Action, Fault, Trigger, Workload
 
 CRASH_POINT_POLL_S = 0.005
 CRASH_POINT_GRACE_S = 0.5  # A node can reach the last point of a round after the sites have the result.
+FLAP_PAUSE_S = 3.0
+FLAP_PERIOD_S = 12.0
 REPAIR_POLL_S = 0.25
 RECOVERY_TIMEOUT_S = 180.0
 
@@ -179,15 +182,26 @@ class FaultInjector:
             await asyncio.sleep(fault.duration_s)
             self._pool.start_node(node_index)
             return
-        if fault.action is Action.PAUSE:
-            cluster.pause_node(node_index)
-            await asyncio.sleep(fault.duration_s)
-            cluster.resume_node(node_index)
-            return
+        if fault.action in (Action.PAUSE, Action.FLAP):
+            pause_s, remaining_s = FLAP_PAUSE_S if fault.action is Action.FLAP else fault.duration_s, fault.duration_s
+            while True:
+                cluster.pause_node(node_index)
+                await asyncio.sleep(min(pause_s, remaining_s))
+                cluster.resume_node(node_index)
+                if remaining_s <= max(pause_s, FLAP_PERIOD_S):
+                    return
+                await asyncio.sleep(FLAP_PERIOD_S - pause_s)
+                remaining_s -= FLAP_PERIOD_S
         with contextlib.ExitStack() as stack:
             if fault.action is Action.PARTITION:
                 self._pool.relays.isolate_node(node_index)
                 stack.callback(self._pool.relays.reconnect_node, node_index)
+            elif fault.action is Action.SLOW_LINK:
+                self._pool.relays.limit_link(node_index, fault.rate_mb_s)
+                stack.callback(self._pool.relays.limit_link, node_index, None)
+            elif fault.action is Action.SLOW_DISK:
+                set_disk_rate(self._pool.get_disk_rate_path(node_index), fault.rate_mb_s)
+                stack.callback(set_disk_rate, self._pool.get_disk_rate_path(node_index), None)
             elif fault.action is Action.FILL_DISK:
                 self._limit_file_size(node_index, 0)
                 stack.callback(self._limit_file_size, node_index, resource.RLIM_INFINITY)

@@ -21,10 +21,17 @@ from coframe.protocol.rounds import RoundReport
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.storage.blobs import get_submission_directory
 from coframe.storage.crash_points import CRASH_POINT_DIRECTORY_VARIABLE
+from coframe.testbed import slow_disk
 from coframe.testbed.progress import ProgressCallback, StageProgress
 from coframe.testbed.relay import NodeRelays, get_private_host
 from coframe.testbed.resource_monitor import ResourceMonitor, measure_directory_size
 from coframe.testbed.workload import Action, Trigger, Workload
+
+RELAYED_ACTIONS = Action.PARTITION, Action.SLOW_LINK
+
+
+def _has_action(workload: Workload, *actions: Action) -> bool:
+    return any(fault.action in actions for fault in workload.fault)
 
 
 def create_workload_pool(
@@ -35,12 +42,14 @@ def create_workload_pool(
     if addresses is not None and len(addresses) != spec.node_count:
         raise CoframeError(f"{len(addresses)} node addresses were given, but pool.node_count is {spec.node_count}")
     common_options = convert_config(spec.node, NodeOptions, "pool.node")
-    if any(fault.action is Action.CORRUPT_BLOB for fault in workload.fault):
+    if _has_action(workload, Action.CORRUPT_BLOB):
         # The run waits for the scrubber, whose default interval is an hour.
         common_options = replace(common_options, storage=replace(common_options.storage, scrub_interval_s=1))
     options = [common_options] * spec.node_count
-    if addresses is None and any(fault.action is Action.PARTITION for fault in workload.fault):
+    if addresses is None and _has_action(workload, *RELAYED_ACTIONS):
         options = [replace(item, listen_host=get_private_host(index)) for index, item in enumerate(options)]
+        if _has_action(workload, Action.SLOW_LINK):
+            options = [replace(item, api_listen_host=item.listen_host) for item in options]
     convert_config(spec.gates, GateConfig, "pool.gates")
     definition = create_pool_definition(
         MODEL_PRESETS[spec.preset],
@@ -63,7 +72,10 @@ class LocalPool:
         self.nodes = [self.cluster.get_node_directory(index) for index in range(workload.pool.node_count)]
         self.ended_reports: list[RoundReport] = []
         self.monitor = ResourceMonitor(self.list_group_ids)
-        self.relays = NodeRelays(self.cluster.settings.nodes, self.list_group_ids)
+        self.relays = NodeRelays(
+            self.cluster.settings.nodes, self.list_group_ids, _has_action(workload, Action.SLOW_LINK)
+        )
+        self._has_slow_disks = _has_action(workload, Action.SLOW_DISK)
         self._has_crash_points = any(fault.trigger is Trigger.CRASH_POINT for fault in workload.fault)
 
     def list_group_ids(self) -> list[int | None]:
@@ -72,8 +84,11 @@ class LocalPool:
     def get_crash_point_directory(self, node_index: int) -> Path:
         return self.directory / "crash-points" / str(node_index)
 
+    def get_disk_rate_path(self, node_index: int) -> Path:
+        return self.directory / f"disk-rate-{node_index}"
+
     def start_node(self, node_index: int) -> None:
-        environment = {}
+        environment = slow_disk.build_environment(self.get_disk_rate_path(node_index)) if self._has_slow_disks else {}
         if self._has_crash_points:
             self.get_crash_point_directory(node_index).mkdir(parents=True, exist_ok=True)
             environment[CRASH_POINT_DIRECTORY_VARIABLE] = str(self.get_crash_point_directory(node_index))
@@ -100,7 +115,7 @@ async def run_local_pool(
         if not keep_data:
             for node in pool.nodes:
                 stack.callback(shutil.rmtree, node.data_directory, ignore_errors=True)
-        if any(fault.action is Action.PARTITION for fault in workload.fault):
+        if _has_action(workload, *RELAYED_ACTIONS):
             await stack.enter_async_context(pool.relays.serve())
         on_progress(StageProgress("nodes", 0, len(pool.nodes)))
         stack.push_async_callback(pool.cluster.stop)

@@ -1,4 +1,4 @@
-"""TCP relays between the nodes of a local pool, which can partition them without privileges.
+"""TCP relays between the nodes of a local pool, which can partition or slow them without privileges.
 
 Each node binds a private loopback address, and its relay listens on the address that the other nodes know.
 A partition holds bytes back, as a real one does while TCP retransmits: it closes no connection.
@@ -13,8 +13,13 @@ import psutil
 
 from coframe.admin.local_cluster import list_group_processes
 from coframe.node.settings import NodeAddress
+from coframe.site.link import RateLimiter
 
 CHUNK_BYTES = 1 << 20
+LIMITED_CHUNK_BYTES = 16 << 10  # Connections share a slow link as TCP flows do.
+RESCAN_DELAY_S = 0.2
+
+Ports = tuple[int, int]  # The local and the remote port of a connection.
 
 
 def get_private_host(node_index: int) -> str:
@@ -22,13 +27,24 @@ def get_private_host(node_index: int) -> str:
 
 
 class NodeRelays:
-    def __init__(self, addresses: Sequence[NodeAddress], list_group_ids: Callable[[], list[int | None]]) -> None:
+    def __init__(
+        self, addresses: Sequence[NodeAddress], list_group_ids: Callable[[], list[int | None]], relays_api: bool = False
+    ) -> None:
+        """``relays_api`` also relays the sites' traffic, which a slow link delays and a partition does not."""
         self._addresses = addresses
         self._list_group_ids = list_group_ids
+        self._relays_api = relays_api
         self._isolated_nodes: set[int] = set()
+        self._limiters: dict[int | None, tuple[RateLimiter, RateLimiter]] = {}  # By node: outgoing, incoming.
         self._healed = asyncio.Event()
-        self._scan: asyncio.Future[dict[int, int]] | None = None
+        self._scan: asyncio.Future[dict[Ports, int | None]] | None = None
         self._connections: set[asyncio.Task[None]] = set()
+
+    def limit_link(self, node_index: int, rate_mb_s: float | None) -> None:
+        """Limit each direction of the node's link. None removes the limit."""
+        self._limiters.pop(node_index, None)
+        if rate_mb_s is not None:
+            self._limiters[node_index] = RateLimiter(8 * rate_mb_s), RateLimiter(8 * rate_mb_s)
 
     def isolate_node(self, node_index: int) -> None:
         self._isolated_nodes.add(node_index)
@@ -43,7 +59,8 @@ class NodeRelays:
         servers = []
         try:
             for node_index, address in enumerate(self._addresses):
-                for port in (address.peer_port, address.control_port, address.supervisor_port, address.etcd_peer_port):
+                ports = [address.peer_port, address.control_port, address.supervisor_port, address.etcd_peer_port]
+                for port in [*ports, address.api_port] if self._relays_api else ports:
                     accept = partial(self._accept_connection, node_index, port)
                     servers.append(await asyncio.start_server(accept, address.host, port, limit=CHUNK_BYTES))
             yield
@@ -64,23 +81,44 @@ class NodeRelays:
     async def _relay_connection(
         self, destination: int, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        source_port = (writer.get_extra_info("peername") or (None, 0))[1]
+        ports = (writer.get_extra_info("peername") or (None, 0))[1], port
         source: int | None = None
-        is_source_known = False
+        is_source_known = port == self._addresses[destination].api_port
 
         async def wait_for_link() -> None:
             nonlocal source, is_source_known
-            if self._isolated_nodes and not is_source_known:
-                source, is_source_known = await self._find_source_node(source_port), True
+            # A scan can miss a socket, and finds no owner of a closed one. Such a connection must not pass.
+            while (self._isolated_nodes or self._limiters) and not is_source_known:
+                if ports in (owners := await self._scan_connections()):
+                    source, is_source_known = owners[ports], True
+                elif reader.at_eof() and not self._isolated_nodes:
+                    return
+                else:
+                    await asyncio.sleep(RESCAN_DELAY_S)
             while source not in (None, destination) and self._isolated_nodes & {source, destination}:
                 await self._healed.wait()
 
         async def copy_bytes(input_stream: asyncio.StreamReader, output_stream: asyncio.StreamWriter) -> None:
-            with contextlib.closing(output_stream), contextlib.suppress(OSError, RuntimeError):
-                while chunk := await input_stream.read(CHUNK_BYTES):
-                    await wait_for_link()
-                    output_stream.write(chunk)
-                    await output_stream.drain()
+            with contextlib.closing(output_stream):
+                with contextlib.suppress(OSError, RuntimeError):
+                    while chunk := await input_stream.read(
+                        LIMITED_CHUNK_BYTES if list_limiters(input_stream) else CHUNK_BYTES
+                    ):
+                        await wait_for_link()
+                        for limiter in list_limiters(input_stream):
+                            await limiter.wait_for_bytes(len(chunk))
+                            await wait_for_link()
+                        output_stream.write(chunk)
+                        await output_stream.drain()
+                await wait_for_link()  # A partition also holds back the end of a connection.
+
+        def list_limiters(input_stream: asyncio.StreamReader) -> list[RateLimiter]:
+            path = (source, destination) if input_stream is reader else (destination, source)
+            return [
+                self._limiters[node][side]
+                for side, node in enumerate(path)
+                if node in self._limiters and source != destination
+            ]
 
         with contextlib.closing(writer), contextlib.suppress(OSError):
             await wait_for_link()
@@ -89,22 +127,20 @@ class NodeRelays:
             )
             await asyncio.gather(copy_bytes(reader, node_writer), copy_bytes(node_reader, writer))
 
-    async def _find_source_node(self, source_port: int) -> int | None:
-        """Return the node whose process has the local port ``source_port``, or None if no node has it."""
-        # The first scan may have started before the connection existed. Concurrent callers share each scan.
-        for _ in range(2):
-            if self._scan is None or self._scan.done():
-                self._scan = asyncio.ensure_future(asyncio.to_thread(_map_ports_to_nodes, self._list_group_ids()))
-            if (node_index := (await asyncio.shield(self._scan)).get(source_port)) is not None:
-                return node_index
-        return None
+    async def _scan_connections(self) -> dict[Ports, int | None]:
+        """Concurrent callers share one scan."""
+        if self._scan is None or self._scan.done():
+            self._scan = asyncio.ensure_future(asyncio.to_thread(_map_connections_to_nodes, self._list_group_ids()))
+        return await asyncio.shield(self._scan)
 
 
-def _map_ports_to_nodes(group_ids: list[int | None]) -> dict[int, int]:
+def _map_connections_to_nodes(group_ids: list[int | None]) -> dict[Ports, int | None]:
+    """Return the node that owns each open connection, or None where another process owns it."""
+    connections = psutil.net_connections("tcp4")  # First, so that the owner of each is in the list of processes.
     groups = list_group_processes(group_ids)
     node_by_process = {process.pid: index for index, processes in enumerate(groups) for process in processes}
     return {
-        connection.laddr.port: node_by_process[connection.pid]
-        for connection in psutil.net_connections("tcp4")
-        if connection.pid in node_by_process and connection.laddr
+        (connection.laddr.port, connection.raddr.port): node_by_process.get(connection.pid)
+        for connection in connections
+        if connection.pid and connection.laddr and connection.raddr
     }
