@@ -109,7 +109,7 @@ async def serve_peer_port(
     host, port = network.all_addresses[network.node_index]
     server = await asyncio.get_running_loop().create_server(
         lambda: Connection(start_connection),
-        network.listen_host or host,
+        host if network.listen_host is None else network.listen_host,
         port,
         ssl=network.server_ssl_context,
         reuse_port=True,
