@@ -8,7 +8,7 @@ import pytest
 from coframe.model.stem import Stem
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
-from coframe.site.logs import LogError, LogOptions, LogSource, open_logs, read_public_data
+from coframe.site.logs import LogError, LogOptions, Logs, LogSource, open_logs, read_public_data
 from coframe.site.logs.source import MINIMUM_TRANSITION_COUNT
 from tests.logs import writers
 
@@ -35,17 +35,17 @@ def test_transitions_stay_within_episodes_and_cover_them_evenly(tmp_path, stride
 
 
 @pytest.mark.parametrize("episode_count", [12, 120])
-def test_decoding_and_memory_do_not_grow_with_the_logs(tmp_path, episode_count):
+def test_decoding_and_memory_do_not_grow_with_the_logs(tmp_path, monkeypatch, episode_count):
+    def count_images(logs, episode, frames, *arguments, read_images=Logs.read_images):
+        read_counts.append(len(frames) - 1)
+        return read_images(logs, episode, frames, *arguments)
+
     writers.write_robomimic(tmp_path, (257,))
-    logs, read_counts = open_logs(tmp_path), []
-
-    def read_episode(start, stop, handle_frame):
-        read_counts.append(stop - start - 1)
-        return original.read(start, stop, handle_frame)
-
-    [original] = logs.episodes
-    episodes = [original._replace(name=str(index), read=read_episode) for index in range(episode_count)]
-    with closing(LogSource(replace(logs, episodes=episodes), STEM, cache_bytes=1 << 20)) as source:
+    for index in range(1, episode_count):
+        (tmp_path / f"copy_{index}.hdf5").hardlink_to(tmp_path / "demo.hdf5")
+    read_counts = []
+    monkeypatch.setattr(Logs, "read_images", count_images)
+    with closing(LogSource(open_logs(tmp_path), STEM, cache_bytes=1 << 20)) as source:
         seen_ids = set()
         for round_index in range(3):
             seen_ids.update(source.sample_transitions(MINIMUM_TRANSITION_COUNT, bytes([round_index])).transition_ids)
@@ -93,8 +93,8 @@ def test_logs_that_do_not_fit_the_pool_are_refused(tmp_path):
     writers.write_aloha(tmp_path, (5,))
     with pytest.raises(LogError, match="has 5 frames, expected at least 9"):
         LogSource(open_logs(tmp_path), replace(STEM, frame_stride=8))
-    with pytest.raises(LogError, match="has width 5, but the pool expects width 3"):
-        LogSource(replace(open_logs(tmp_path), action_width=5), STEM)
+    with pytest.raises(LogError, match="has width 14, but the pool expects width 3"):
+        LogSource(open_logs(tmp_path, LogOptions(action="qpos")), STEM)
 
 
 def test_public_data_has_a_stem_that_fits_it(tmp_path):

@@ -150,7 +150,7 @@ def write_aloha(root, lengths=LENGTHS, is_compressed=False):
                 images = np.array([list(data.ljust(max(map(len, encoded)) + 7, b"\0")) for data in encoded], np.uint8)
             file.attrs["compress"] = is_compressed
             file["observations/images/cam_high"], file["observations/qpos"] = images, np.zeros((length, 14))
-            file["action"], file["base_action"] = create_actions(episode, length), np.zeros((length, 2))
+            file["action"] = create_actions(episode, length)
 
 
 def _list_messages(lengths):
@@ -161,7 +161,7 @@ def _list_messages(lengths):
 
 
 def write_ros2_mcap(root, lengths=LENGTHS, is_compressed=False, topics=("/command",)):
-    """Each action is logged 3 ms after its frame, and a different one halfway between frames."""
+    """Each action is logged with its frame, and again halfway to the next frame."""
     with (root / "bag_0.mcap").open("wb") as file:
         writer = Ros2Writer(file, chunk_size=20_000)
         schemas = {
@@ -178,8 +178,8 @@ def write_ros2_mcap(root, lengths=LENGTHS, is_compressed=False, topics=("/comman
                 image = {"height": 32, "width": 64, "encoding": "bgr8", "step": 196, "data": rows.tobytes()}
             writer.write_message("/camera/image", schemas["CompressedImage" if is_compressed else "Image"], image, time)
             for topic in topics:
-                for delay_ms, values in ((3, action), (25, action + 100)):
-                    message = {"header": {"stamp": {"sec": 5}}, "name": ["a", "b", "c"], "position": values.tolist()}
+                for delay_ms in (0, 25):
+                    message = {"header": {"stamp": {"sec": 5}}, "name": ["a", "b", "c"], "position": action.tolist()}
                     writer.write_message(topic, schemas["JointState"], message, time + delay_ms * 10**6)
         writer.finish()
 
@@ -192,6 +192,34 @@ def write_json_mcap(root, lengths=LENGTHS, use_chunking=True):
         camera, command = writer.register_channel("camera", "json", schema), writer.register_channel("drive", "json", 0)
         for time, frame, action in _list_messages(lengths):
             image = {"format": "png", "data": base64.b64encode(encode_image(frame, "PNG")).decode()}
-            writer.add_message(command, time - 1000, json.dumps({"values": action.tolist()}).encode(), time)
+            writer.add_message(command, time, json.dumps({"values": action.tolist()}).encode(), time)
             writer.add_message(camera, time, json.dumps(image).encode(), time)
         writer.finish()
+
+
+def write_lerobot_episodes(root, episodes, names=None, fps=FPS, has_frame_index=True):
+    """Write episodes that are dicts from a key to frames or to vectors. `names` maps a key to its declared names."""
+    features = {
+        key: {
+            "dtype": "image" if array.ndim == 4 else "float64",
+            "shape": array.shape[1:],
+            "names": (names or {}).get(key),
+        }
+        for key, array in episodes[0].items()
+    }
+    data_path, rows = "data/chunk-000/episode_{episode_index:06d}.parquet", []
+    for index, episode in enumerate(episodes):
+        frame_indices = np.arange(len(next(iter(episode.values()))))
+        columns = {"episode_index": np.full_like(frame_indices, index), "timestamp": frame_indices / fps}
+        columns |= {"frame_index": frame_indices} if has_frame_index else {}
+        for key, array in episode.items():
+            columns[key] = (
+                [{"bytes": encode_image(item, "PNG")} for item in array] if array.ndim == 4 else array.tolist()
+            )
+        _write_table(root / data_path.format(episode_index=index), pa.table(columns))
+        rows.append(json.dumps({"episode_index": index, "length": len(frame_indices)}))
+    (root / "meta").mkdir()
+    info = {"codebase_version": "v2.1", "fps": fps, "data_path": data_path, "features": features}
+    (root / "meta/info.json").write_text(json.dumps(info))
+    (root / "meta/episodes.jsonl").write_text("\n".join(rows))
+    return root

@@ -1,17 +1,36 @@
 """Converts the options of a command that reads camera-and-action logs."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import msgspec
 
-from coframe.protocol.config_files import convert_config
+from coframe.protocol.config_files import ConfigError, convert_config
 from coframe.site.logs import LogOptions
+from coframe.site.logs.options import split_names
 
 
 def build_log_options(arguments: Mapping[str, Any], base: LogOptions | None = None) -> LogOptions:
-    """Return ``base``, or the defaults, with each of ``arguments`` that is not None."""
-    changes = {key: value for key, value in arguments.items() if value is not None}
+    """Return ``base``, or the defaults, with each of ``arguments`` that was given."""
+    changes = {key: value for key, value in arguments.items() if value not in (None, ())}
     if "episodes" in changes:
-        changes["episodes"] = [name.strip() for name in changes["episodes"].split(",") if name.strip()]
+        changes["episodes"] = split_names(changes["episodes"])
+    for key in changes.keys() & {"rename", "action_scale", "state_scale"}:
+        changes[key] = _parse_assignments(key, split_names(changes[key]))
+    if "frame_size" in changes:
+        sides = changes["frame_size"].lower().replace(" ", "").split("x")
+        changes["frame_size"] = sides * 2 if len(sides) == 1 else sides
     return convert_config(msgspec.to_builtins(base or LogOptions()) | changes, LogOptions, "the log options")
+
+
+def _parse_assignments(key: str, items: Sequence[str]) -> dict[str, str]:
+    """Parse NAME=VALUE items. A factor without a name applies to all columns."""
+    option, assignments = f"--{key.replace('_', '-')}", {}
+    for item in items:
+        name, _, value = (part.strip() for part in item.rpartition("="))
+        if not value or (not name and key == "rename"):
+            raise ConfigError(f"{option} is {item!r}, expected NAME=VALUE")
+        if (name := name or "*") in assignments:
+            raise ConfigError(f"{option} has {name!r} twice, expected once")
+        assignments[name] = value
+    return assignments

@@ -27,14 +27,46 @@ COUNT = click.IntRange(min=0)
 POSITIVE_COUNT = click.IntRange(min=1)
 
 JSON_OPTION = Option(["--json", "as_json"], is_flag=True, help="Print JSON instead of text.")
-EPISODES_OPTION = Option(["--episodes"], help="Logs: only these episodes; names or patterns, such as 28,29,3*.")
+
+
+def _create_list_option(name: str, description: str) -> Option:
+    return Option([name], multiple=True, help=f"{description} Repeat the option, or separate values with commas.")
+
+
+def create_single_option(name: str, value_type: click.ParamType[Any], description: str) -> Option:
+    """Click would keep the last value of a repeated option, and drop the others silently."""
+
+    def get_only_value(_context: click.Context, _parameter: click.Parameter, values: tuple[Any, ...]) -> Any:
+        if len(values) > 1:
+            raise click.BadParameter(f"it is given {len(values)} times, expected once.")
+        return values[0] if values else None
+
+    return Option([name], type=value_type, multiple=True, callback=get_only_value, help=description)
+
+
+EPISODES_OPTION = _create_list_option("--episodes", "Logs: only these episodes; names or patterns, such as 28,29,3*.")
 LOG_SELECTION_OPTIONS = (
-    Option(["--camera"], help="Logs: the camera key or topic, if there are several."),
-    Option(["--action"], help="Logs: the action key or topic, if there are several."),
-    Option(["--action-field"], help="MCAP logs: the part of the action message, such as position."),
+    _create_list_option("--camera", "Logs: the camera keys or topics."),
+    _create_list_option("--action", "Logs: the keys or topics that hold the action."),
+    _create_list_option("--action-field", "ROS logs: the parts of the action messages, such as position."),
+    _create_list_option("--action-names", "Logs: names for the action columns that have none, in order."),
+    _create_list_option("--action-scale", "Logs: PATTERN=FACTOR multiplies action columns, such as '*=0.0174533'."),
+    _create_list_option("--state", "Logs: the keys or topics that hold the robot's state vector."),
+    _create_list_option("--state-field", "ROS logs: the parts of the state messages."),
+    _create_list_option("--state-names", "Logs: names for the state columns that have none, in order."),
+    _create_list_option("--state-scale", "Logs: PATTERN=FACTOR multiplies state columns."),
+    _create_list_option("--rename", "Logs: OLD=NEW renames an action or state column."),
     EPISODES_OPTION,
+    create_single_option("--fps", click.FLOAT, "HDF5 logs: the frame rate, if the files store none."),
+    create_single_option("--maximum-gap-ms", POSITIVE_COUNT, "ROS logs: the longest pause within an episode (1000)."),
+    create_single_option("--command-timeout-ms", POSITIVE_COUNT, "ROS logs: how long a message stays in force."),
+)
+FRAME_SIZE_OPTION = create_single_option(
+    "--frame-size", click.STRING, "Logs: HEIGHTxWIDTH to which frames are resized. A site takes the pool's."
 )
 LOG_OPTIONS = (
     *LOG_SELECTION_OPTIONS,
-    Option(["--frame-stride"], type=POSITIVE_COUNT, help="Logs: the logged frames in one model step."),
+    FRAME_SIZE_OPTION,
+    create_single_option("--frame-stride", POSITIVE_COUNT, "Logs: the logged frames in one model step."),
+    create_single_option("--check-ranges", click.BOOL, "Logs: false lets a site have values unlike the pool's."),
 )

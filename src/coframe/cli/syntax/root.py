@@ -8,6 +8,7 @@ from coframe.cli.syntax.parameters import (
     COUNT,
     DIRECTORY,
     FILE,
+    FRAME_SIZE_OPTION,
     JSON_OPTION,
     LOG_SELECTION_OPTIONS,
     PATH,
@@ -109,11 +110,13 @@ _NODE_RUN_COMMAND = LazyCommand(
     ),
 )
 
+_LOGS_ARGUMENT = Argument(["path"], type=PATH, help="A LeRobot data set, an HDF5 file, a bag, or a directory of those.")
+
 _DATA_INSPECT_COMMAND = LazyCommand(
     "inspect",
     "data:inspect_logs",
     "Count the episodes of camera-and-action logs, and report missing ones. Fails if an episode is corrupt.",
-    Argument(["path"], type=PATH, help="A LeRobot data set, an HDF5 or MCAP file, or a directory of those."),
+    _LOGS_ARGUMENT,
     Option(
         ["--check"],
         type=click.Choice(["none", "ends", "all"]),
@@ -121,6 +124,17 @@ _DATA_INSPECT_COMMAND = LazyCommand(
         help="Which frames of each episode to decode.",
     ),
     *LOG_SELECTION_OPTIONS,
+    JSON_OPTION,
+)
+
+_DATA_PREVIEW_COMMAND = LazyCommand(
+    "preview",
+    "data:preview_logs",
+    "Write what the reader sees: frames.png and actions.csv for the first 20 frames of up to 20 episodes.",
+    _LOGS_ARGUMENT,
+    Option(["--output-directory"], type=DIRECTORY, required=True, help="Where to write the files."),
+    *LOG_SELECTION_OPTIONS,
+    FRAME_SIZE_OPTION,
     JSON_OPTION,
 )
 
@@ -149,7 +163,9 @@ _COMMANDS = (
     SectionedGroup("cluster", "Run all nodes of a pool on this machine.", {"Commands": [_CLUSTER_UP_COMMAND]}),
     SectionedGroup("node", "Run one coordinator node.", {"Commands": [_NODE_RUN_COMMAND]}),
     SITE_GROUP,
-    SectionedGroup("data", "Read camera-and-action logs.", {"Commands": [_DATA_INSPECT_COMMAND]}),
+    SectionedGroup(
+        "data", "Read camera-and-action logs.", {"Commands": [_DATA_INSPECT_COMMAND, _DATA_PREVIEW_COMMAND]}
+    ),
     SectionedGroup("model", "Export a revision.", {"Commands": [_MODEL_EXPORT_COMMAND]}),
 )
 

@@ -1,49 +1,92 @@
-"""robomimic HDF5 (many episodes in a file) and ALOHA HDF5 (one episode in a file)."""
+"""robomimic and LIBERO HDF5 (many episodes in a file) and ALOHA HDF5 (one episode in a file)."""
 
+import json
 import math
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import h5py
 import numpy as np
 
+from coframe.site.logs.images import convert_to_rgb, decode_image
+from coframe.site.logs.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
+from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import (
-    Actions,
+    Columns,
     EpisodeProblem,
     FrameHandler,
     LogEpisode,
     LogError,
-    LogOptions,
     Recording,
+    Values,
+    Vectors,
     attribute_errors,
-    choose_action,
-    choose_camera,
-    convert_to_rgb,
-    decode_image,
 )
+from coframe.site.logs.tabular import ColumnMasks, join_columns, select_columns
 
 _CHANNEL_COUNTS = (1, 3, 4)
 _FRAMES_PER_READ = 8
 
 
-@dataclass(frozen=True, slots=True)
-class _Episode:
-    path: Path
-    camera_key: str
-    action_key: str
+def _read_rows(dataset: h5py.Dataset, frames: range, offset: int = 0) -> Values:
+    """Return row `offset` + i for each frame i. The last frame, which no action follows, repeats the last row."""
+    indices = (np.array(frames) + offset).clip(max=len(dataset) - 1)
+    rows = np.asarray(dataset[indices[0] : indices[-1] + 1], np.float64)
+    return np.asarray(rows.reshape(len(rows), -1)[indices - indices[0]])
 
-    def read(self, start: int, stop: int, handle_frame: FrameHandler) -> Actions:
+
+@dataclass(frozen=True)
+class _Reader:
+    """An episode's location is the name of its group."""
+
+    path: Path
+    camera_keys: list[str]
+    action_masks: ColumnMasks
+    state_masks: ColumnMasks
+    frame_period_s: float | None
+    action_offset: int  # 1 if row i holds the observation that follows action i.
+    is_bottom_up: bool
+
+    def read_vectors(self, location: str, frames: range) -> Vectors:
         with attribute_errors(self.path), h5py.File(self.path, "r") as file:
-            images = file[self.camera_key]
-            for first in range(start, stop, _FRAMES_PER_READ):
-                for image in images[first : min(first + _FRAMES_PER_READ, stop)]:
-                    if images.ndim == 4:
-                        is_channel_last = image.shape[-1] in _CHANNEL_COUNTS
-                        handle_frame(convert_to_rgb(image if is_channel_last else image.transpose(1, 2, 0)))
-                    else:
-                        # ALOHA passes RGB arrays to OpenCV, which encodes them as if they were BGR.
-                        handle_frame(decode_image(bytes(image))[..., ::-1])
-            return np.asarray(file[self.action_key][start:stop], np.float64).reshape(stop - start, -1)
+            group, offset = file[location], self.action_offset
+            return Vectors(
+                np.array(frames) * (self.frame_period_s or 1.0),
+                join_columns(self.action_masks, len(frames), lambda key: _read_rows(group[key], frames, offset)),
+                join_columns(self.state_masks, len(frames), lambda key: _read_rows(group[key], frames)),
+            )
+
+    def read_images(self, location: str, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler) -> None:
+        with attribute_errors(self.path), h5py.File(self.path, "r") as file:
+            images = file[location][self.camera_keys[camera_index]]
+            for frames in ranges:
+                for first in frames[::_FRAMES_PER_READ]:
+                    for image in images[first : min(first + _FRAMES_PER_READ, frames.stop)]:
+                        if images.ndim == 4:
+                            is_channel_last = image.shape[-1] in _CHANNEL_COUNTS
+                            frame = convert_to_rgb(image if is_channel_last else image.transpose(1, 2, 0))
+                        else:  # ALOHA passes RGB arrays to OpenCV, which encodes them as if they were BGR.
+                            frame = decode_image(bytes(image))[..., ::-1]
+                        on_frame(frame[::-1] if self.is_bottom_up else frame)
+
+    def count_frames(self, group: h5py.Group) -> int:
+        """Raises LogError if the arrays of the episode in `group` are inconsistent."""
+        if absent := [key for key in (*self.camera_keys, *self.action_masks, *self.state_masks) if key not in group]:
+            raise LogError(f"{self.path}: {group.name} has no {absent[0]}")
+        images, masks = group[self.camera_keys[0]], self.action_masks | self.state_masks
+        for key in (*self.camera_keys[1:], *masks):
+            dataset = group[key]
+            row_shape = (len(masks[key]),) if key in masks else dataset.shape[1:]
+            # Some recorders also store the frame that follows the last action.
+            max_shortfall = 1 - self.action_offset if key in self.action_masks and key not in self.state_masks else 0
+            has_expected_length = 0 <= len(images) - len(dataset) <= max_shortfall
+            if not has_expected_length or math.prod(dataset.shape[1:]) != math.prod(row_shape):
+                raise LogError(
+                    f"{self.path}: {dataset.name} has shape {dataset.shape}, "
+                    f"expected {(len(images), *row_shape)} to match {images.name}"
+                )
+        return len(images)
 
 
 def _is_camera(item: object, allow_encoded: bool) -> bool:
@@ -66,40 +109,63 @@ def _list_numeric_keys(group: h5py.Group) -> list[str]:
     return keys
 
 
-def _add_episode(recording: Recording, name: str, path: Path, group: h5py.Group, camera_key: str) -> None:
-    if absent_keys := [key for key in (camera_key, recording.action) if key not in group]:
-        recording.unreadable.append(EpisodeProblem(name, f"{path}: {group.name} has no {absent_keys[0]}"))
-        return
-    images, actions = group[camera_key], group[recording.action]
-    # Some recorders also store the frame that follows the last action.
-    if len(images) - len(actions) not in (0, 1) or math.prod(actions.shape[1:]) != recording.action_width:
-        message = (
-            f"{path}: {actions.name} has shape {actions.shape}, "
-            f"expected {(len(images), recording.action_width)} to match {images.name}"
-        )
-        recording.unreadable.append(EpisodeProblem(name, message))
-        return
-    recording.episodes.append(LogEpisode(name, path, len(actions), _Episode(path, images.name, actions.name).read))
+def _find_groups(path: Path, file: h5py.File) -> tuple[str, str, Mapping[str, h5py.Group]]:
+    """Return the format, the key of the cameras within an episode, and each episode's group."""
+    if "observations/images" in file:
+        return "aloha", "observations/images", {path.stem: file}
+    if isinstance(file.get("data"), h5py.Group):
+        return "libero" if "bddl_file_name" in file["data"].attrs else "robomimic", "obs", file["data"]
+    raise LogError(
+        f"{path} has the groups {list(file)}, expected data/demo_N (robomimic) or observations/images (ALOHA)"
+    )
 
 
-def index_recording(path: Path, options: LogOptions, allow_any_camera: bool) -> Recording:
+def _read_frame_rate(attributes: h5py.AttributeManager) -> float | None:
+    environment = json.loads(attributes.get("env_args") or "{}").get("env_kwargs") or {}
+    rate = attributes.get("fps") or attributes.get("frame_rate") or environment.get("control_freq")
+    if rate is not None and not 0 < float(rate) < math.inf:
+        raise ValueError(f"the frame rate is {rate}, expected a positive number")
+    return None if rate is None else float(rate)
+
+
+def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
+    [path] = paths
     with attribute_errors(path), h5py.File(path, "r") as file:
-        if "observations/images" in file:
-            format_name, image_key, groups = "aloha", "observations/images", {path.stem: file}
-        elif isinstance(file.get("data"), h5py.Group):
-            names = sorted(file["data"], key=lambda name: (len(name), name))  # demo_2 precedes demo_10.
-            format_name, image_key, groups = "robomimic", "obs", {name: file["data"][name] for name in names}
-        else:
-            raise LogError(
-                f"{path} has the groups {list(file)}, expected data/demo_N (robomimic) or observations/images (ALOHA)"
-            )
-        first = next((group for group in groups.values() if image_key in group), None)
+        format_name, image_key, groups = _find_groups(path, file)
+        names = sorted(groups, key=build_sort_key)
+        first = next((groups[name] for name in names if image_key in groups[name]), None)
         if first is None:
             raise LogError(f"{path} has no group data/demo_N/obs, expected camera observations")
         cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]
-        camera = choose_camera(path, options, cameras, allow_any_camera)
-        action = choose_action(path, options, _list_numeric_keys(first))
-        recording = Recording(format_name, cameras, camera, action, math.prod(first[action].shape[1:]))
-        for name, group in groups.items():
-            _add_episode(recording, name, path, group, f"{image_key}/{camera}")
+        recording = Recording(path, format_name, cameras, choose_cameras(path, options, cameras, allow_any_camera))
+
+        def iterate_episode_values(key: str) -> Iterator[Values]:
+            datasets = (groups[name].get(key, ()) for name in names)
+            return (_read_rows(dataset, range(len(dataset))) for dataset in datasets if len(dataset))
+
+        def select_vector(kind: VectorKind, keys: Sequence[str]) -> tuple[Columns, ColumnMasks]:
+            labels = {key: range(math.prod(first[key].shape[1:])) for key in keys}
+            return select_columns(recording, kind, options, labels, iterate_episode_values)
+
+        numeric_keys = _list_numeric_keys(first)
+        recording.actions, action_masks = select_vector("action", choose_action_keys(path, options, numeric_keys))
+        recording.states, state_masks = select_vector("state", choose_state_keys(path, options, numeric_keys))
+        attributes = (file if format_name == "aloha" else file["data"]).attrs
+        frame_rate = _read_frame_rate(attributes) or options.fps
+        recording.reader = reader = _Reader(
+            path,
+            [f"{image_key}/{camera}" for camera in recording.cameras],
+            action_masks,
+            state_masks,
+            frame_period_s=frame_rate and 1 / frame_rate,
+            action_offset=int(format_name == "libero"),
+            is_bottom_up=attributes.get("macros_image_convention") in ("opengl", b"opengl"),
+        )
+        for name in names:
+            try:
+                group = groups[name]
+                frame_count = reader.count_frames(group)
+                recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, group.name))
+            except LogError as error:
+                recording.unreadable.append(EpisodeProblem(name, str(error)))
     return recording

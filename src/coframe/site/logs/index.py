@@ -1,182 +1,249 @@
-"""Find the recordings below a path and index their episodes. Indexing decodes no frame."""
+"""Index the recordings below a path, and reduce them to one set of named columns."""
 
 import importlib
-import os
 from collections import Counter
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
-from fnmatch import fnmatchcase
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+from functools import partial
+from itertools import chain, pairwise
 from pathlib import Path
+from types import ModuleType
 
 import numpy as np
-from numpy.typing import NDArray
 
-from coframe.model.stem import resize_frames
-from coframe.site.logs.reader import Actions, ChoiceError, LogEpisode, LogError, LogOptions, Recording
+from coframe.site.logs.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
+from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
+from coframe.site.logs.logs import Logs, is_match
+from coframe.site.logs.naming import format_names
+from coframe.site.logs.options import LogOptions
+from coframe.site.logs.reader import ChoiceError, LogError, Recording
+from coframe.site.logs.workers import Workers
 
-_READER_MODULES = {".hdf5": "hdf5", ".h5": "hdf5", ".mcap": "mcap_files"}
-_FRAMES_PER_CHECK = 1024
-
-
-@dataclass(frozen=True)
-class Logs:
-    """The index of a site's logs. `missing` and `unreadable` hold one message for each episode or file left out."""
-
-    path: Path
-    options: LogOptions
-    format: str
-    cameras: list[str]
-    camera: str
-    action: str
-    action_width: int
-    episodes: list[LogEpisode]
-    missing: list[str]
-    unreadable: list[str]
-
-    @property
-    def episode_count(self) -> int:
-        return len(self.episodes)
-
-    @property
-    def transition_count(self) -> int:
-        """The number of pairs of consecutive frames within episodes."""
-        return sum(max(0, episode.frame_count - 1) for episode in self.episodes)
-
-    @property
-    def missing_episode_count(self) -> int:
-        return len(self.missing)
-
-    def read_frames(
-        self,
-        episode: LogEpisode,
-        start: int,
-        stop: int,
-        frame_size: tuple[int, int],
-        on_frame: Callable[[], object] | None = None,
-    ) -> tuple[NDArray[np.uint8], Actions]:
-        """Return frames `start` to `stop` - 1, resized as they are decoded, and the action taken at each."""
-        frames: list[NDArray[np.uint8]] = []
-
-        def handle_frame(frame: NDArray[np.uint8]) -> None:
-            if on_frame is not None:
-                on_frame()
-            frames.append(resize_frames(frame, *frame_size))
-
-        actions = episode.read(start, stop, handle_frame)
-        location = f"{episode.path}: frames {start} to {stop - 1} of episode {episode.name}"
-        if len(frames) != stop - start or actions.shape != (stop - start, self.action_width):
-            raise LogError(
-                f"{location} gave {len(frames)} frames and actions of shape {actions.shape}, "
-                f"expected {(stop - start, self.action_width)}"
-            )
-        if not np.isfinite(actions).all():
-            raise LogError(f"{location} have an action that is NaN or infinite, expected finite values")
-        return np.stack(frames), actions
-
-    def exclude_unreadable(self, check_all_frames: bool, on_progress: Callable[[int, int], None]) -> "Logs":
-        """Decode the first and last frame of each episode, or all of them, and move failures to `unreadable`."""
-        episodes, unreadable = [], list(self.unreadable)
-        for index, episode in enumerate(self.episodes):
-            count, length = episode.frame_count, _FRAMES_PER_CHECK if check_all_frames else 1
-            try:
-                for start in range(0, count, length if check_all_frames else max(1, count - 1)):
-                    self.read_frames(episode, start, min(start + length, count), (1, 1))
-                episodes.append(episode)
-            except LogError as error:
-                unreadable.append(str(error))
-            on_progress(index + 1, self.episode_count)
-        return replace(self, episodes=episodes, unreadable=unreadable)
+_LISTED_EPISODE_COUNT = 20
+_FRAME_RATE_TOLERANCE = 1.1
 
 
-def _find_recordings(path: Path, visited: set[Path], unreadable: list[str]) -> Iterator[tuple[str, Path]]:
-    """Yield (reader module, path) in recording order, following each symbolic link to a directory once.
-
-    Adds a message to `unreadable` for each directory that cannot be listed.
-    """
+def _import_reader(module_name: str, path: Path) -> ModuleType:
     try:
-        if not path.is_dir():
-            if module := _READER_MODULES.get(path.suffix.lower()):
-                yield module, path
-        elif (resolved := path.resolve()) not in visited:
-            visited.add(resolved)
-            if os.path.isfile(path / "meta" / "info.json"):
-                yield "lerobot", path
-                return
-            for child in sorted(path.iterdir(), key=lambda child: (len(child.name), child.name)):
-                if not child.name.startswith(".") and child.name != "lost+found":
-                    yield from _find_recordings(child, visited, unreadable)
-    except OSError as error:
-        unreadable.append(f"{path}: {error.strerror}")
-
-
-def _index_recording(module_name: str, path: Path, options: LogOptions, allow_any_camera: bool) -> Recording:
-    try:
-        module = importlib.import_module(f"coframe.site.logs.{module_name}")
+        return importlib.import_module(f"coframe.site.logs.{module_name}")
     except ModuleNotFoundError as error:
         advice = "run pip install '.[logs]' in the Coframe checkout"
         raise LogError(f"reading {path} needs the package {error.name}; {advice}") from error
-    recording: Recording = module.index_recording(path, options, allow_any_camera)
+
+
+def _index_recording(options: LogOptions, allow_any_camera: bool, found: FoundRecording) -> Recording | LogError:
+    try:
+        module = _import_reader(found.module_name, found.paths[0])
+        recording: Recording = module.index_recording(found.paths, options, allow_any_camera)
+    except ChoiceError:
+        raise
+    except LogError as error:
+        return error
     return recording
 
 
-def _describe_keys(recording: Recording) -> str:
-    return f"camera {recording.camera} and action {recording.action} of width {recording.action_width}"
+def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:
+    """The files of a split bag are in one directory, and their names differ only in digits."""
+    if found is None or found.module_name != BAG_MODULE:
+        return None
+    name = found.paths[0].name.removesuffix(".zstd")  # A killed recorder leaves its last file uncompressed.
+    return found.paths[0].parent, "".join(character for character in name if not character.isdigit())
 
 
-def open_logs(path: Path, options: LogOptions | None = None, *, allow_any_camera: bool = False) -> Logs:
-    """Index a LeRobot data set, an HDF5 or MCAP file, or a directory tree of those.
+def _mark_split_candidates(recordings: Iterator[FoundRecording]) -> Iterator[tuple[FoundRecording, bool]]:
+    previous_key = None
+    for found, following in pairwise(chain(recordings, [None])):
+        if found is not None:
+            key = _get_split_key(found)
+            yield found, key is not None and key in (previous_key, _get_split_key(following))
+            previous_key = key
+
+
+def _read_time_span(candidate: tuple[FoundRecording, bool]) -> tuple[FoundRecording, tuple[int, int] | None]:
+    found, can_be_split = candidate
+    return found, _import_reader("ros.bag", found.paths[0]).read_time_span(found.paths[0]) if can_be_split else None
+
+
+def _join_split_bags(recordings: Iterator[FoundRecording], gap_ns: int, workers: Workers) -> Iterator[FoundRecording]:
+    """Join each file of a split bag to the previous one if it starts where that one ends."""
+    joined, previous_span = None, None
+    for found, span in workers.map_items(_read_time_span, _mark_split_candidates(recordings)):
+        if joined and span and previous_span and _get_split_key(found) == _get_split_key(joined):
+            # Messages of different topics are written slightly out of order. Two robots' bags overlap far more.
+            max_overlap = min(gap_ns, previous_span[1] - previous_span[0]) // 10
+            if -max_overlap <= span[0] - previous_span[1] <= gap_ns:
+                joined, previous_span = joined._replace(paths=joined.paths + found.paths), span
+                continue
+        if joined:
+            yield joined
+        joined, previous_span = found, span
+    if joined:
+        yield joined
+
+
+@dataclass
+class _Group:
+    """The episodes of recordings with equal formats, keys and columns."""
+
+    example: Recording  # Without its reader and its episodes.
+    recording_count: int = 0
+    rows: bytearray = field(default_factory=bytearray)
+
+    def describe_recordings(self) -> str:
+        return str(self.example.path) + (f" (and {self.recording_count - 1} more)" if self.recording_count > 1 else "")
+
+
+def _describe_inputs(recording: Recording) -> str:
+    actions, states = recording.actions, recording.states
+    return (
+        f"camera {format_names(recording.cameras)} and action {format_names(actions.keys)} "
+        f"({format_names(actions.names)}) of width {len(actions.names)}"
+        + (f" and state ({format_names(states.names)})" if states.names else "")
+    )
+
+
+class _IndexBuilder:
+    def __init__(self, path: Path, options: LogOptions) -> None:
+        self._path, self._options, self._file = path, options, EpisodeFile()
+        self.findings = Findings()
+        self._groups: dict[object, _Group] = {}
+        self._cameras: dict[str, None] = {}
+        self._matched_patterns: set[str | int] = set()
+        self._first_names: list[str] = []
+        self._unselected_count = 0
+
+    def _is_selected(self, name: str) -> bool:
+        patterns = {pattern for pattern in self._options.episodes if is_match(name, str(pattern))}
+        self._matched_patterns |= patterns
+        return bool(patterns) or not self._options.episodes
+
+    def add_recording(self, recording: Recording) -> None:
+        findings = self.findings
+        findings.missing += [message for name, message in recording.missing if self._is_selected(name)]
+        findings.unreadable += [message for name, message in recording.unreadable if self._is_selected(name)]
+        findings.notes |= dict.fromkeys(recording.notes)
+        findings.dropped_frames += recording.dropped_frames
+        self._cameras |= dict.fromkeys(recording.available_cameras)
+        listed_episodes = recording.episodes[: _LISTED_EPISODE_COUNT - len(self._first_names)]
+        self._first_names += [episode.name for episode in listed_episodes]
+        episodes = [episode for episode in recording.episodes if self._is_selected(episode.name)]
+        self._unselected_count += len(recording.episodes) - len(episodes)
+        if episodes and recording.reader is not None:
+            key = (
+                recording.format,
+                recording.cameras,
+                recording.actions.keys,
+                recording.actions.names,
+                recording.states.names,
+            )
+            group = self._groups.setdefault(key, _Group(replace(recording, reader=None, episodes=[])))
+            source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names)
+            group.rows += self._file.append_episodes(source, episodes).tobytes()
+            group.recording_count += 1
+
+    def _is_compatible(self, recording: Recording, reference: Recording) -> bool:
+        """Whether `recording` has the inputs of `reference`. Keys that the options do not name must be equal."""
+        has_same_format = recording.format.partition("_v")[0] == reference.format.partition("_v")[0]
+        has_other_camera = self._options.camera is None and recording.cameras != reference.cameras
+        has_other_action = self._options.action is None and recording.actions.keys != reference.actions.keys
+        if has_same_format and (has_other_camera or has_other_action):
+            return False
+        return all(
+            set(actual.names) >= set(expected.names) and actual.positional_names == expected.positional_names
+            for actual, expected in ((recording.actions, reference.actions), (recording.states, reference.states))
+        )
+
+    def _choose_reference(self) -> Recording:
+        """Prefer commands to joint states, and then the inputs of the most recordings."""
+
+        def get_inputs(recording: Recording) -> object:
+            return recording.cameras, frozenset(recording.actions.names), frozenset(recording.states.names)
+
+        counts: Counter[object] = Counter()
+        for group in self._groups.values():
+            counts[get_inputs(group.example)] += group.recording_count
+        examples = (group.example for group in self._groups.values())
+        return max(examples, key=lambda example: (not example.has_measured_action, counts[get_inputs(example)]))
+
+    def _check_selection(self) -> None:
+        path, findings = self._path, self.findings
+        unmatched = [str(pattern) for pattern in self._options.episodes if pattern not in self._matched_patterns]
+        if unmatched and self._first_names:
+            first_names = ", ".join(self._first_names)
+            raise LogError(f"{path} has no episode {', '.join(unmatched)}; its first episodes are: {first_names}")
+        if not self._groups:
+            for cause in chain(findings.unreadable, findings.missing, reversed(findings.notes)):
+                raise LogError(f"{path} has no readable episode: {cause}")
+            raise LogError(f"{path} has no logs, expected {EXPECTED_LOGS}")
+
+    def _check_column_options(self, reference: Recording) -> None:
+        """An option that applies to no column is a typing error."""
+        options = self._options
+        for option, patterns, candidates in (
+            ("action_scale", options.action_scale, reference.actions.names),
+            ("state_scale", options.state_scale if options.state else (), reference.states.names),
+        ):
+            for pattern in patterns:
+                if not any(is_match(name, pattern) for name in candidates):
+                    raise LogError(f"`{option}` has {pattern!r}, which matches none of: {format_names(candidates)}")
+
+    def build_logs(self) -> Logs:
+        self._check_selection()
+        reference, findings, rows, formats = self._choose_reference(), self.findings, bytearray(), set()
+        self._check_column_options(reference)
+        for group in self._groups.values():
+            example, recordings = group.example, group.describe_recordings()
+            if not self._is_compatible(example, reference):
+                actual, expected = _describe_inputs(example), _describe_inputs(reference)
+                if example.has_measured_action and not reference.has_measured_action:
+                    frame_count = int(np.frombuffer(group.rows, ROW_TYPE)["frame_count"].sum())
+                    findings.dropped_frames["the bag has joint states, but no command"] += frame_count
+                    findings.add_note(f"{recordings} has no message of {format_names(reference.actions.keys)}")
+                else:
+                    findings.unreadable.append(f"{recordings} has {actual}, expected {expected} as elsewhere")
+                continue
+            rows += group.rows
+            formats.add(example.format)
+            if example.actions.names != reference.actions.names:
+                findings.add_note(
+                    f"the action names differ: {recordings} has ({format_names(example.actions.names)}), "
+                    f"which are read by name as ({format_names(reference.actions.names)})"
+                )
+        episodes = EpisodeTable(self._file, np.sort(np.frombuffer(rows, ROW_TYPE), order="offset"))
+        self._add_summary_notes(reference, episodes)
+        inputs = reference.available_cameras, reference.cameras, reference.actions, reference.states
+        return Logs(
+            self._path, self._options, ", ".join(sorted(formats)), list(self._cameras), *inputs, episodes, findings
+        )
+
+    def _add_summary_notes(self, reference: Recording, episodes: EpisodeTable) -> None:
+        rates = 1 / episodes.frame_periods_s[~np.isnan(episodes.frame_periods_s)]
+        if len(rates) and rates.max() > _FRAME_RATE_TOLERANCE * rates.min():
+            listed_rates = format_names(dict.fromkeys(f"{rate:.3g}" for rate in np.unique(rates.round(1))))
+            self.findings.add_note(f"the frame rates differ: fps ({listed_rates}); model steps are cut by time")
+        if reference.has_measured_action:
+            self.findings.add_note(
+                f"the logs have no command topic, so the action is the measured {reference.actions.keys[0]}"
+            )
+        if self._unselected_count:
+            self.findings.add_note(f"`episodes` leaves out {self._unselected_count:,} episodes")
+
+
+def open_logs(
+    path: Path, options: LogOptions | None = None, *, allow_any_camera: bool = False, workers: Workers | None = None
+) -> Logs:
+    """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
 
     Raises LogError if no episode is readable. With `allow_any_camera`, the first of several cameras is the default.
     """
-    options = options or LogOptions()
+    options, workers = options or LogOptions(), workers or Workers()
     if not path.exists():
         raise LogError(f"{path} does not exist")
-    recordings: dict[Path, Recording] = {}
-    unreadable: list[str] = []
-    episodes, missing, matched_patterns = [], [], set()
-
-    def is_selected(name: str) -> bool:
-        patterns = {pattern for pattern in options.episodes if fnmatchcase(name, str(pattern))}
-        matched_patterns.update(patterns)
-        return bool(patterns) or not options.episodes
-
-    for module_name, recording_path in _find_recordings(path, set(), unreadable):
-        try:
-            recordings[recording_path] = _index_recording(module_name, recording_path, options, allow_any_camera)
-        except ChoiceError:
-            raise
-        except LogError as error:
-            unreadable.append(str(error))
-    if not recordings:
-        expected = "a LeRobot data set (meta/info.json), or .hdf5, .h5 or .mcap files"
-        raise LogError(unreadable[0] if unreadable else f"{path} has no logs, expected {expected}")
-
-    [(common_keys, _)] = Counter(map(_describe_keys, recordings.values())).most_common(1)
-    for recording_path, recording in recordings.items():
-        selected = [episode for episode in recording.episodes if is_selected(episode.name)]
-        missing += [message for name, message in recording.missing if is_selected(name)]
-        unreadable += [message for name, message in recording.unreadable if is_selected(name)]
-        if _describe_keys(recording) == common_keys:
-            episodes += selected
-        elif selected:
-            unreadable.append(f"{recording_path} has {_describe_keys(recording)}, expected {common_keys} as elsewhere")
-    if unmatched := [str(pattern) for pattern in options.episodes if pattern not in matched_patterns]:
-        names = [episode.name for recording in recordings.values() for episode in recording.episodes]
-        raise LogError(f"{path} has no episode {', '.join(unmatched)}; its first episodes are: {', '.join(names[:20])}")
-    if not episodes:
-        raise LogError(f"{path} has no readable episode" + "".join(f": {item}" for item in (unreadable + missing)[:1]))
-    common = next(recording for recording in recordings.values() if _describe_keys(recording) == common_keys)
-    formats = ", ".join(sorted({recording.format for recording in recordings.values()}))
-    cameras = list(dict.fromkeys(camera for recording in recordings.values() for camera in recording.cameras))
-    return Logs(
-        path,
-        options,
-        formats,
-        cameras,
-        common.camera,
-        common.action,
-        common.action_width,
-        episodes,
-        missing,
-        unreadable,
-    )
+    builder = _IndexBuilder(path, options)
+    found = _join_split_bags(find_recordings(path, builder.findings, set()), options.maximum_gap_ms * 10**6, workers)
+    for result in workers.map_items(partial(_index_recording, options, allow_any_camera), found):
+        if isinstance(result, LogError):
+            builder.findings.unreadable.append(str(result))
+        else:
+            builder.add_recording(result)
+    return builder.build_logs()

@@ -7,24 +7,29 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
+import structlog
+from numpy.typing import NDArray
 
 from coframe.model.data import Episodes, Transitions, create_generator, sample_indices
 from coframe.model.formats import Int16Array
 from coframe.model.stem import Stem
 from coframe.site.logs.clips import WINDOWS_PER_CLIP, ClipReader
-from coframe.site.logs.index import Logs
-from coframe.site.logs.reader import LogError
+from coframe.site.logs.logs import Logs
+from coframe.site.logs.matching import match_logs
 
 DEFAULT_CACHE_BYTES = 32 << 20
 # The only decoding that a round waits for, and only while the cache is smaller than this.
 MINIMUM_TRANSITION_COUNT = 1536
 _MINIMUM_EVALUATION_WINDOW_COUNT = 1536
 
+_logger = structlog.get_logger()
+
 
 class _CachedClip(NamedTuple):
     first_transition_id: int
     frame_features: Int16Array
     action_features: Int16Array
+    transitions: NDArray[np.intp]  # [transition, 2]: frame indices
 
 
 class LogSource:
@@ -35,13 +40,10 @@ class LogSource:
     """
 
     def __init__(self, logs: Logs, stem: Stem, cache_bytes: int = DEFAULT_CACHE_BYTES) -> None:
-        if logs.action_width != stem.action_width:
-            raise LogError(
-                f"{logs.path}: action {logs.action} has width {logs.action_width}, "
-                f"but the pool expects width {stem.action_width}"
-            )
-        self.logs, self._stem, self._cache_limit = logs, stem, cache_bytes
-        self._reader = ClipReader(logs, stem.frame_size, logs.options.frame_stride or stem.frame_stride, 1)
+        """Raises MismatchError if the logs do not have the inputs of `stem`."""
+        self.logs, step, self.adjustments = match_logs(logs, stem)
+        self._stem, self._cache_limit = stem, cache_bytes
+        self._reader = ClipReader(self.logs, stem.frame_size, step, 1)
         self._clips: dict[int, _CachedClip] = {}  # Oldest first.
         self.cached_bytes = 0
         self._lock = threading.Lock()
@@ -70,7 +72,7 @@ class LogSource:
     def sample_episodes(self, count: int, transition_count: int, seed: bytes) -> Episodes:
         """Return up to `count` distinct windows of `transition_count` steps. The result depends only on `seed`."""
         generator = create_generator(seed)
-        reader = ClipReader(self.logs, self._stem.frame_size, self._reader.frame_stride, transition_count)
+        reader = ClipReader(self.logs, self._stem.frame_size, self._reader.step, transition_count)
         clips = list(reader.sample_clips(max(count, _MINIMUM_EVALUATION_WINDOW_COUNT), generator))
         windows = reader.cut_windows(self._stem, clips)
         return windows.select(generator.permutation(windows.episode_count)[:count])
@@ -105,7 +107,7 @@ class LogSource:
         return list(self._clips.copy().values())  # The copy is atomic, so the refill thread need not pause.
 
     def _count_cached_transitions(self) -> int:
-        return sum(len(clip.action_features) for clip in self._list_cached_clips())
+        return sum(len(clip.transitions) for clip in self._list_cached_clips())
 
     def _stop_refill(self) -> None:
         """Afterwards, only the caller changes the cache."""
@@ -121,26 +123,29 @@ class LogSource:
         capacity = self._cache_limit // (2 * (stem.feature_width + stem.action_feature_width))
         transition_count = min(transition_count, max(capacity, WINDOWS_PER_CLIP))
         for clip in self._reader.sample_clips(transition_count, generator, self._clips.__contains__):
-            features = stem.compute_frame_features(clip.frames), stem.compute_action_features(clip.actions)
-            self._clips[clip.clip_index] = _CachedClip(clip.first_transition_id, *features)
+            features = clip.compute_features(stem)
+            self._clips[clip.clip_index] = _CachedClip(clip.first_transition_id, *features, clip.windows)
             self.cached_bytes += sum(array.nbytes for array in features)
             while self.cached_bytes > self._cache_limit and len(self._clips) > 1:
                 oldest = self._clips.pop(next(iter(self._clips)))
                 self.cached_bytes -= oldest.frame_features.nbytes + oldest.action_features.nbytes
             if self._is_stopping:
-                return
+                break
+        if dropped_count := self._reader.dropped_window_count:
+            _logger.info("skipped transitions", count=dropped_count, cause="the logs have no frame one step later")
+            self._reader.dropped_window_count = 0
 
     def _gather_transitions(self, count: int, generator: np.random.Generator) -> Transitions:
         clips, stem = self._list_cached_clips(), self._stem
-        offsets = np.cumsum([0] + [len(clip.action_features) for clip in clips])
+        offsets = np.cumsum([0] + [len(clip.transitions) for clip in clips])
         indices = sample_indices(int(offsets[-1]), count, generator)
         order = np.argsort(indices)
         current, following = (np.empty((count, stem.feature_width), np.int16) for _ in range(2))
         actions, transition_ids = np.empty((count, stem.action_feature_width), np.int16), np.empty(count, np.uint64)
         groups = np.split(order, np.searchsorted(indices[order], offsets[1:-1]))
         for clip, offset, rows in zip(clips, offsets, groups, strict=False):
-            times = indices[rows] - offset
-            current[rows], following[rows] = clip.frame_features[times], clip.frame_features[times + self._reader.span]
-            actions[rows] = clip.action_features[times]
-            transition_ids[rows] = times.astype(np.uint64) + np.uint64(clip.first_transition_id)
+            starts, ends = clip.transitions[indices[rows] - offset].T
+            current[rows], following[rows] = clip.frame_features[starts], clip.frame_features[ends]
+            actions[rows] = clip.action_features[starts]
+            transition_ids[rows] = starts.astype(np.uint64) + np.uint64(clip.first_transition_id)
         return Transitions(current, following, actions, transition_ids)

@@ -1,0 +1,91 @@
+"""The episode index. It is in a temporary file, so that a site's memory does not grow with its recordings."""
+
+import os
+import pickle
+import tempfile
+import weakref
+from collections.abc import Iterator, Sequence
+from functools import lru_cache, partial
+from typing import Any, NamedTuple, overload
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.site.logs.reader import EpisodeReader, LogEpisode
+
+# The 24 bytes of memory for each episode. A period of NaN is unknown.
+ROW_TYPE = np.dtype([("offset", np.int64), ("frame_count", np.int64), ("frame_period_s", np.float64)])
+_LENGTH_SIZE = 8
+
+
+class EpisodeSource(NamedTuple):
+    """A recording's reader, and the names of the columns that it returns."""
+
+    reader: EpisodeReader
+    action_names: tuple[str, ...]
+    state_names: tuple[str, ...]
+
+
+class IndexedEpisode(NamedTuple):
+    name: str
+    path: str
+    frame_count: int
+    frame_period_s: float | None
+    location: Any
+    source: EpisodeSource
+
+
+def _load_record(descriptor: int, offset: int) -> Any:
+    length = int.from_bytes(os.pread(descriptor, _LENGTH_SIZE, offset), "little")
+    return pickle.loads(os.pread(descriptor, length, offset + _LENGTH_SIZE))
+
+
+class EpisodeFile:
+    """Pickled records in a file without a name, which only this process can write."""
+
+    def __init__(self) -> None:
+        self._file = tempfile.TemporaryFile(prefix="coframe-index-")  # noqa: SIM115 (closed with this object)
+        weakref.finalize(self, self._file.close)
+        self._load_source = lru_cache(1)(partial(_load_record, self._file.fileno()))
+
+    def _append_record(self, record: object) -> int:
+        data, offset = pickle.dumps(record, pickle.HIGHEST_PROTOCOL), self._file.tell()
+        self._file.write(len(data).to_bytes(_LENGTH_SIZE, "little") + data)
+        return offset
+
+    def append_episodes(self, source: EpisodeSource, episodes: Sequence[LogEpisode]) -> NDArray[np.void]:
+        """Return a row of ROW_TYPE for each episode."""
+        source_offset = self._append_record(source)
+        rows = (
+            (self._append_record((source_offset, *episode)), episode.frame_count, episode.frame_period_s or np.nan)
+            for episode in episodes
+        )
+        table = np.fromiter(rows, ROW_TYPE, len(episodes))
+        self._file.flush()
+        return table
+
+    def load_episode(self, offset: int) -> IndexedEpisode:
+        source_offset, *fields = _load_record(self._file.fileno(), offset)
+        return IndexedEpisode._make([*fields, self._load_source(source_offset)])
+
+
+class EpisodeTable(Sequence[IndexedEpisode]):
+    def __init__(self, file: EpisodeFile, rows: NDArray[np.void]) -> None:
+        self._file, self._rows = file, rows
+        self.frame_counts: NDArray[np.int64] = rows["frame_count"]
+        self.frame_periods_s: NDArray[np.float64] = rows["frame_period_s"]
+
+    def __len__(self) -> int:
+        return len(self._rows)
+
+    def __iter__(self) -> Iterator[IndexedEpisode]:
+        return (self._file.load_episode(int(offset)) for offset in self._rows["offset"])
+
+    @overload
+    def __getitem__(self, index: int) -> IndexedEpisode: ...
+    @overload
+    def __getitem__(self, index: slice | NDArray[Any]) -> "EpisodeTable": ...
+    def __getitem__(self, index: int | slice | NDArray[Any]) -> "IndexedEpisode | EpisodeTable":
+        if isinstance(index, slice | np.ndarray):
+            return EpisodeTable(self._file, self._rows[index])
+        return self._file.load_episode(int(self._rows["offset"][index]))

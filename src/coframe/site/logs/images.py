@@ -1,0 +1,22 @@
+"""Conversion of still images to RGB frames."""
+
+import io
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image
+
+from coframe.site.logs.reader import Frame
+
+
+def decode_image(data: bytes) -> Frame:
+    """Decode a JPEG, PNG or WebP image."""
+    with Image.open(io.BytesIO(data), formats=("JPEG", "PNG", "WEBP")) as image:
+        if image.mode.startswith("I"):  # Pillow would clip each value at 255.
+            raise ValueError("the image has one 16-bit channel, as a depth map does, expected 8-bit color or gray")
+        return np.asarray(image.convert("RGB"))
+
+
+def convert_to_rgb(pixels: NDArray[np.uint8]) -> Frame:
+    """Convert [height, width, channel] gray, RGB or RGBA pixels."""
+    return np.repeat(pixels, 3, axis=-1) if pixels.shape[-1] == 1 else pixels[..., :3]

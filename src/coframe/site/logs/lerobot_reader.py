@@ -1,0 +1,166 @@
+"""Reads the rows and the video frames of a LeRobot episode."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from pathlib import Path
+from typing import NamedTuple
+
+import av
+import numpy as np
+import pyarrow
+import pyarrow.parquet as parquet
+
+from coframe.site.logs.images import decode_image
+from coframe.site.logs.reader import FrameHandler, LogError, Values, Vectors, attribute_errors
+from coframe.site.logs.tabular import ColumnMasks, join_columns
+
+_CACHED_FOOTER_COUNT = 4
+_IMAGES_PER_BATCH = 16
+
+
+class VideoLocation(NamedTuple):
+    path: str
+    start_s: float
+
+
+class Location(NamedTuple):
+    """Paths are relative to the data set."""
+
+    episode_index: int
+    frame_count: int
+    data_path: str
+    videos: tuple[VideoLocation | None, ...]  # For each camera; None if the parquet file holds its images.
+
+
+class Footer(NamedTuple):
+    metadata: parquet.FileMetaData
+    episode_ranges: Values  # Each row group's lowest and highest episode, or +-infinity without statistics.
+
+    def find_row_groups(self, episode_index: int) -> list[int]:
+        lowest, highest = self.episode_ranges.T
+        return [int(index) for index in np.flatnonzero((lowest <= episode_index) & (episode_index <= highest))]
+
+
+@lru_cache(_CACHED_FOOTER_COUNT)
+def _parse_footer(path: Path, *_version: int) -> Footer:
+    metadata = parquet.read_metadata(path)
+    column_index = [column.path for column in metadata.schema].index("episode_index")
+    episode_ranges = np.tile([-np.inf, np.inf], (metadata.num_row_groups, 1))
+    for index in range(metadata.num_row_groups):
+        statistics = metadata.row_group(index).column(column_index).statistics
+        if statistics is not None and statistics.has_min_max:
+            episode_ranges[index] = statistics.min, statistics.max
+    return Footer(metadata, episode_ranges)
+
+
+def read_footer(path: Path) -> Footer:
+    with attribute_errors(path):
+        status = path.stat()
+        return _parse_footer(path, status.st_mtime_ns, status.st_size)
+
+
+def _convert_column(table: pyarrow.Table, key: str) -> Values:
+    """Return a column of numbers or nested lists as [row, value]. A null number becomes NaN."""
+    array = table[key].combine_chunks()
+    array = array.storage if isinstance(array, pyarrow.ExtensionArray) else array
+    while pyarrow.types.is_nested(array.type):
+        if len(lengths := array.value_lengths().unique()) > 1:
+            raise ValueError(f"the rows of {key} have the lengths {lengths.to_pylist()}, expected one length")
+        array = array.flatten()
+    return np.asarray(array.to_numpy(zero_copy_only=False), np.float64).reshape(len(table), -1)
+
+
+class EpisodeRows(NamedTuple):
+    row_indices: list[int]  # Each frame's row within the episode's row groups.
+    columns: dict[str, Values]  # [frame, value]
+
+    def get_times(self, fps: float) -> Values:
+        timestamps = self.columns.get("timestamp")
+        return np.arange(len(self.row_indices)) / fps if timestamps is None else timestamps[:, 0]
+
+
+def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRows:
+    """Read the columns `keys`, and the timestamps if they exist. Without frame_index, frames are in row order."""
+    path = root / location.data_path
+    footer = read_footer(path)
+    with attribute_errors(path), parquet.ParquetFile(path, metadata=footer.metadata) as file:
+        # pyarrow ignores the names of absent columns.
+        names = list({"episode_index", "frame_index", "timestamp", *keys})
+        table = file.read_row_groups(footer.find_row_groups(location.episode_index), names, use_threads=False)
+        rows = np.flatnonzero(table["episode_index"].to_numpy() == location.episode_index)
+        if len(rows) != location.frame_count:
+            raise LogError(
+                f"{path}: episode {location.episode_index} has {len(rows)} rows, "
+                f"expected {location.frame_count} as in the metadata"
+            )
+        if "frame_index" in table.column_names:
+            rows = rows[np.argsort(_convert_column(table, "frame_index")[rows, 0], kind="stable")]
+        keys = [*keys, "timestamp"] if "timestamp" in table.column_names else keys
+        return EpisodeRows(rows.tolist(), {key: _convert_column(table, key)[rows] for key in keys})
+
+
+def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float, on_frame: FrameHandler) -> None:
+    """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
+    with attribute_errors(path), path.open("rb") as file, av.open(file, "r") as container:
+        stream = container.streams.video[0]
+        stream.codec_context.thread_count = 1
+        for times in time_ranges:
+            container.seek(max(0, int((times[0] + tolerance_s) / (stream.time_base or 1))), stream=stream)
+            index = 0
+            for frame in container.decode(stream):
+                while index < len(times) and abs(frame.time - times[index]) <= tolerance_s:
+                    on_frame(np.asarray(frame.to_ndarray(format="rgb24"), np.uint8))
+                    index += 1
+                if index == len(times) or frame.time > times[index]:
+                    break
+            if index < len(times):
+                raise LogError(f"{path}: the video has no frame at {times[index]:.3f} s")
+
+
+def _iterate_images(path: Path, episode_index: int, key: str, rows: Sequence[int]) -> Iterator[bytes]:
+    """Yield the encoded images at `rows` of the episode's row groups, which can be too large to load at once."""
+    footer, remaining_rows, selected_rows = read_footer(path), list(reversed(rows)), set(rows)
+    images, first_row = {}, 0
+    with parquet.ParquetFile(path, metadata=footer.metadata) as file:
+        for batch in file.iter_batches(_IMAGES_PER_BATCH, footer.find_row_groups(episode_index), [key], False):
+            for row in selected_rows.intersection(range(first_row, first_row + len(batch))):
+                images[row] = batch[key][row - first_row]["bytes"].as_py()
+            first_row += len(batch)
+            while remaining_rows and remaining_rows[-1] in images:
+                yield images.pop(remaining_rows.pop())
+            if not remaining_rows:
+                return
+
+
+@dataclass(frozen=True)
+class LeRobotReader:
+    root: Path
+    fps: float
+    cameras: tuple[str, ...]
+    action_masks: ColumnMasks
+    state_masks: ColumnMasks
+
+    def read_vectors(self, location: Location, frames: range) -> Vectors:
+        rows = read_rows(self.root, location, [*self.action_masks, *self.state_masks])
+        with attribute_errors(self.root / location.data_path):
+            actions, states = (
+                join_columns(masks, len(frames), lambda key: rows.columns[key][frames.start : frames.stop])
+                for masks in (self.action_masks, self.state_masks)
+            )
+        return Vectors(rows.get_times(self.fps)[frames.start : frames.stop], actions, states)
+
+    def read_images(
+        self, location: Location, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler
+    ) -> None:
+        rows = read_rows(self.root, location, [])
+        if (video := location.videos[camera_index]) is not None:
+            times = video.start_s + rows.get_times(self.fps)
+            time_ranges = [times[frames.start : frames.stop] for frames in ranges]
+            _decode_video(self.root / video.path, time_ranges, 0.49 / self.fps, on_frame)
+            return
+        path = self.root / location.data_path
+        row_indices = [rows.row_indices[index] for frames in ranges for index in frames]
+        with attribute_errors(path):
+            for data in _iterate_images(path, location.episode_index, self.cameras[camera_index], row_indices):
+                on_frame(decode_image(data))

@@ -1,0 +1,224 @@
+"""Make a site's logs mean what the pool's public logs mean, or name each mismatch and the setting that fixes it."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from coframe.model.inputs import InputColumn, InputSpecification
+from coframe.model.stem import Stem
+from coframe.site.logs.index import open_logs
+from coframe.site.logs.logs import Logs
+from coframe.site.logs.naming import VectorKind, choose_cameras, format_names, get_last_part, split_words
+from coframe.site.logs.ranges import describe_range_mismatch
+from coframe.site.logs.reader import Columns, LogError, Values
+from coframe.site.logs.steps import Step
+
+_SAMPLED_SEGMENT_COUNT = 64
+_FRAMES_PER_SEGMENT = 64
+_WORD_SYNONYMS = {"pos": "", "position": "", "vel": "velocity"}
+
+
+class MismatchError(LogError):
+    """The logs are readable, but do not have the inputs of the pool."""
+
+
+class MatchedLogs(NamedTuple):
+    logs: Logs  # With the pool's columns in the pool's order, and with the options that select them.
+    step: Step
+    adjustments: list[str]  # What the operator should know about how the logs are read.
+
+
+def _normalize_name(name: str) -> str:
+    """LeRobot's elbow_flex.pos is ROS's ElbowFlex. Only a last word is replaced, so position.x is not x."""
+    *words, last_word = split_words(name) or [name]
+    return "".join([*words, _WORD_SYNONYMS.get(last_word, last_word)])
+
+
+def _find_counterpart(name: str, candidates: Sequence[str], normalize: Callable[[str], str]) -> str | None:
+    if name in candidates:
+        return name
+    matches = [candidate for candidate in candidates if normalize(candidate) == normalize(name)]
+    return matches[0] if len(matches) == 1 else None
+
+
+def _sample_vectors(logs: Logs) -> tuple[Values, Values]:
+    """Return the actions and the states of evenly spaced segments. No frame is decoded."""
+    segment_offsets = np.append(0, np.cumsum(-(-logs.episodes.frame_counts // _FRAMES_PER_SEGMENT)))
+    segment_count, samples, cause = int(segment_offsets[-1]), [], "it has no frame"
+    for segment in np.linspace(0, segment_count - 1, min(segment_count, _SAMPLED_SEGMENT_COUNT)).round():
+        index = int(np.searchsorted(segment_offsets, segment, side="right")) - 1
+        episode, start = logs.episodes[index], int(segment - segment_offsets[index]) * _FRAMES_PER_SEGMENT
+        try:
+            samples.append(logs.read_vectors(episode, range(episode.frame_count)[start : start + _FRAMES_PER_SEGMENT]))
+        except LogError as error:  # Training reports each unreadable clip.
+            cause = str(error)
+    if not samples:
+        raise LogError(f"no episode of {logs.path} can be read: {cause}")
+    return np.concatenate([item.actions for item in samples]), np.concatenate([item.states for item in samples])
+
+
+class _Matcher:
+    def __init__(self, logs: Logs, stem: Stem) -> None:
+        self.logs, self._stem = logs, stem
+        self.mismatches: list[str] = []
+        self.adjustments: list[str] = []
+
+    def select_pool_keys(self, inputs: InputSpecification) -> None:
+        """Index the logs again if the pool's cameras or state keys select other data than the options do."""
+        logs, options = self.logs, self.logs.options
+        candidates = logs.selected_cameras if options.camera else logs.cameras
+        cameras = tuple(filter(None, (_find_counterpart(name, candidates, get_last_part) for name in inputs.cameras)))
+        if len(set(cameras)) < len(inputs.cameras):
+            cameras = logs.selected_cameras
+            self.adjustments.append(
+                f"camera {format_names(cameras)} is read as the pool's {format_names(inputs.cameras)}"
+            )
+        elif len(candidates) > 1 and (options.camera is None or cameras != logs.selected_cameras):
+            options = msgspec.structs.replace(options, camera=cameras)
+        if inputs.state_keys and not options.state:
+            options = msgspec.structs.replace(options, state=inputs.state_keys)
+        if (cameras, options.state) == (logs.selected_cameras, logs.options.state):
+            self.logs = replace(logs, options=options)
+            return
+        try:
+            self.logs = open_logs(logs.path, options)
+        except LogError as error:
+            raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
+
+    def check_cameras(self) -> None:
+        logs, stem = self.logs, self._stem
+        if len(logs.selected_cameras) != stem.camera_count:
+            expected = f" ({format_names(stem.inputs.cameras)})" if stem.inputs else ""
+            self.mismatches.append(
+                f"the camera count is {len(logs.selected_cameras)}, but the pool's is {stem.camera_count}{expected}. "
+                f"Set `camera`, in the pool's order, from: {format_names(logs.cameras)}"
+            )
+        elif logs.options.camera is None:
+            choose_cameras(logs.path, logs.options, logs.alternative_cameras, allow_any_camera=False)
+        if logs.options.frame_size not in (None, stem.frame_size):
+            self.mismatches.append(f"`frame_size` is {logs.options.frame_size}, but the pool's is {stem.frame_size}")
+
+    def match_columns(self, kind: VectorKind, columns: Columns, expected: Sequence[InputColumn]) -> Columns:
+        expected_names = [column.name for column in expected]
+        counterparts = [_find_counterpart(name, columns.names, _normalize_name) for name in expected_names]
+        names = tuple(dict.fromkeys(filter(None, counterparts)))
+        unused = [name for name in columns.names if name not in names]
+        if len(names) < len(expected):
+            absent = [name for name, found in zip(expected_names, counterparts, strict=True) if found is None]
+            if len(columns.names) < len(expected):
+                remedy = f"Set `{kind}` and `{kind}_field` to all keys or topics and fields that hold them"
+            elif columns.positional_names.intersection(unused):
+                remedy = f"Set `{kind}_names` to the pool's name for each column without a name, in the logs' order"
+            else:
+                remedy = f"If only the names differ, set `rename`, as in --rename '{unused[0]}=POOL_NAME'"
+            self.mismatches.append(
+                f"the {kind} {format_names(columns.keys)} has width {len(columns.names)} and the pool's has width "
+                f"{len(expected)}, of which it lacks {format_names(absent or expected_names)}"
+                + (f"; it has {format_names(unused)} instead" if unused else "")
+                + f". {remedy}"
+            )
+        if unused:
+            self.adjustments.append(f"the pool does not use the {kind} columns {format_names(unused)}")
+        if names != tuple(name for name in columns.names if name in names):
+            self.adjustments.append(f"the {kind} columns are reordered by name, to the pool's order")
+        return columns._replace(names=names)
+
+    def match_action_width(self) -> None:
+        """A pool without an input specification knows columns by position. Keep the order in which it has had them."""
+        actions, width = self.logs.actions, self._stem.action_width
+        if len(actions.stored_order) == width and (len(actions.keys) == 1 or self.logs.options.action is None):
+            self.logs = replace(self.logs, actions=actions._replace(names=actions.stored_order))
+            if len(actions.keys) > 1:
+                self.adjustments.append(f"the pool's action has no columns for {format_names(actions.keys[1:])}")
+        elif len(actions.names) != width:
+            self.mismatches.append(
+                f"the action {format_names(actions.keys)} has width {len(actions.names)}, but the pool expects width "
+                f"{width}. Set `action` and `action_field` to select the pool's columns"
+            )
+        names = format_names(self.logs.actions.names)
+        self.adjustments.append(f"the pool publishes no action names, so it reads ({names}) by position")
+
+    def choose_step(self) -> Step:
+        period_s, stride = self.logs.frame_period_s, self.logs.options.frame_stride
+        duration_s = self._stem.inputs.step_duration_s if self._stem.inputs else None
+        if duration_s is None:
+            step = Step.from_stride(stride or self._stem.frame_stride, period_s)
+            self.adjustments.append(f"the pool publishes no step duration, so a step is {step.frame_stride} frames")
+            return step
+        step = Step(self._stem.frame_stride, duration_s)
+        if period_s is None:
+            self.mismatches.append(f"the pool's step is {duration_s:.4g} s, but the logs have no frame rate. Set `fps`")
+            return step
+        [nearest_stride], exact_stride = step.compute_strides(np.array([period_s])), duration_s / period_s
+        rates = (
+            f"the pool's step of {duration_s:.4g} s is {exact_stride:.3g} frames at the logs' {1 / period_s:.4g} fps"
+        )
+        if stride is not None and stride != nearest_stride and abs(stride - exact_stride) > 0.6:
+            self.mismatches.append(f"`frame_stride` is {stride}, but {rates}. Remove `frame_stride`")
+        elif stride is None and step.find_unfit_periods(np.array([period_s]))[0]:
+            self.mismatches.append(
+                f"{rates}. Record at a frame rate that makes it a whole number, or set `frame_stride` to "
+                f"{nearest_stride} to train on steps of {nearest_stride * period_s:.4g} s"
+            )
+        elif (stride or nearest_stride) != step.frame_stride or abs(exact_stride / step.frame_stride - 1) > 0.01:
+            self.adjustments.append(f"{rates}, so a step is {stride or nearest_stride} frames")
+        return step if stride is None else Step.from_stride(stride, period_s)
+
+    def check_ranges(self, inputs: InputSpecification) -> None:
+        actions, states = _sample_vectors(self.logs)
+        for mismatch in (
+            describe_range_mismatch("action", self.logs.actions.names, actions, inputs.actions),
+            describe_range_mismatch("state", self.logs.states.names, states, inputs.states),
+        ):
+            if mismatch and self.logs.options.check_ranges:
+                self.mismatches.append(f"{mismatch}. If the values are right, set `check_ranges` to false")
+            elif mismatch:
+                self.adjustments.append(f"`check_ranges` is false, but {mismatch}")
+
+
+def exclude_unfit_episodes(logs: Logs, step: Step) -> tuple[Logs, list[str]]:
+    """Return the episodes whose frame rate fits `step`, and a message for each cause that leaves episodes out."""
+    episodes, messages = logs.episodes, []
+    is_unfit = step.find_unfit_periods(episodes.frame_periods_s)
+    is_short = ~is_unfit & (episodes.frame_counts <= step.compute_strides(episodes.frame_periods_s))
+    for is_excluded, cause in (
+        (is_unfit, "have no frame rate (set `fps`), or one at which a step is not a whole number of frames"),
+        (is_short, "are shorter than one step"),
+    ):
+        if is_excluded.any():
+            first = episodes[int(is_excluded.argmax())]
+            messages.append(
+                f"{is_excluded.sum():,} episodes are left out, which {cause}; one is {first.name} of {first.path}"
+            )
+    return replace(logs, episodes=episodes[~is_unfit]) if is_unfit.any() else logs, messages
+
+
+def match_logs(logs: Logs, stem: Stem) -> MatchedLogs:
+    """Select the pool's cameras and state, reorder columns by name, and choose the step by time.
+
+    Raises MismatchError with every mismatch that has no unambiguous correction.
+    """
+    matcher = _Matcher(logs, stem)
+    if (inputs := stem.inputs) is None:
+        matcher.match_action_width()
+        matcher.logs = replace(matcher.logs, states=matcher.match_columns("state", logs.states, ()))
+    else:
+        matcher.select_pool_keys(inputs)
+        actions = matcher.match_columns("action", matcher.logs.actions, inputs.actions)
+        states = matcher.match_columns("state", matcher.logs.states, inputs.states)
+        matcher.logs = replace(matcher.logs, actions=actions, states=states)
+        if not matcher.mismatches:
+            matcher.check_ranges(inputs)
+    matcher.check_cameras()
+    step = matcher.choose_step()
+    if matcher.mismatches:
+        lines = "".join(f"\n  - {mismatch}." for mismatch in matcher.mismatches)
+        raise MismatchError(
+            f"{logs.path} does not match the pool's inputs:{lines}\n"
+            "Each setting is a key of [logs] in site.toml, and an option of `coframe site join`."
+        )
+    logs, exclusions = exclude_unfit_episodes(matcher.logs, step)
+    return MatchedLogs(logs, step, matcher.adjustments + exclusions)

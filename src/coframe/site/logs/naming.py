@@ -1,0 +1,115 @@
+"""Choose the keys of a recording, and name their columns in the same way for every format."""
+
+import re
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Literal
+
+from coframe.site.logs.options import LogOptions, Names, split_names
+from coframe.site.logs.reader import ChoiceError, Columns, LogError
+
+VectorKind = Literal["action", "state"]
+
+_MAX_LISTED_NAMES = 40
+
+
+def format_names(names: Iterable[str]) -> str:
+    listed = list(names)
+    omitted_count = len(listed) - _MAX_LISTED_NAMES
+    return ", ".join(listed[:_MAX_LISTED_NAMES]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+
+
+def build_sort_key(name: str) -> list[str | int]:
+    """Order embedded numbers by value: demo_2 precedes demo_10."""
+    return [int(part) if index % 2 else part for index, part in enumerate(re.split(r"([0-9]+)", name))]
+
+
+def split_words(name: str) -> list[str]:
+    """Return the lowercase words and numbers of a name in snake case, camel case or dotted form."""
+    return re.findall(r"[^\W\d_]+|\d+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name).lower())
+
+
+def get_last_part(key: str) -> str:
+    return re.split(r"[./]", key)[-1]
+
+
+def _choose_key(path: Path, option: str, requested: str | None, candidates: Sequence[str]) -> str:
+    if requested in candidates:
+        return str(requested)
+    suffixes = (f".{requested}", f"/{requested}")
+    matches = [name for name in candidates if requested in (None, f"/{name}") or name.endswith(suffixes)]
+    if len(matches) == 1:
+        return matches[0]
+    if matches:
+        raise ChoiceError(
+            f"{path} has {len(matches)} candidates for `{option}`; choose one or more of: {format_names(matches)}"
+        )
+    choices = f"; choose one of: {format_names(candidates)}" if candidates else ""
+    raise LogError(f"{path} has no {option}{'' if requested is None else f' named {requested!r}'}{choices}")
+
+
+def choose_keys(path: Path, option: str, requested: Names, candidates: Sequence[str]) -> tuple[str, ...]:
+    """Return the candidates that `requested` names in full or by their last parts, or else the only candidate."""
+    keys = tuple(_choose_key(path, option, name, candidates) for name in split_names(requested) or (None,))
+    if len(set(keys)) != len(keys):
+        raise ChoiceError(f"`{option}` selects {format_names(keys)} in {path}, expected distinct keys")
+    return keys
+
+
+def choose_cameras(path: Path, options: LogOptions, cameras: Sequence[str], allow_any_camera: bool) -> tuple[str, ...]:
+    if options.camera is None:
+        cameras = [camera for camera in cameras if "depth" not in split_words(camera)] or cameras
+        cameras = cameras[:1] if allow_any_camera else cameras
+    return choose_keys(path, "camera", options.camera, cameras)
+
+
+def choose_state_keys(path: Path, options: LogOptions, keys: Sequence[str]) -> tuple[str, ...]:
+    return choose_keys(path, "state", options.state, keys) if options.state else ()
+
+
+def choose_action_keys(path: Path, options: LogOptions, keys: Sequence[str]) -> tuple[str, ...]:
+    """The default is the conventional key with Mobile ALOHA's base_action, or else the one key with that word."""
+    if options.action is None:
+        if conventional := [key for key in ("action", "actions") if key in keys]:
+            base_keys = ("base_action",) if "base_action" in keys else ()
+            return choose_keys(path, "action", None, conventional) + base_keys
+        similar = [key for key in keys if not {"action", "actions"}.isdisjoint(split_words(key))]
+        if keys and not similar:
+            raise ChoiceError(f"{path} has no key that is named as an `action`; choose one of: {format_names(keys)}")
+        keys = similar
+    return choose_keys(path, "action", options.action, keys)
+
+
+def name_columns(
+    path: Path, kind: VectorKind, options: LogOptions, labels_by_key: Mapping[str, Sequence[str | int]]
+) -> Columns:
+    """Name the columns of several keys. A label is the name that the file gives a column, or else its index."""
+    label_counts = Counter(label for labels in labels_by_key.values() for label in labels)
+    names: list[str] = []
+    positional_indices = []
+    for key, labels in labels_by_key.items():
+        prefix = key.lstrip("/") if len(labels_by_key) > 1 else kind
+        for label in labels:
+            if isinstance(label, int):
+                positional_indices.append(len(names))
+            names.append(label if isinstance(label, str) and label_counts[label] == 1 else f"{prefix}.{label}")
+    if positional_indices and (given_names := split_names(getattr(options, f"{kind}_names"))):
+        if len(given_names) != len(positional_indices):
+            raise LogError(
+                f"{path}: `{kind}_names` has {len(given_names)} names, expected {len(positional_indices)}, "
+                f"one for each of {format_names(names[index] for index in positional_indices)}"
+            )
+        for index, name in zip(positional_indices, given_names, strict=True):
+            names[index] = name
+        positional_indices = []
+    positional_names = frozenset(names[index] for index in positional_indices).difference(options.rename)
+    names = [options.rename.get(name, name) for name in names]
+    if repeated := [name for name, count in Counter(names).items() if count > 1]:
+        raise LogError(f"{path}: several {kind} columns are named {format_names(repeated)}, expected distinct names")
+    first_key_width = len(next(iter(labels_by_key.values()), ()))
+    return Columns(tuple(labels_by_key), tuple(names), positional_names, tuple(names[:first_key_width]))
+
+
+def describe_nan_columns(key: str, labels: Iterable[str | int]) -> str:
+    return f"the columns {format_names(map(str, labels))} of {key} are always NaN, and are left out"

@@ -1,0 +1,54 @@
+"""The options that select and interpret logs. docs/logs.md describes each."""
+
+import math
+from typing import Annotated
+
+import msgspec
+from msgspec.structs import force_setattr
+
+MAX_FRAME_STRIDE = 256
+MAX_FRAME_SIDE = 128
+
+Names = str | tuple[str, ...] | None
+"""One name, several names, or several names in one string with commas between them."""
+_FrameSide = Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAME_SIDE)]
+_DurationMs = Annotated[int, msgspec.Meta(ge=1, le=10**9)]
+_NAME_OPTIONS = ("camera", "action", "action_field", "action_names", "state", "state_field", "state_names")
+
+
+def split_names(names: Names) -> tuple[str, ...]:
+    items = (names,) if isinstance(names, str) else names or ()
+    return tuple(name.strip() for item in items for name in item.split(",") if name.strip())
+
+
+class LogOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Which parts of the logs to read. If `camera` or `action` is None, it must have one plausible candidate."""
+
+    camera: Names = None
+    action: Names = None
+    action_field: Names = None  # ROS: dotted paths within the action messages.
+    episodes: tuple[str | int, ...] = ()  # Episode names or glob patterns; empty selects all.
+    frame_stride: Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAME_STRIDE)] | None = None  # None: from the pool's step.
+    maximum_gap_ms: _DurationMs = 1000  # ROS: a longer pause between frames ends an episode.
+    command_timeout_ms: _DurationMs | None = None  # ROS: how long a message stays in force. None: by topic.
+    state: Names = None
+    state_field: Names = None
+    action_names: Names = None  # For the action columns that the logs do not name, in order.
+    state_names: Names = None
+    rename: dict[str, str] = {}  # From a column's name in the logs to its name in the pool.
+    action_scale: dict[str, float] = {}  # A factor for each column name or glob pattern. The last match applies.
+    state_scale: dict[str, float] = {}
+    fps: Annotated[float, msgspec.Meta(ge=0.001, le=10_000)] | None = None  # For HDF5 files that store no frame rate.
+    check_ranges: bool = True
+    frame_size: tuple[_FrameSide, _FrameSide] | None = None  # `pool init`: the stem's height and width.
+
+    def __post_init__(self) -> None:
+        for option in _NAME_OPTIONS:  # Equal selections compare equal, however they were written.
+            names = split_names(getattr(self, option))
+            if len(set(names)) != len(names):
+                raise ValueError(f"{option} is {list(names)}, expected distinct names")
+            force_setattr(self, option, names[0] if len(names) == 1 else names or None)
+        for option in ("action_scale", "state_scale"):
+            for pattern, factor in getattr(self, option).items():
+                if factor == 0 or not math.isfinite(factor):
+                    raise ValueError(f"{option} of {pattern!r} is {factor}, expected a finite factor other than 0")

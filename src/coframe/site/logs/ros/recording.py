@@ -1,0 +1,217 @@
+"""The episodes of a bag: runs of frames during which every action and state column has a value in force."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.site.logs.naming import (
+    VectorKind,
+    choose_cameras,
+    choose_keys,
+    choose_state_keys,
+    describe_nan_columns,
+    format_names,
+    name_columns,
+)
+from coframe.site.logs.options import LogOptions, split_names
+from coframe.site.logs.reader import (
+    ChoiceError,
+    Columns,
+    FrameHandler,
+    LogEpisode,
+    LogError,
+    Recording,
+    Vectors,
+    attribute_errors,
+)
+from coframe.site.logs.ros.bag import BagIndex, get_format, index_bag
+from coframe.site.logs.ros.camera import Camera
+from coframe.site.logs.ros.container import Channel, Times
+from coframe.site.logs.ros.signals import Signal, choose_timeout, find_expired_frames, survey_topic
+from coframe.site.logs.ros.topics import is_camera, is_command, is_joint_state
+
+_NS_PER_MS = 10**6
+
+
+@dataclass(frozen=True)
+class _Reader:
+    """An episode's location is the log times [camera, frame]. The first camera's times are the episode's clock."""
+
+    path: Path
+    cameras: list[Camera]
+    actions: list[Signal]
+    states: list[Signal]
+
+    def read_vectors(self, location: Times, frames: range) -> Vectors:
+        boundaries = location[0, frames.start : frames.stop + 1]
+        times = boundaries[: len(frames)]
+        with attribute_errors(self.path):
+            actions = np.hstack([signal.average_values(boundaries)[: len(frames)] for signal in self.actions])
+            states = np.hstack([np.empty((len(times), 0)), *(signal.sample_values(times) for signal in self.states)])
+        return Vectors((times - times[0]) / 1e9, actions, states)
+
+    def read_images(self, location: Times, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler) -> None:
+        with attribute_errors(self.path):
+            for frames in ranges:
+                self.cameras[camera_index].read_frames(location[camera_index, frames.start : frames.stop], on_frame)
+
+
+def _find_nearest(times: Times, targets: Times) -> Times:
+    after = np.searchsorted(times, targets).clip(max=len(times) - 1)
+    before = (after - 1).clip(min=0)
+    return times[np.where(targets - times[before] <= times[after] - targets, before, after)]
+
+
+def _estimate_period(times: Times) -> float:
+    """Return the mean interval in nanoseconds, without the intervals in which frames were lost."""
+    intervals = np.diff(times)
+    if len(intervals) == 0:
+        return 0.0
+    # The upper quartile, unlike the median, is a whole period or more even if frames arrive in pairs.
+    return float(intervals[intervals <= 1.5 * np.quantile(intervals, 0.75)].mean())
+
+
+class _EpisodeFinder:
+    """Narrows the first camera's frames to episodes. Counts each dropped frame under its first cause."""
+
+    def __init__(self, recording: Recording, bag: BagIndex, options: LogOptions) -> None:
+        self._recording, self._bag, self._options = recording, bag, options
+        self._times = np.unique(bag.times[recording.cameras[0]])
+        self._is_usable = np.ones(len(self._times), bool)
+        repeated_count = len(bag.times[recording.cameras[0]]) - len(self._times)
+        self._count_dropped(repeated_count, "an earlier frame has the same log time")
+
+    def _count_dropped(self, frame_count: int, cause: str) -> None:
+        if frame_count:
+            self._recording.dropped_frames[cause] += frame_count
+
+    def drop_frames(self, is_dropped: NDArray[np.bool_] | bool, cause: str) -> None:
+        self._count_dropped(int((self._is_usable & is_dropped).sum()), cause)
+        self._is_usable &= np.logical_not(is_dropped)
+
+    def select_vector(self, kind: VectorKind, topics: Sequence[str]) -> tuple[Columns, list[Signal]]:
+        """Find the columns of `topics`, and drop the frames at which one of them has no value in force."""
+        path, field_paths = self._recording.path, split_names(getattr(self._options, f"{kind}_field"))
+        signals, stored_labels, available_paths, unmatched_paths = [], {}, [], set(field_paths)
+        for name in topics:
+            topic = self._bag.topics[name]
+            survey = survey_topic(topic, kind, field_paths)
+            if field_paths and not survey.columns:  # The paths are meant for another topic.
+                survey = survey_topic(topic, kind, ())
+            unmatched_paths -= survey.matched_field_paths
+            available_paths += [".".join(number.name_parts) for number in survey.columns.values()]
+            if not survey.start_times:
+                raise LogError(f"{path}: the messages of {name} have no numbers other than NaN, expected the {kind}")
+            if nan_labels := [label for label in survey.columns if label not in survey.start_times]:
+                self._recording.notes.append(describe_nan_columns(name, nan_labels))
+            numbers = [number for number in survey.columns.values() if number.label in survey.start_times]
+            stored_labels[name] = [number.label for number in numbers]
+            labels = tuple(number.label for number in sorted(numbers, key=lambda number: number.build_order_key()))
+            signals.append(Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels))
+            self._drop_frames_without_values(name, max(survey.start_times.values()))
+        if topics and unmatched_paths:
+            raise LogError(
+                f"{path}: `{kind}_field` {min(unmatched_paths)!r} selects no number of {format_names(topics)}; "
+                f"choose the first parts of one of: {format_names(available_paths)}"
+            )
+        columns = name_columns(path, kind, self._options, {signal.topic.name: signal.labels for signal in signals})
+        if signals:
+            names = dict(zip(signals[0].labels, columns.names, strict=False))
+            columns = columns._replace(stored_order=tuple(names[label] for label in stored_labels[topics[0]]))
+        return columns, signals
+
+    def _drop_frames_without_values(self, topic: str, start_time: int) -> None:
+        self.drop_frames(self._times < start_time, f"{topic} has no value yet")
+        message_times, timeout_ms = self._bag.times[topic], self._options.command_timeout_ms
+        if timeout := timeout_ms * _NS_PER_MS if timeout_ms else choose_timeout(message_times):
+            is_expired = find_expired_frames(message_times, self._times, timeout)
+            self.drop_frames(is_expired, f"{topic} has been silent for longer than `command_timeout_ms`")
+
+    def _pair_cameras(self) -> Times:
+        """Return the times [camera, frame]. Each further camera contributes its nearest frame."""
+        rows = [self._times]
+        for name in self._recording.cameras[1:]:
+            rows.append(_find_nearest(self._bag.times[name], self._times))
+            period = max(_estimate_period(self._times), _estimate_period(self._bag.times[name]))
+            tolerance = min(0.75 * period, self._options.maximum_gap_ms * _NS_PER_MS)
+            self.drop_frames(np.abs(rows[-1] - self._times) > tolerance, f"{name} has no frame at the same time")
+        return np.stack(rows)
+
+    def list_episode_times(self, cameras: Sequence[Camera]) -> list[Times]:
+        camera_times, indices = self._pair_cameras(), np.flatnonzero(self._is_usable)
+        is_boundary = (np.diff(indices) > 1) | (
+            np.diff(self._times[indices]) > self._options.maximum_gap_ms * _NS_PER_MS
+        )
+        episodes = []
+        for times in np.split(camera_times[:, indices], np.flatnonzero(is_boundary) + 1, axis=1):
+            for row, camera in enumerate(cameras):
+                if times.size:
+                    start_time = camera.find_first_decodable_time(int(times[row, 0]), int(times[row, -1]))
+                    start = int(np.searchsorted(times[row], start_time))
+                    self._count_dropped(start, f"{camera.topic.name} has had no keyframe in the episode")
+                    times = times[:, start:]
+            if times.shape[1] > 1:
+                episodes.append(times)
+            else:
+                self._count_dropped(times.shape[1], "no usable frame is adjacent within `maximum_gap_ms`")
+        return episodes
+
+
+def _choose_action_topics(recording: Recording, options: LogOptions, channels: Sequence[Channel]) -> tuple[str, ...]:
+    topics = [channel.topic for channel in channels]
+    if options.action is None:
+        commands = [channel.topic for channel in channels if is_command(channel)]
+        candidates = commands or [channel.topic for channel in channels if is_joint_state(channel)]
+        if not candidates:
+            advice = f"; if one of {format_names(topics)} is the action, name it with `action`" if topics else ""
+            raise LogError(f"{recording.path} has no action topic, expected commands or joint states{advice}")
+        recording.has_measured_action, topics = not commands, candidates
+    return choose_keys(recording.path, "action", options.action, topics)
+
+
+def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, allow_any_camera: bool) -> None:
+    path, channels = recording.path, sorted(bag.channels.values())
+    recording.available_cameras = [channel.topic for channel in channels if is_camera(channel)]
+    recording.cameras = choose_cameras(path, options, recording.available_cameras, allow_any_camera)
+    channels = [channel for channel in channels if not is_camera(channel)]
+    finder = _EpisodeFinder(recording, bag, options)
+    try:
+        action_topics = _choose_action_topics(recording, options, channels)
+    except ChoiceError:
+        raise
+    except LogError as error:  # The file is intact: a parked robot receives no command.
+        recording.notes.append(str(error))
+        finder.drop_frames(True, "the bag has no action message")
+        return
+    state_topics = choose_state_keys(path, options, [channel.topic for channel in channels])
+    recording.actions, actions = finder.select_vector("action", action_topics)
+    recording.states, states = finder.select_vector("state", state_topics)
+    cameras = [Camera.from_topic(bag.topics[name], bag.times[name]) for name in recording.cameras]
+    recording.reader, runs = _Reader(path, cameras, actions, states), finder.list_episode_times(cameras)
+    file_stem = Path(path.stem).stem if path.suffix.lower() in (".zstd", ".zst", ".active") else path.stem
+    for index, times in enumerate(runs):
+        name = file_stem if len(runs) == 1 else f"{file_stem}:{index}"
+        recording.episodes.append(LogEpisode(name, str(path), times.shape[1], _estimate_period(times[0]) / 1e9, times))
+    if not runs:
+        recording.notes.append(f"{path} has no episode, because {' or '.join(recording.dropped_frames)}")
+
+
+def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
+    """`paths` are the files of one bag, consecutive in time."""
+    requested_topics = split_names(options.action) + split_names(options.state)
+
+    def is_needed(channel: Channel) -> bool:
+        is_requested = channel.topic.endswith(requested_topics)
+        return is_requested or is_camera(channel) or is_command(channel) or is_joint_state(channel)
+
+    bag = index_bag(paths, is_needed)
+    recording = Recording(paths[0], get_format(paths[0])[0], notes=bag.notes)
+    if bag.channels:
+        with attribute_errors(paths[0]):
+            _index_episodes(recording, bag, options, allow_any_camera)
+    else:
+        recording.notes.append(f"{paths[0]} has no message")
+    return recording
