@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
@@ -49,5 +50,5 @@ def decode_assets(data: Bytes) -> PoolAssets:
         frame_features = np.left_shift(tensors["validation.frame_features"], _FEATURE_SHIFT, dtype=np.int16)
         validation = Episodes(frame_features, tensors["validation.action_features"])
         return PoolAssets(Stem.from_tensors(tensors), tensors["probes"], tensors["genesis_embeddings"], validation)
-    except (SafetensorError, KeyError) as error:
+    except (SafetensorError, KeyError, msgspec.DecodeError) as error:
         raise IntegrityError(f"pool assets are not a complete safetensors file: {error!r}") from error

@@ -1,5 +1,6 @@
 """Alignment and the gates: everything that decides a delta's weight, apart from the audit."""
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.deltas import DeltaAligner
 from coframe.aggregation.networks import Layers
 from coframe.aggregation.payload import Payload
+from coframe.aggregation.sketches import SketchProjection
 from coframe.aggregation.validation import MAX_RATIO, draw_validation_sample, measure_network
 from coframe.alignment.procrustes import (
     ROTATION_BITS,
@@ -64,6 +66,7 @@ class Gates(DeltaAligner):
         self._sample = draw_validation_sample(
             assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
         )
+        self._projection = SketchProjection(config.model, seed)
         with self.borrow_scaled_network(None, Q16_ONE, 1) as network:
             self._base_ratios, self._base_latent_norm = measure_network(network, self._sample)
 
@@ -89,7 +92,17 @@ class Gates(DeltaAligner):
         )
         if refusal := self._check_alignment(payload, alignment):
             return GatedDelta(Verdict(refusal, measurements), layers)
-        return GatedDelta(self._validate_delta(layers, measurements, delta_id, thread_count), layers)
+        verdict = self._validate_delta(layers, measurements, delta_id, thread_count)
+        return GatedDelta(self._prepare_review(verdict, layers, penalty), layers)
+
+    def _prepare_review(self, verdict: Verdict, layers: Layers, penalty: int) -> Verdict:
+        """Apply the site's penalty to an accepted delta, and attach the sketch from which its next one follows."""
+        policy, measured = self._limits.review, verdict.measurements
+        if policy is UNSET or verdict.refusal or measured is None:
+            return verdict
+        reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
+        measured = replace(measured, weight=max(1, measured.weight * reputation // FULL_WEIGHT), reputation=reputation)
+        return Verdict(None, measured, self._projection.compute_sketch(partial(self.gather_values, layers)))
 
     def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
         """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret.

@@ -14,6 +14,7 @@ def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: in
     rate_limit = max(8, eighths) * Q16_ONE // 8
     full_rate = min(limits.outer_rate, rate_limit) << FACTOR_BITS - 16
     rate = min(full_rate, full_rate * limits.full_rate_revisions // (record.parent_revision + 1))
+    rate >>= record.get_history().rate_halving_count
     if total_weight == 0:  # No delta was accepted.
         return OuterStep(0, 0, limits.update_bits)
     sum_factor = (rate * FULL_WEIGHT << limits.contribution_shift) // total_weight

@@ -109,6 +109,10 @@ class Ratios(Message, frozen=True):
     def total(self) -> int:
         return self.one_step + self.five_step
 
+    def compute_increase(self, reference: "Ratios") -> int:
+        """Return the larger of the two ratios' increases over ``reference``."""
+        return max(self.one_step - reference.one_step, self.five_step - reference.five_step)
+
 
 class FrameChange(Message, frozen=True):
     """The rotation that takes a revision's latents into the frame of an earlier revision."""

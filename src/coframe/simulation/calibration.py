@@ -5,11 +5,12 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import compute_held_out_ratios
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate, Measurements
+from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate, Measurements, ReviewPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.simulation.federation import FederatedSite, Federation
 
@@ -23,6 +24,8 @@ MIN_INCREASE_LIMIT = Q16_ONE // 20
 MIN_HALVING_WIDTH = Q16_ONE // 500
 MIN_LIMIT_WIDTHS = 20  # A few public episodes understate the tail. The weight is already 1 after 8 widths.
 REGRESSION_LIMIT = Q16_ONE // 20
+_SAMPLE_BUDGET = 10**9  # Parameters times validation transitions, for each delta.
+_MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 96, 1024
 _CONTRIBUTION_BITS = 9  # A clipped delta's RMS is 256 to 511 units of the partial sum.
 
 
@@ -34,6 +37,20 @@ def scale_weight_decay(recipe: Recipe) -> int:
     """Return the outer decay in proportion to the distance that ``recipe`` can move a weight, at most the default."""
     default, decay = Recipe(), GateConfig().weight_decay
     return min(decay, decay * recipe.local_steps * recipe.step_size // (default.local_steps * default.step_size))
+
+
+def create_open_gates(model: ModelConfig, recipe: Recipe) -> GateConfig:
+    """Return the gates of a new pool without any limit or penalty, with samples that fit the evaluation budget."""
+    if not model.has_decoder:
+        return GateConfig(weight_decay=scale_weight_decay(recipe))
+    count = min(max(_SAMPLE_BUDGET // get_parameter_count(model), _MIN_SAMPLE_COUNT), _MAX_SAMPLE_COUNT)
+    return GateConfig(
+        validation_count=count,
+        rollout_count=count // 4,
+        checked_probe_count=min(count // 2, PROBE_COUNT),
+        weight_decay=scale_weight_decay(recipe),
+        review=ReviewPolicy(max_penalty=0),
+    )
 
 
 def _find_percentile(values: Sequence[int], percent: int) -> int:

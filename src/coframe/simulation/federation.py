@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -14,6 +15,7 @@ from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.aggregation.payload import build_payload
+from coframe.aggregation.review import review_round
 from coframe.alignment import IDENTITY, Rotation, fold_rotation
 from coframe.concurrency.processes import count_available_cores
 from coframe.model.data import Transitions, TransitionSource
@@ -22,8 +24,13 @@ from coframe.model.trainer import train
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import derive_bytes, encode_message
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import GateConfig, RoundMetrics
+from coframe.protocol.gate_config import GateConfig, GateHistory, RoundMetrics, RoundReview
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundRecord, Verdict, hash_round_secret
+
+
+def get_participant(seed: bytes) -> str:
+    """Return the name of the site that submits with ``seed``, whose first 8 bytes are the same in every round."""
+    return f"site-{seed[:8].hex()}"
 
 
 class FederatedSite(Protocol):
@@ -49,7 +56,7 @@ class TrainingSite:
         delta = train(config.model, config.recipe, start_weights, transitions, thread_count=self.thread_count)
         delta -= start_weights
         payload = build_payload(config, context.assets, self.frame, start_weights, delta)
-        return context.evaluate_without_audit(payload, partial_sum, seed)
+        return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed))
 
 
 class SiteResult(NamedTuple):
@@ -94,6 +101,7 @@ class Federation:
         self._round_number = 0
         self._head = self._best = _store_revision(0, definition.genesis_weights)
         self._partial_sum: PartialSum | None = None
+        self.review = RoundReview({}, GateHistory())  # Of the latest round.
 
     @property
     def weights(self) -> NDArray[np.int32]:
@@ -104,13 +112,14 @@ class Federation:
         self._round_number += 1
         secret = derive_bytes("federation secret", f"{self._seed} {self._round_number}".encode()).hex()
         head, best, policy = self._head, self._best, self.config.rounds
+        base = best if self.review.history.reverts_to_best else head
         record = RoundRecord(
             pool=ZERO_DIGEST,
             round_number=self._round_number,
             parent_revision=head.number,
             parent_hash=head.blob.digest,
-            base_revision=head.number,
-            base_weights=head.blob,
+            base_revision=base.number,
+            base_weights=base.blob,
             best_revision=best.number,
             best_weights=best.blob,
             config=describe_blob(BlobKind.RECORD, 0, encode_message(self.config)),
@@ -118,8 +127,10 @@ class Federation:
             quorum=policy.quorum,
             deadline_ms=policy.deadline_ms,
             secret_hash=hash_round_secret(secret),
+            version=self.config.version,
+            history=UNSET if self.config.version == 1 else self.review.history,
         )
-        return RoundContext(self.config, self.assets, record, secret, head.weights, best.weights)
+        return RoundContext(self.config, self.assets, record, secret, base.weights, best.weights)
 
     def assign_partial_sums(self, context: RoundContext, site_count: int) -> list[PartialSum]:
         """Return the sum that each site adds to."""
@@ -137,13 +148,24 @@ class Federation:
     def run_round(self, sites: Sequence[FederatedSite]) -> FederatedRound:
         context = self.open_round()
         partial_sums = self.assign_partial_sums(context, len(sites))
+        seeds = [
+            index.to_bytes(8) + derive_bytes("federation batches", f"{self._seed} {self._round_number}".encode())
+            for index in range(len(sites))
+        ]
 
         def submit_delta(index: int) -> Verdict:
-            seed = derive_bytes("federation batches", f"{self._seed} {self._round_number} {index}".encode())
-            return sites[index].submit_delta(context, partial_sums[index], seed)
+            return sites[index].submit_delta(context, partial_sums[index], seeds[index])
 
         with ThreadPoolExecutor(self._thread_count) as executor:
             verdicts = list(executor.map(submit_delta, range(len(sites))))
+        result = self._end_round(context, partial_sums, verdicts)
+        verdicts_by_site = dict(zip(map(get_participant, seeds), verdicts, strict=True))
+        self.review = review_round(self.config.gates, context.record, verdicts_by_site, result.metrics) or self.review
+        return result
+
+    def _end_round(
+        self, context: RoundContext, partial_sums: Sequence[PartialSum], verdicts: list[Verdict]
+    ) -> FederatedRound:
         accepted = _list_accepted(verdicts)
         if len(accepted) < context.record.quorum:
             message = f"{len(accepted)} deltas were accepted, below the quorum of {context.record.quorum}"

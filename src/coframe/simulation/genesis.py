@@ -26,7 +26,7 @@ from coframe.protocol.encoding import decode_message, derive_bytes, encode_messa
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.simulation.calibration import CalibrationError, StageCallback, calibrate_gates, scale_weight_decay
+from coframe.simulation.calibration import CalibrationError, StageCallback, calibrate_gates, create_open_gates
 from coframe.simulation.federation import TrainingSite
 from coframe.simulation.public_data import PublicData, generate_public_split, split_public_data
 from coframe.storage.files import write_file_atomically
@@ -61,6 +61,12 @@ class _Request(NamedTuple):
 def get_cache_directory() -> Path:
     """Return the user's cache of pool definitions, for simulations and tests."""
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "coframe"
+
+
+def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes) -> PoolConfig:
+    """Return the configuration of a new pool before calibration: gates without limits, and a quorum of 1."""
+    assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe)
+    return PoolConfig(model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, 2 if model.has_decoder else 1)
 
 
 def pretrain_genesis(
@@ -99,9 +105,7 @@ def _compute_tensors(request: _Request) -> Tensors:
     progress("Preparing public episodes", 1, 1)
     genesis = pretrain_genesis(model, split.pretraining, seed, thread_count, progress)
     assets_bytes = encode_assets(_build_assets(model, split.stem, split.validation, genesis))
-    gates = GateConfig(weight_decay=scale_weight_decay(recipe))
-    assets = describe_blob(BlobKind.RECORD, 0, assets_bytes)
-    config = PoolConfig(model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets)
+    config = create_open_config(model, recipe, assets_bytes)
     site_thread_count = max(1, thread_count // site_count)
     sites = [TrainingSite(EpisodeSource(episodes), thread_count=site_thread_count) for episodes in split.sites]
     definition = PoolDefinition(config, assets_bytes, genesis)
