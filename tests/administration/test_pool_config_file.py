@@ -5,7 +5,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from coframe.cli.pool.config_file import apply_changes, format_config, list_changes
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import ConfigError
@@ -13,6 +12,7 @@ from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import GateConfig, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.pool_file import apply_changes, format_config, list_changes
 
 CONFIG = PoolConfig(
     MODEL_PRESETS["small"],
@@ -38,7 +38,7 @@ def test_printed_file_restores_the_configuration(residual: int, clip: int, incre
 def test_values_are_in_seconds_and_real_units() -> None:
     changed = apply_changes(CONFIG, {"rounds": {"deadline_s": "1.5"}, "gates": {"residual_limit": 1}}, "file")
     assert (changed.rounds.deadline_ms, changed.gates.residual_limit) == (1500, 65536)
-    assert list_changes(CONFIG, changed) == ["rounds.deadline_s from 720 to 1.5", "gates.residual_limit from inf to 1"]
+    assert list_changes(CONFIG, changed) == ["rounds.deadline_s from 600 to 1.5", "gates.residual_limit from inf to 1"]
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """Alignment and the gates: everything that decides a delta's weight, apart from the audit."""
 
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -102,7 +101,9 @@ class Gates(DeltaAligner):
             return verdict
         reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
         measured = replace(measured, weight=max(1, measured.weight * reputation // FULL_WEIGHT), reputation=reputation)
-        return Verdict(None, measured, self._projection.compute_sketch(partial(self.gather_values, layers)))
+        return Verdict(
+            None, measured, self._projection.compute_sketch(lambda index, indices: layers[index].take(indices))
+        )
 
     def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
         """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret.

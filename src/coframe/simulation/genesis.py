@@ -23,7 +23,6 @@ from coframe.model.trainer import train
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import decode_message, derive_bytes, encode_message, hash_bytes
-from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.simulation.calibration import CalibrationError, StageCallback, calibrate_gates, create_open_gates

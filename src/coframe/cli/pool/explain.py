@@ -7,10 +7,10 @@ from msgspec.structs import astuple
 
 from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
-from coframe.cli.pool.config_file import list_changes
 from coframe.cli.progress import show_progress
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_file import list_changes
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.explanation import Contribution, Explanation, explain_round
 from coframe.site.transport import PoolClient

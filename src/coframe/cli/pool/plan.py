@@ -8,7 +8,6 @@ import msgspec
 from msgspec.structs import replace
 
 from coframe.aggregation.definition import PoolDefinition
-from coframe.cli.pool.config_file import apply_changes
 from coframe.node.settings import NODE_COUNTS, NodeOptions
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -17,6 +16,7 @@ from coframe.protocol.encoding import Count, Message, PositiveCount
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.pool_file import apply_changes
 from coframe.simulation.calibration import StageCallback
 from coframe.simulation.genesis import create_pool_definition
 from coframe.simulation.public_data import PublicData
