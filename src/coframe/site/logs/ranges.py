@@ -14,7 +14,7 @@ _MAX_MEDIAN_OFFSET = 6  # In widths of the column's public range.
 _MIN_ARM_WIDTH = 3
 _MAX_EXCHANGE_WIDTH = 128
 _MIN_EXCHANGE_DISTANCE = 0.1
-_MIN_EXCHANGE_GAIN = 8
+_MIN_EXCHANGE_GAIN = 3
 _UNIT_CONVERSIONS = {
     math.pi / 180: "degrees to radians",
     180 / math.pi: "radians to degrees",
