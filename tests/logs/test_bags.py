@@ -122,6 +122,7 @@ def test_trajectory_of_several_points_is_refused(tmp_path):
         ("/teleop/imu", "sensor_msgs/msg/Imu"),
         ("/odom/velocity", "geometry_msgs/msg/Twist"),
         ("/gps/vel", "geometry_msgs/msg/TwistStamped"),
+        ("/dock/_action/send_goal/_service_event", "robot/action/Dock_SendGoal_Event"),
         ("/drive/temperature", "std_msgs/msg/Float64"),
     ],
 )

@@ -28,7 +28,7 @@ def is_joint_state(channel: Channel) -> bool:
 def is_command(channel: Channel) -> bool:
     """The last word of the topic that names a command or a measurement decides. Without one, the type does."""
     short_type = _get_short_type(channel)
-    if short_type in _NON_COMMAND_TYPES:
+    if short_type in _NON_COMMAND_TYPES or "/_" in channel.topic:  # Hidden topics, such as /_action/status.
         return False
     if channel.type_name.startswith(_NON_COMMAND_PACKAGES) and short_type != "JointState":
         return False

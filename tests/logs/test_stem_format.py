@@ -1,0 +1,32 @@
+import json
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from coframe.model.formats import ShapeError
+from coframe.model.stem import Stem
+
+PAGE = (Path(__file__).parents[2] / "docs/formats/stem.md").read_text(encoding="utf-8")
+VECTOR = json.loads(re.search(r"```json\n(.*?)```", PAGE, re.DOTALL)[1])
+TYPES = {"projection": np.int16, "bias": np.int32, "center": np.float32, "scale": np.float32}
+TENSORS = {
+    f"stem.{name}": np.array(values, TYPES.get(name.split("_")[1], np.int64))
+    for name, values in VECTOR["tensors"].items()
+} | {"stem.inputs": np.frombuffer(json.dumps(VECTOR["inputs"], separators=(",", ":")).encode(), np.uint8)}
+FRAMES = [np.array(frame, np.uint8) for frame in VECTOR["frames"]]
+
+
+def test_vector_gives_its_features_and_its_tensors():
+    stem = Stem.from_tensors(TENSORS)
+    assert stem.compute_frame_features(FRAMES, np.array(VECTOR["state"])).tolist() == VECTOR["frame_features"]
+    assert stem.compute_action_features(np.array(VECTOR["action"])).tolist() == VECTOR["action_features"]
+    np.testing.assert_equal(stem.to_tensors(), TENSORS, strict=True)
+
+
+def test_absent_camera_or_state_is_refused():
+    with pytest.raises(ShapeError, match="expected a list of 2 arrays"):
+        Stem.from_tensors(TENSORS).compute_frame_features(FRAMES[0], np.array(VECTOR["state"]))
+    with pytest.raises(ShapeError, match=r"states has shape \(0,\), expected \(1,\)"):
+        Stem.from_tensors(TENSORS).compute_frame_features(FRAMES)
