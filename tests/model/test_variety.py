@@ -1,0 +1,46 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from coframe.model.data import EpisodeSource
+from coframe.model.variety import InsufficientVarietyError, check_variety, measure_variety
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.simulation.warehouse import Warehouse, create_stem, generate_episodes, generate_mixed_episodes
+
+STEM = create_stem(MODEL_PRESETS["small"])
+PUBLIC = generate_mixed_episodes(STEM, range(4), 16)
+VARIED = EpisodeSource(generate_episodes(STEM, 9, 8)).sample_transitions(2000, b"seed")
+
+
+def repeat_frames(frame_count, share):
+    frames, count = VARIED.current.copy(), round(share * len(VARIED))
+    frames[:count] = np.random.default_rng(0).choice(PUBLIC.frame_features[:frame_count, 0], count)
+    return replace(VARIED, current=frames)
+
+
+@pytest.mark.parametrize("idle_share", [0, 0.7])
+def test_small_or_often_idle_site_passes(idle_share):
+    transitions = repeat_frames(1, idle_share)
+    assert measure_variety(transitions, PUBLIC).frame_count > 60
+    check_variety(transitions, PUBLIC)
+
+
+@pytest.mark.parametrize(("frame_count", "share"), [(1, 1), (1, 0.9), (2, 0.98), (8, 1)])
+def test_few_frames_are_refused_despite_rare_others(frame_count, share):
+    with pytest.raises(InsufficientVarietyError, match=f"distinct frames is {frame_count}, expected at least 16"):
+        check_variety(repeat_frames(frame_count, share), PUBLIC)
+
+
+def test_sensor_noise_is_no_variety():
+    warehouse, generator = Warehouse(1), np.random.default_rng(0)
+    state = warehouse.sample_states(1, generator)
+    features = STEM.compute_frame_features(np.vstack([warehouse.render_frames(state, generator) for _ in range(2000)]))
+    assert len(np.unique(features, axis=0)) == 2000
+    with pytest.raises(InsufficientVarietyError, match="distinct frames is 1,"):
+        check_variety(replace(VARIED, current=features), PUBLIC)
+
+
+def test_constant_action_is_refused():
+    with pytest.raises(InsufficientVarietyError, match="distinct actions is 1, expected at least 2"):
+        check_variety(replace(VARIED, actions=VARIED.actions[:1].repeat(2000, axis=0)), PUBLIC)
