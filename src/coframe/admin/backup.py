@@ -13,7 +13,7 @@ from coframe.protocol.errors import CoframeError, IntegrityError, Reason, Refusa
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision, RoundReport
-from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
+from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, check_manifest_size, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history
 from coframe.site.transport import PoolClient
@@ -64,10 +64,10 @@ class Backup:
     def list_required_blobs(self) -> list[BlobRef]:
         """Return the blobs without which a restored pool could not run its next round."""
         history, settings, last_report = self.manifest.history, self.manifest.settings, self.read_last_report()
-        genesis = history.revisions[0].message
         numbers = [0, self.get_base_revision().number, last_report.best_revision if last_report else 0]
         blobs = [history.revisions[number].message.weights for number in numbers]
-        blobs += [genesis.config, decode_message(self.read_blob(genesis.config), PoolConfig).assets, settings.config]
+        for config in _list_configs(history, settings):
+            blobs += [config, decode_message(self.read_blob(config), PoolConfig).assets]
         return blobs + [result.message.report for result in history.results]
 
     def list_blobs(self) -> list[BlobRef]:
@@ -81,9 +81,15 @@ class Backup:
         return [blob for blob in dict.fromkeys(blobs) if get_blob_path(self.directory, blob).exists()]
 
 
+def _list_configs(history: PoolHistory, settings: PoolSettings) -> list[BlobRef]:
+    """Return the first and the next configuration. An upgrade is the only change of the assets, so these name all."""
+    return [history.revisions[0].message.config, settings.config]
+
+
 def _read_manifest(path: Path) -> BackupManifest:
     if not path.exists():
         raise IntegrityError(f"{path} is missing: this is not a backup, or its first run did not finish")
+    check_manifest_size(path)
     stored = read_message_file(path, _ManifestFile)
     if (actual_hash := hash_message(stored.manifest)) != stored.manifest_hash:
         raise IntegrityError(f"{path} is damaged: it has hash {actual_hash}, expected {stored.manifest_hash}")
@@ -144,9 +150,7 @@ async def write_backup(
         selected = [blob for blob in dict.fromkeys(blobs) if has_submissions or blob.kind is not BlobKind.SUBMISSION]
         await map_concurrently(save_blob, selected, DOWNLOAD_CONCURRENCY)
 
-    genesis = history.revisions[0].message
-    assets = (await client.download_message(genesis.config, PoolConfig)).assets
-    await save_blobs([genesis.config, genesis.weights, assets, settings.config])
+    await save_blobs(_list_configs(history, settings))
     new_results = history.results[saved_round_count:]
     for index, result in enumerate(new_results):
         await save_blob(result.message.report)

@@ -3,10 +3,8 @@
 from collections.abc import Sequence
 from typing import Any
 
-from msgspec.structs import replace
-
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.members import Member, Role, Roster
+from coframe.protocol.members import Roster
 from coframe.protocol.restore import RestoreProgress
 from coframe.site.transport import PoolClient
 
@@ -22,19 +20,9 @@ def format_names(names: Sequence[str]) -> str:
 
 async def _adopt_roster(client: PoolClient, roster: Roster) -> list[str]:
     """Enroll the keys on ``roster``, and return the active sites that are not on it."""
-    members = {member.name: member for member in await client.list_members()}
-    changes = [
-        replace(members.get(name, Member(name)), public_key=public_key)
-        for name, public_key in roster.public_keys.items()
-        if name not in members or members[name].public_key != public_key
-    ]
-    if changes:
-        await client.put_members(changes)
-    return [
-        name
-        for name, member in members.items()
-        if member.role == Role.SITE and member.public_key and not member.is_revoked and name not in roster.public_keys
-    ]
+    await client.request("POST", "/v1/admin/restore/roster", object)
+    members = await client.list_members()
+    return [member.name for member in members if member.is_active_site and member.name not in roster.public_keys]
 
 
 async def attempt_reconciliation(client: PoolClient, keep_members: bool = False) -> RestoreProgress:
@@ -45,9 +33,14 @@ async def attempt_reconciliation(client: PoolClient, keep_members: bool = False)
     absent_sites = [] if keep_members or progress.roster is None else await _adopt_roster(client, progress.roster)
     if progress.pending_sites:
         return progress
+    if progress.is_roster_outdated and not keep_members:
+        raise CoframeError(
+            f"no site has supplied the roster of round {progress.round_number}; repeat each enrollment and revocation "
+            f"since round {max(progress.roster_round, progress.backup_round)}, then pass --keep-members"
+        )
     if absent_sites:
         raise CoframeError(
-            f"sites {format_names(absent_sites)} were not on the roster of round {progress.round_number}, so they "
+            f"sites {format_names(absent_sites)} were not on the roster of round {progress.roster_round}, so they "
             "were revoked or suspended; revoke them again, or pass --keep-members"
         )
     await client.request("POST", "/v1/admin/restore/finish", object)

@@ -6,7 +6,7 @@ from msgspec import UNSET, UnsetType
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message
-from coframe.protocol.members import MemberName
+from coframe.protocol.members import MemberName, Role
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundResult, Verdict
 from coframe.protocol.signatures import Signed
 
@@ -41,6 +41,22 @@ class RoundStatus(Message, frozen=True):
     record: Signed[RoundRecord] | None  # None before the first round.
     phase: Phase
     remaining_ms: Count  # Until the deadline, as this node estimates it.
+
+
+class RosterEntry(Message, frozen=True):
+    """The caller's part of a round's roster."""
+
+    public_key: Digest | None  # None if the caller is not on the roster.
+    index: Count  # Among the sorted names; ``roster_size`` if the caller is not on the roster.
+    roster_size: Count
+
+
+class DeltaReader(Message, frozen=True):
+    """A member that may read every payload and audit answer."""
+
+    name: MemberName
+    role: Role
+    public_key: Digest | None  # None until the invitation is redeemed.
 
 
 class Challenge(Message, frozen=True):

@@ -1,13 +1,26 @@
 """The identity of a pool and of its members."""
 
+import unicodedata
 from enum import StrEnum
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Digest, Message
 
 MemberName = Annotated[str, msgspec.Meta(min_length=1, max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
+
+
+_JOINERS = "\u200c\u200d"  # Persian and Indic spellings need them.
+
+
+def find_name_defect(name: str) -> str | None:
+    """Describe a character that could make ``name`` display as another name. Only new names are checked."""
+    for character in name:
+        if unicodedata.category(character) in ("Cf", "Zl", "Zp") and character not in _JOINERS:
+            return f"the name {name!a} contains the invisible character U+{ord(character):04X}; remove it"
+    return None
 
 
 class Role(StrEnum):
@@ -27,6 +40,22 @@ class PoolIdentity(Message, frozen=True):
     version: Literal[1] = 1
 
 
+class KeyChange(Message, frozen=True):
+    """When a member's key or invitation was last replaced."""
+
+    time_ms: Count = 0  # Unix time, raised if necessary so that it increases with each change of one member.
+    round_number: Count = 0  # The newest round that had opened.
+
+
+class KeyCertificate(Message, frozen=True):
+    """Signed by the pool. It lets a member recover its key in a pool that was restored from an older backup."""
+
+    name: MemberName
+    public_key: Digest
+    key_change: KeyChange
+    version: Literal[2] = 2
+
+
 class Member(Message, frozen=True):
     name: MemberName
     role: Role = Role.SITE
@@ -35,6 +64,14 @@ class Member(Message, frozen=True):
     is_revoked: bool = False
     reinstated_round: Count = 0  # A suspension for an offense up to and including this round is lifted.
     version: Literal[1] = 1
+    key_change: KeyChange | UnsetType = UNSET  # Set by the nodes; UNSET for a member's first key.
+
+    def get_key_change(self) -> KeyChange:
+        return KeyChange() if self.key_change is UNSET else self.key_change
+
+    @property
+    def is_active_site(self) -> bool:
+        return self.role == Role.SITE and self.public_key is not None and not self.is_revoked
 
 
 class Roster(Message, frozen=True):

@@ -37,4 +37,6 @@ class RestoreProgress(Message, frozen=True):
     reported_revision: Count  # The newest revision that a site knows of. ``head_revision`` must reach it.
     round_number: Count  # The newest round that is known to have opened.
     pending_sites: tuple[MemberName, ...]
-    roster: Roster | None  # Of the newest round, if that opened after the backup.
+    roster: Roster | None  # The newest that a site has supplied, if its round opened after the backup.
+    roster_round: Count = 0
+    is_roster_outdated: bool = False  # A later round had another roster, which no site has supplied.

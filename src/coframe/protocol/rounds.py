@@ -144,14 +144,17 @@ class RoundReport(Message, frozen=True):
     def get_next_history(self) -> GateHistory:
         return GateHistory() if self.review is UNSET else self.review.history
 
-    def list_blobs(self) -> list[BlobRef]:
-        """Return every blob that this report names directly."""
+    def list_shared_blobs(self) -> list[BlobRef]:
+        """Return the blobs that this report names directly and that every member may read."""
         blobs = [self.record.config, self.record.roster, self.record.base_weights, self.record.best_weights]
-        for submission in self.submissions:
-            blobs += submission.list_blobs()
         if self.revision is not None and self.revision.update is not None:
             blobs += [self.revision.weights, self.revision.update]
-        return list(dict.fromkeys(blobs))
+        return blobs
+
+    def list_blobs(self) -> list[BlobRef]:
+        """Return every blob that this report names directly."""
+        submitted = (blob for submission in self.submissions for blob in submission.list_blobs())
+        return list(dict.fromkeys([*self.list_shared_blobs(), *submitted]))
 
 
 class ReportSummary(Message, frozen=True):

@@ -8,7 +8,7 @@ from functools import partial
 import structlog
 from aiohttp import web
 
-from coframe.node.api import chain_routes, member_routes, restore_routes, submission_routes
+from coframe.node.api import chain_routes, member_routes, proof_routes, restore_routes, submission_routes
 from coframe.node.api.bodies import close_bypassed_connection
 from coframe.node.api.calls import Call, Route
 from coframe.node.api.connections import ConnectionGuard
@@ -17,10 +17,17 @@ from coframe.node.http_buffers import build_reply
 from coframe.node.rate_limits import MemberLimits
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.members import Member
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 
-ROUTES = [*submission_routes.ROUTES, *chain_routes.ROUTES, *member_routes.ROUTES, *restore_routes.ROUTES]
+ROUTES = [
+    *submission_routes.ROUTES,
+    *chain_routes.ROUTES,
+    *member_routes.ROUTES,
+    *proof_routes.ROUTES,
+    *restore_routes.ROUTES,
+]
 MAX_MEMBERSHIP_AGE_S = 30.0  # A node that is cut off for longer may have missed a revocation, and answers nothing.
 STATUS_CODES = {
     Reason.MALFORMED_REQUEST: 400,
@@ -94,8 +101,8 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
             reply = await route.handler(call, member)
             return reply if isinstance(reply, web.StreamResponse) else build_reply(reply)
 
-    async def handle_join(request: web.Request) -> web.Response:
-        return build_reply(await member_routes.join_pool(verify_request(request)))
+    async def handle_unenrolled_key(handler: Callable[[Call], Awaitable[Member]], request: web.Request) -> web.Response:
+        return build_reply(await handler(verify_request(request)))
 
     async def handle_health(request: web.Request) -> web.Response:
         guard.record_request(request)
@@ -112,6 +119,8 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)
     )
     application.add_routes(
-        [web.post("/v1/join", handle_join), web.get("/health", handle_health), web.get("/ready", handle_readiness)]
+        web.post(path, partial(handle_unenrolled_key, handler))
+        for path, handler in member_routes.UNENROLLED_KEY_HANDLERS.items()
     )
+    application.add_routes([web.get("/health", handle_health), web.get("/ready", handle_readiness)])
     return application

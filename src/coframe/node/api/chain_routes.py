@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
+from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.http_buffers import send_buffer
 from coframe.protocol.api import MAX_PAGE_SIZE
@@ -47,14 +48,7 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
     except msgspec.ValidationError as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid blob path: {error}") from error
     view, blobs = call.context.view, call.context.runtime.blobs
-    # A report holds its round's secret, and may be stored before the transaction that ends the round.
-    if (
-        blob.round_number > view.state.ended_round_number
-        and blob.round_number > (await view.refresh()).ended_round_number
-    ):
-        raise RefusalError(
-            Reason.FORBIDDEN, f"the blobs of round {blob.round_number} are unreadable until it has ended"
-        )
+    await authorize_read(call.context, member, blob)
     if blob == view.state.head.update:
         # Every site downloads this at the same moment, so all share one buffer.
         update = await call.context.head_update.get_result(blob, partial(blobs.get, blob))

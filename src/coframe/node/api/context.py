@@ -12,6 +12,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.transfers import TransferMonitor
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.report_proofs import ReportIndex
 
 
 @dataclass(frozen=True)
@@ -25,3 +26,5 @@ class ApiContext:
     transfers: TransferMonitor
     downloads: DownloadQueue = field(default_factory=DownloadQueue)
     head_update: TaskCache[BlobRef, memoryview] = field(default_factory=lambda: TaskCache(1))
+    roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
+    report_indices: TaskCache[int, ReportIndex] = field(default_factory=lambda: TaskCache(2))

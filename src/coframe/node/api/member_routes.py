@@ -1,19 +1,43 @@
 """Endpoints for a member's own record, and for the administrator."""
 
+import asyncio
+
+from coframe.aggregation.assets import decode_assets
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
-from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.members import KeyCertificate, Member, MemberName
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.storage.clock import get_unix_time_ms
 
 MAX_MEMBER_LIST_SIZE = 16 << 20  # About 50,000 members.
+MAX_ASSETS_SIZE = 1 << 30
 
 
 async def join_pool(call: Call) -> Member:
     token = (await call.read_message(JoinRequest)).token
     return await call.context.membership.redeem_invitation(token, call.public_key)
+
+
+async def recover_key(call: Call) -> Member:
+    certificate = verify_message(
+        await call.read_message(Signed[KeyCertificate]), call.context.runtime.identity.public_key
+    )
+    if certificate.public_key != call.public_key:
+        message = f"the certificate is for key {certificate.public_key}, but {call.public_key} signed the request"
+        raise RefusalError(Reason.UNAUTHENTICATED, message)
+    return await call.context.membership.recover_key(certificate)
+
+
+async def get_certificate(call: Call, member: Member) -> Signed[KeyCertificate]:
+    certificate = KeyCertificate(member.name, call.public_key, member.get_key_change())
+    return call.context.runtime.signing_key.sign_message(certificate)
+
+
+async def get_time(_call: Call, _: Member) -> int:
+    return get_unix_time_ms()
 
 
 async def get_member(_: Call, member: Member) -> Member:
@@ -37,6 +61,14 @@ async def put_members(call: Call, _: Member) -> list[Member]:
     members = await call.read_message(list[Member], MAX_MEMBER_LIST_SIZE)
     await call.context.membership.put_members(members)
     return members
+
+
+async def revoke_members(call: Call, _: Member) -> None:
+    await call.context.membership.revoke_members(await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE))
+
+
+async def reinstate_members(call: Call, _: Member) -> None:
+    await call.context.membership.reinstate_members(await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE))
 
 
 async def get_settings(call: Call, _: Member) -> PoolSettings:
@@ -63,20 +95,40 @@ async def put_config(call: Call, _: Member) -> BlobRef:
     return await call.context.records.store_message(config)
 
 
+async def put_assets(call: Call, _: Member) -> BlobRef:
+    data = await call.read_body(MAX_ASSETS_SIZE)
+    try:
+        await asyncio.to_thread(decode_assets, data)
+    except IntegrityError as error:
+        raise RefusalError(Reason.MALFORMED_REQUEST, str(error)) from error
+    blob = await asyncio.to_thread(describe_blob, BlobKind.RECORD, 0, data)
+    await call.context.runtime.blobs.put(blob, data)
+    return blob
+
+
 async def _validate_config(call: Call, config: PoolConfig) -> None:
-    initial = await call.context.records.get_config(call.context.runtime.genesis.config)
-    for name in ("model", "assets"):
-        if getattr(config, name) != getattr(initial, name):
-            message = f"{name} is {getattr(config, name)}, but it is fixed at {getattr(initial, name)}"
+    """The model and the assets change only in an upgrade, which cannot be undone."""
+    current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
+    if config.version > current.version:
+        return
+    for name in ("version", "model", "assets"):
+        if getattr(config, name) != getattr(current, name):
+            message = f"{name} is {getattr(config, name)}, but it is fixed at {getattr(current, name)}"
             raise RefusalError(Reason.CONFLICT, message)
 
 
+UNENROLLED_KEY_HANDLERS = {"/v1/join": join_pool, "/v1/recover-key": recover_key}
 ROUTES = [
+    Route("GET", "/v1/time", ANY_ROLE, get_time),
     Route("GET", "/v1/member", ANY_ROLE, get_member),
+    Route("GET", "/v1/member/certificate", ANY_ROLE, get_certificate),
     Route("POST", "/v1/member/key", ANY_ROLE, rotate_key),
     Route("GET", "/v1/admin/members", STATUS_READER_ROLES, list_members),
     Route("PUT", "/v1/admin/members", ADMINISTRATOR_ROLE, put_members),
+    Route("POST", "/v1/admin/revocations", ADMINISTRATOR_ROLE, revoke_members),
+    Route("POST", "/v1/admin/reinstatements", ADMINISTRATOR_ROLE, reinstate_members),
     Route("GET", "/v1/admin/settings", STATUS_READER_ROLES, get_settings),
     Route("PUT", "/v1/admin/settings", ADMINISTRATOR_ROLE, put_settings),
     Route("PUT", "/v1/admin/config", ADMINISTRATOR_ROLE, put_config),
+    Route("PUT", "/v1/admin/assets", ADMINISTRATOR_ROLE, put_assets),
 ]

@@ -42,6 +42,12 @@ async def get_progress(call: Call, _: Member) -> RestoreProgress | None:
     return await _create_reconciliation(call).get_progress()
 
 
+async def adopt_roster(call: Call, _: Member) -> None:
+    progress = await _create_reconciliation(call).get_progress()
+    if progress is not None and progress.roster is not None:
+        await call.context.membership.adopt_roster(progress.roster, progress.roster_round)
+
+
 async def finish_restore(call: Call, _: Member) -> None:
     await _create_reconciliation(call).finish_restore()
 
@@ -52,5 +58,6 @@ ROUTES = [
     Route("PUT", "/v1/restore/weights/{number}", SITE_ROLE, put_weights),
     Route("POST", "/v1/restore/report", SITE_ROLE, record_report),
     Route("GET", "/v1/admin/restore", STATUS_READER_ROLES, get_progress),
+    Route("POST", "/v1/admin/restore/roster", ADMINISTRATOR_ROLE, adopt_roster),
     Route("POST", "/v1/admin/restore/finish", ADMINISTRATOR_ROLE, finish_restore),
 ]

@@ -1,6 +1,6 @@
 """Enrollment, invitations, key rotation and the lookup of a member by its key."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -10,7 +10,8 @@ from coframe.node.rate_limits import TokenBucket
 from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member, Role
+from coframe.protocol.members import KeyCertificate, KeyChange, Member, Role, Roster, find_name_defect
+from coframe.storage.clock import get_unix_time_ms
 
 UNKNOWN_CALLER_LOOKUPS_PER_S = 100
 INVITATION_TIMEOUT_S = 1.0
@@ -36,6 +37,11 @@ class Membership:
                 if member.invitation_hash is not None:
                     self._names_by_invitation[member.invitation_hash] = member.name
             self._changes.notify()
+
+    def list_readers(self) -> list[Member]:
+        """Return the members that may read every site's payloads and answers, sorted by name."""
+        readers = [member for member in self._by_name.values() if member.role != Role.SITE and not member.is_revoked]
+        return sorted(readers, key=lambda member: member.name)
 
     async def authenticate_key(self, public_key: str) -> Member:
         member = self._by_name.get(self._names_by_key.get(public_key, ""))
@@ -63,7 +69,7 @@ class Membership:
                 return member
             if member.public_key is not None:
                 raise RefusalError(Reason.UNAUTHENTICATED, f"the invitation of {member.name!r} was already used")
-            await self._replace_key(member, public_key)
+            await self._swap_member(member, replace(member, public_key=public_key))
 
     async def rotate_key(self, caller: Member, public_key: str) -> Member:
         while True:
@@ -72,21 +78,103 @@ class Membership:
                 return member
             if member is None or member.is_revoked or member.public_key != caller.public_key:
                 raise RefusalError(Reason.UNAUTHENTICATED, f"the key of {caller.name!r} was revoked or replaced")
-            await self._replace_key(member, public_key)
+            if (reason := await self._ledger.get_read_only_reason()) is not None and member.role == Role.SITE:
+                # The backup may hold a stolen key, whose rotation would outrank its owner's ``KeyCertificate``.
+                raise RefusalError(
+                    Reason.CONFLICT, f"a site cannot rotate its key while the pool is read-only: {reason}"
+                )
+            key_change = _build_key_change(member, (await self._ledger.get_state()).round_number)
+            await self._swap_member(member, replace(member, public_key=public_key, key_change=key_change))
 
-    async def _replace_key(self, member: Member, public_key: str) -> None:
-        is_swapped = await self._ledger.swap_members([(member, replace(member, public_key=public_key))])
-        if not is_swapped and await self._ledger.get_member(member.name) == member:
-            await self._ledger.check_keys_unused([public_key])
+    async def recover_key(self, certificate: KeyCertificate) -> Member:
+        """Bind the certified key to its member, if a restore has undone that. A revoked member stays revoked."""
+        self._lookup_budget.consume_token("requests with key certificates")
+        while True:
+            member = await self._ledger.get_member(certificate.name)
+            if member is None:
+                raise RefusalError(Reason.UNAUTHENTICATED, f"{certificate.name!r} is not enrolled in this pool")
+            age_ms = member.get_key_change().time_ms - certificate.key_change.time_ms
+            if age_ms >= 0 and member.public_key == certificate.public_key:
+                return member
+            if age_ms > 0 or (age_ms == 0 and member.public_key is not None):
+                message = f"key {certificate.public_key} of {member.name!r} was revoked or replaced"
+                raise RefusalError(Reason.UNAUTHENTICATED, message)
+            recovered = replace(member, public_key=certificate.public_key, key_change=certificate.key_change)
+            await self._swap_member(member, recovered)
+
+    async def _swap_member(self, member: Member, updated: Member) -> None:
+        is_swapped = await self._ledger.swap_members([(member, updated)])
+        is_new_key = updated.public_key != member.public_key
+        if not is_swapped and is_new_key and await self._ledger.get_member(member.name) == member:
+            await self._ledger.check_keys_unused(filter(None, [updated.public_key]))
 
     async def put_members(self, members: Sequence[Member]) -> None:
-        """Create or replace ``members``. The whole list is checked before any record changes."""
-        requested = {member.name: member for member in members}
-        if len(requested) != len(members):
-            message = f"the list has {len(members)} members but only {len(requested)} distinct names"
+        """Create or replace ``members``."""
+        if (name_count := len({member.name for member in members})) != len(members):
+            message = f"the list has {len(members)} members but only {name_count} distinct names"
             raise RefusalError(Reason.MALFORMED_REQUEST, message)
+        round_number = (await self._ledger.get_state()).round_number
+
+        def record_key_change(previous: Member | None, member: Member) -> Member:
+            if previous is None:
+                if (defect := find_name_defect(member.name)) is not None:
+                    raise RefusalError(Reason.MALFORMED_REQUEST, defect)
+                return member
+            if (previous.public_key, previous.invitation_hash) == (member.public_key, member.invitation_hash):
+                return replace(member, key_change=previous.key_change)
+            return replace(member, key_change=_build_key_change(previous, round_number))
+
+        await self._update_members(
+            lambda current: [record_key_change(current.get(item.name), item) for item in members]
+        )
+
+    async def revoke_members(self, names: Sequence[str]) -> None:
+        """Revoke whichever key each member holds when the write commits."""
+        current = {member.name: member for member in await self._ledger.list_members()}
+        members = _require_members(current, names)
+        if administrators := [member.name for member in members if member.role == Role.ADMINISTRATOR]:
+            await self._update_members(
+                lambda current: [replace(item, is_revoked=True) for item in _require_members(current, administrators)]
+            )
+
+        async def revoke_member(member: Member | None) -> None:
+            # One transaction for each member: sites that keep rotating their keys could fail a shared one every time.
+            while member is not None and not member.is_revoked:
+                await self._ledger.swap_members([(member, replace(member, is_revoked=True))])
+                member = await self._ledger.get_member(member.name)
+
+        for member in members:
+            await revoke_member(member)
+
+    async def reinstate_members(self, names: Sequence[str]) -> None:
+        """Lift each member's revocation, and any suspension for a round that has ended."""
+        ended_round_number = (await self._ledger.get_state()).ended_round_number
+        await self._update_members(
+            lambda current: [
+                replace(member, is_revoked=False, reinstated_round=ended_round_number)
+                for member in _require_members(current, names)
+            ]
+        )
+
+    async def adopt_roster(self, roster: Roster, round_number: int) -> None:
+        """Enroll the keys on the roster of a round that a restore lost, except where the member's key is newer."""
+
+        def list_updates(current: dict[str, Member]) -> list[Member]:
+            members = (current.get(name, Member(name)) for name in roster.public_keys)
+            # A roster is listed just before its round opens, so a key of the previous round may be newer.
+            return [
+                replace(member, public_key=roster.public_keys[member.name])
+                for member in members
+                if member.get_key_change() == KeyChange() or member.get_key_change().round_number < round_number - 1
+            ]
+
+        await self._update_members(list_updates)
+
+    async def _update_members(self, list_updates: Callable[[dict[str, Member]], Sequence[Member]]) -> None:
+        """Write what ``list_updates`` derives from the current records. All updates are checked before any write."""
         while True:
             current = {member.name: member for member in await self._ledger.list_members()}
+            requested = {member.name: member for member in list_updates(current)}
             changes = [(current.get(name), member) for name, member in requested.items() if current.get(name) != member]
             if not changes:
                 return
@@ -109,6 +197,17 @@ class Membership:
                     break
             else:
                 return
+
+
+def _require_members(members: dict[str, Member], names: Sequence[str]) -> list[Member]:
+    for name in names:
+        if name not in members:
+            raise RefusalError(Reason.NOT_FOUND, f"no member is named {name!r}")
+    return [members[name] for name in names]
+
+
+def _build_key_change(member: Member, round_number: int) -> KeyChange:
+    return KeyChange(max(get_unix_time_ms(), member.get_key_change().time_ms + 1), round_number)
 
 
 def _is_active_administrator(member: Member) -> bool:

@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Sequence
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
@@ -25,6 +26,7 @@ from coframe.node.state.records import Records
 from coframe.protocol.blobs import BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.gate_config import RoundReview
 from coframe.protocol.members import Role, Roster
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, Revision, RoundRecord, RoundReport, RoundResult
@@ -42,9 +44,15 @@ class RestoreState(Message, frozen=True):
     head: Revision
     weights_revision: Revision  # The backup's starting point, or a later revision whose weights a site has supplied.
     record: RoundRecord | None = None  # The newest that a site has reported.
-    roster: BlobRef | None = None  # Of ``record``, once a site has supplied it.
+    roster: BlobRef | None = None  # The newest that a site has supplied.
     is_final: bool = False  # The administrator has ended the reports.
     version: Literal[1] = 1
+    roster_round: Count | UnsetType = UNSET  # The round of ``roster``; UNSET means that of ``record``.
+
+    def get_roster_round(self) -> int:
+        if self.roster is None or self.record is None:
+            return 0
+        return self.record.round_number if self.roster_round is UNSET else self.roster_round
 
     @property
     def round_number(self) -> int:
@@ -137,10 +145,10 @@ class Reconciliation:
                 ):
                     raise RefusalError(Reason.CONFLICT, f"the restored chain has another revision {number}")
             if record is not None and (state.record is None or record.round_number > state.record.round_number):
-                updated = replace(state, record=record, roster=None)
-            if record is not None and report.roster is not None and (updated.record, updated.roster) == (record, None):
+                updated = replace(state, record=record, roster_round=state.get_roster_round())
+            if record is not None and report.roster is not None and record.round_number > state.get_roster_round():
                 await self._store_blob(record.roster, encode_message(report.roster))
-                updated = replace(updated, roster=record.roster)
+                updated = replace(updated, roster=record.roster, roster_round=record.round_number)
             if await self._swap_state(state, updated, puts):
                 return
 
@@ -154,7 +162,7 @@ class Reconciliation:
         values = await self._metadata.get_prefix(REPORT_PREFIX)
         reports = {key.removeprefix(REPORT_PREFIX): int(value) for key, value in values.items()}
         roster = None
-        if state.record and state.roster and state.record.round_number > state.backup_opened_round:
+        if state.roster and state.get_roster_round() > state.backup_opened_round:
             roster = await self._records.get_roster(state.roster)
         members = await self._ledger.list_members()
         sites = {member.name for member in members if member.role == Role.SITE and member.public_key is not None}
@@ -170,6 +178,10 @@ class Reconciliation:
             round_number=state.round_number,
             pending_sites=tuple(sorted(sites - reports.keys())),
             roster=roster,
+            roster_round=state.get_roster_round(),
+            is_roster_outdated=state.record is not None
+            and state.record.round_number > state.backup_opened_round
+            and state.record.roster != state.roster,
         )
 
     async def finish_restore(self) -> None:
@@ -219,7 +231,7 @@ class Reconciliation:
         await self._metadata.transact(expected, puts, [RESTORE_PREFIX], [READ_ONLY_KEY])
 
     async def _build_placeholder_report(self, state: RestoreState, backup_state: RoundState) -> RoundReport:
-        """It carries the standings and the best revision to the next round, and names only blobs that exist."""
+        """It carries the standings, the best revision and the gates' history on, and names only blobs that exist."""
         previous, base = await self._records.get_latest_report(backup_state), state.weights_revision
         best_revision = (
             base.number if base.number > backup_state.head.number or previous is None else previous.best_revision
@@ -242,4 +254,7 @@ class Reconciliation:
         message = f"the pool was restored from a backup of round {backup_state.ended_round_number}"
         standings = previous.standings if previous else {}
         skip = Refusal(Reason.ROUND_LOST, message)
-        return RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
+        report = RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
+        if previous is None or previous.version == 1:
+            return report
+        return replace(report, version=previous.version, review=RoundReview({}, previous.get_next_history()))

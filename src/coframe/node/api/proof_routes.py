@@ -1,0 +1,84 @@
+"""Endpoints that let a site check a round without other sites' data: its own entries, readers and cosignatures."""
+
+from coframe.node.api.calls import ANY_ROLE, SITE_ROLE, Call, Route
+from coframe.protocol.api import DeltaReader, RosterEntry
+from coframe.protocol.cosignatures import Cosignature
+from coframe.protocol.encoding import decode_message, encode_message
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Member, Role
+from coframe.protocol.report_proofs import ReportIndex, ReportProof
+from coframe.protocol.signatures import Signed, verify_message
+
+COSIGNATURE_PREFIX = "cosignatures/"  # An auditor's name to its cosignature with the highest round number.
+
+
+async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
+    context, round_number = call.context, call.get_count("round_number")
+    state = context.view.state if context.view.state.round_number >= round_number else await context.view.refresh()
+    if not 1 <= round_number <= state.round_number:
+        message = f"round {round_number} does not exist; the newest round is {state.round_number}"
+        raise RefusalError(Reason.WRONG_ROUND, message)
+    record = state.require_record()
+    if round_number <= state.ended_round_number:
+        record = (await context.records.get_ended_round(state, round_number)).report.record
+    public_keys = (await context.records.get_roster(record.roster)).public_keys
+
+    async def build_index() -> dict[str, int]:
+        return {name: index for index, name in enumerate(sorted(public_keys))}
+
+    indices = await context.roster_indices.get_result(record.roster, build_index)
+    return RosterEntry(public_keys.get(member.name), indices.get(member.name, len(indices)), len(indices))
+
+
+async def get_report_proof(call: Call, member: Member) -> ReportProof:
+    context, round_number, state = call.context, call.get_count("round_number"), call.context.view.state
+    if state.ended_round_number < round_number:
+        state = await context.view.refresh()
+    if not 1 <= round_number <= state.ended_round_number:
+        message = f"round {round_number} has no report; the newest ended round is {state.ended_round_number}"
+        raise RefusalError(Reason.WRONG_ROUND, message)
+
+    async def build_index() -> ReportIndex:
+        return ReportIndex((await context.records.get_ended_round(state, round_number)).report)
+
+    return (await context.report_indices.get_result(round_number, build_index)).build_proof(member.name)
+
+
+async def list_readers(call: Call, _: Member) -> list[DeltaReader]:
+    return [DeltaReader(item.name, item.role, item.public_key) for item in call.context.membership.list_readers()]
+
+
+async def list_cosignatures(call: Call, _: Member) -> list[Signed[Cosignature]]:
+    values = await call.context.runtime.metadata.get_prefix(COSIGNATURE_PREFIX)
+    auditors = [reader for reader in call.context.membership.list_readers() if reader.role == Role.AUDITOR]
+    stored = (values.get(COSIGNATURE_PREFIX + auditor.name) for auditor in auditors)
+    return [decode_message(value, Signed[Cosignature]) for value in stored if value is not None]
+
+
+async def put_cosignature(call: Call, member: Member) -> None:
+    """The head is not compared with the chain: a disagreement is what the sites must get to see."""
+    signed, runtime = await call.read_message(Signed[Cosignature]), call.context.runtime
+    cosignature = verify_message(signed, call.public_key)
+    actual = cosignature.pool, cosignature.auditor, cosignature.public_key
+    if actual != (expected := (runtime.identity.public_key, member.name, call.public_key)):
+        raise RefusalError(Reason.FORBIDDEN, f"the cosignature has pool, auditor and key {actual}, expected {expected}")
+    ended_round_number = (await call.context.view.refresh()).ended_round_number
+    if cosignature.round_number > ended_round_number:
+        message = f"the cosignature is for round {cosignature.round_number}, expected at most {ended_round_number}"
+        raise RefusalError(Reason.WRONG_ROUND, message)
+    key = COSIGNATURE_PREFIX + member.name
+    while True:
+        stored = await runtime.metadata.get(key)
+        if stored and decode_message(stored, Signed[Cosignature]).message.round_number > cosignature.round_number:
+            return
+        if await runtime.metadata.transact({key: stored}, {key: encode_message(signed)}):
+            return
+
+
+ROUTES = [
+    Route("GET", "/v1/rounds/{round_number}/roster-entry", ANY_ROLE, get_roster_entry),
+    Route("GET", "/v1/rounds/{round_number}/proof", SITE_ROLE, get_report_proof),
+    Route("GET", "/v1/readers", ANY_ROLE, list_readers),
+    Route("GET", "/v1/cosignatures", ANY_ROLE, list_cosignatures),
+    Route("PUT", "/v1/cosignature", frozenset({Role.AUDITOR}), put_cosignature),
+]
