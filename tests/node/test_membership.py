@@ -1,3 +1,4 @@
+import asyncio
 import os
 
 from msgspec.structs import replace
@@ -6,6 +7,8 @@ from coframe.protocol.api import KeyRotation
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member, Roster
+from coframe.site.transport import PoolClient
+from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal, start_api_pool
 
 
@@ -48,9 +51,42 @@ async def test_invalid_administrative_changes_change_nothing(tmp_path):
             await administrator.put_members([Member("site"), replace(members[0], is_revoked=True)])
         with expect_refusal(Reason.MALFORMED_REQUEST, "1 distinct"):
             await administrator.put_members([Member("site"), Member("site")])
+        with expect_refusal(Reason.MALFORMED_REQUEST, "invisible character U.202E"):
+            await administrator.put_members([Member("north\u202ekcod")])
         with expect_refusal(Reason.NOT_FOUND, "the head is 0"):
             await administrator.put_settings(replace(settings, revert_to=1))
         changed = replace(settings, last_round=5)
         with expect_refusal(Reason.CONFLICT, hash_message(settings)):
             await administrator.request("PUT", f"/v1/admin/settings?previous={'0' * 64}", object, changed)
         assert (await administrator.list_members(), await administrator.get_settings()) == (members, settings)
+
+
+async def rotate_key(pool, current):
+    credentials = (following := await pool.create_client(current.credentials.name)).credentials
+    rotation = KeyRotation(credentials.identity.public_key, credentials.name, credentials.key.public_key)
+    await current.request("POST", "/v1/member/key", Member, credentials.key.sign_message(rotation))
+    return following
+
+
+async def test_revocation_wins_against_continuous_key_rotations(tmp_path, monkeypatch):
+    list_members = PoolClient.list_members
+
+    async def list_stale_members(client):
+        members = await list_members(client)
+        while await list_members(client) == members:
+            pass
+        return members
+
+    async def rotate_until_revoked(client):
+        with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+            while True:
+                client = await rotate_key(pool, previous := client)
+                await previous.close()
+
+    async with start_api_pool(tmp_path, tls=False) as pool, asyncio.TaskGroup() as tasks:
+        names = [f"site-{index}" for index in range(8)]
+        for client in await pool.enroll_members(*names):
+            tasks.create_task(rotate_until_revoked(client))
+        monkeypatch.setattr(PoolClient, "list_members", list_stale_members)
+        await asyncio.to_thread(invoke_command, "pool", "revoke", "-c", tmp_path / "pool" / "admin", *names)
+        assert [member.name for member in await list_members(pool.administrator) if member.is_revoked] == names

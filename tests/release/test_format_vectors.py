@@ -28,11 +28,13 @@ from coframe.protocol.status import MaintenanceStatus
 from coframe.replay.pool_history import PoolHistory
 from coframe.site import evidence
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
+from coframe.site.disclosure_policy import PinnedLimits
 from coframe.site.invitations import load_invitation, save_invitations
 from coframe.site.logs import LogOptions
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.state import History, HistoryEntry, SiteState, SiteStore, read_history, read_state
 from coframe.site.transport import Exchange
+from coframe.site.work_directory import WORK_DIRECTORY_NAME
 from coframe.storage.blobs.status import read_maintenance_status, write_maintenance_status
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.testbed import history
@@ -106,7 +108,7 @@ FILES = {
     "site.toml": StoredFile(
         read_block("site-state", "site.toml"),
         lambda directory: (directory / "site.toml").write_text(
-            format_initial_settings(Path("/srv/logs"), None, LogOptions(camera="front"), 500)
+            format_initial_settings(Path("/srv/logs"), None, LogOptions(camera="front"), PinnedLimits())
         ),
         lambda directory: (load_settings(directory).data, load_settings(directory).logs),
         (Path("/srv/logs"), LogOptions(camera="front")),
@@ -123,7 +125,7 @@ FILES = {
         read_state,
         SITE_STATE,
     ),
-    "history.json": StoredFile(
+    f"{WORK_DIRECTORY_NAME}/history.json": StoredFile(
         read_vector("site-state", "history.json"), append_site_history, read_history, History((HISTORY_ENTRY,))
     ),
     EVIDENCE_PATH: StoredFile(
@@ -150,8 +152,8 @@ def test_site_copies_of_the_pool_records(tmp_path: Path) -> None:
     with closing(SiteStore(tmp_path)) as store:
         store.append_revisions([KEY.sign_message(vectors.GENESIS)])
         store.save_roster(vectors.ROSTER)
-    assert (tmp_path / "revisions.jsonl").read_bytes() == b"\n" + read_vector("messages", "Revision")
-    assert (tmp_path / "roster.json").read_bytes() == read_vector("messages", "Roster")
+    assert (store.work_directory / "revisions.jsonl").read_bytes() == b"\n" + read_vector("messages", "Revision")
+    assert (store.work_directory / "roster.json").read_bytes() == read_vector("messages", "Roster")
 
 
 def test_invitation_file(tmp_path: Path) -> None:
@@ -251,13 +253,16 @@ def test_simulation_history(tmp_path: Path) -> None:
     exchange = Exchange(1, "GET", "/v1/rounds/1/outcome?wait_ms=0", None, 102.25, ended_at=102.5, status=204)
     recorder.create_observer(site)(exchange)
     path, vector = tmp_path / "history.jsonl", read_block("simulation", "history.jsonl")
-    assert recorder.drain_lines() == vector
+    written = recorder.drain_lines()
+    assert written.splitlines()[1:] == vector.splitlines()[1:]  # The workload in the first line has gained keys.
     assert recorder.drain_lines() == b""
 
     path.write_bytes(vector)
     events = list(history.read_history(path))
     assert {type(event) for event in events} == set(get_args(history.Event))
     assert events[0].workload == workload
+    path.write_bytes(written)
+    assert list(history.read_history(path)) == events
     path.write_bytes(raise_version(vector))
     with pytest.raises(IntegrityError, match=f"line 1 .*{UNKNOWN_VERSION}"):
         list(history.read_history(path))

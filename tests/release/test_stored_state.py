@@ -3,6 +3,7 @@
 import tarfile
 from dataclasses import replace as replace_fields
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -23,9 +24,12 @@ from coframe.replay.verification import replay_bundle, replay_pool
 from coframe.site.client import SiteClient
 from coframe.site.credentials import load_credentials
 from coframe.site.site_frame import align_to_site_frame
+from coframe.site.state import SiteStore, read_history
 from coframe.site.transport import PoolClient
+from coframe.site.work_directory import WorkDirectoryBuilder, get_work_directory
 from tests.release.vectors import read_vector
 from tests.release.write_fixture import create_contributor
+from tests.site.user_files import USER_FILE_NAMES, write_user_files
 
 # The last revision is not in the archive: it is what finishing the open round must give.
 REVISION_HASHES = {
@@ -67,6 +71,30 @@ async def test_node_and_site_finish_the_open_round(stored_state):
         await site.run_round()
         assert (await replay_pool(client)).revision_hashes == expected_hashes
         assert hash_message(site.get_head()) == expected_hashes[2]
+
+
+@pytest.mark.parametrize("user_file_names", [(), USER_FILE_NAMES])
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_only_the_files_of_the_release_move_to_the_work_directory(stored_state, user_file_names, is_interrupted):
+    directory = stored_state[0] / "site"
+    user_files = write_user_files(directory, user_file_names)
+    kept_paths = {*user_files, directory / "state.json", directory / "credentials.json"}
+    expected = {
+        path if path in kept_paths else get_work_directory(directory) / path.relative_to(directory): path.read_bytes()
+        for path in directory.rglob("*")
+        if path.is_file()
+    }
+    assert len(read_history(directory).entries) == (0 if user_files else 1)
+    if is_interrupted:
+        with (
+            patch.object(WorkDirectoryBuilder, "commit", side_effect=KeyboardInterrupt),
+            pytest.raises(KeyboardInterrupt),
+        ):
+            SiteStore(directory)
+    SiteStore(directory).close()
+    assert {
+        path: content for path in directory.rglob("*") if path.is_file() and (content := path.read_bytes())
+    } == expected
 
 
 def hash_tensors(data: bytes) -> bytes:

@@ -7,11 +7,11 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from coframe.protocol.api import JoinRequest, RoundStatus
+from coframe.protocol.api import JoinRequest, RosterEntry, RoundStatus
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member
+from coframe.protocol.members import KeyCertificate, KeyChange, Member
 from coframe.protocol.rounds import Commitment, Refusal
 from coframe.protocol.signatures import Signed
 from tests.site.mock_pool import MockPool, Slot, wait_until
@@ -44,6 +44,13 @@ class MockNode:
                 web.get("/ready", self._get_readiness),
                 web.post("/v1/join", self._join_pool),
                 web.get("/v1/member", self._get_member),
+                web.post("/v1/recover-key", self._get_member),
+                web.get("/v1/member/certificate", self._get_certificate),
+                web.get("/v1/restore", self._get_restore_status),
+                web.get("/v1/readers", self._list_readers),
+                web.get("/v1/capacity", self._get_capacity),
+                web.get("/v1/rounds/{round}/roster-entry", self._get_roster_entry),
+                web.get("/v1/rounds/{round}/proof", self._get_proof),
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/revisions", self._list_revisions),
@@ -117,6 +124,27 @@ class MockNode:
     async def _get_member(self, request: web.Request) -> web.Response:
         (name,) = self.pool.roster.public_keys
         return build_reply(Member(name, public_key=request.headers["Authorization"].split()[1]))
+
+    async def _get_certificate(self, request: web.Request) -> web.Response:
+        (name,) = self.pool.roster.public_keys
+        certificate = KeyCertificate(name, request.headers["Authorization"].split()[1], KeyChange())
+        return build_reply(self.pool.key.sign_message(certificate))
+
+    async def _get_restore_status(self, _: web.Request) -> web.Response:
+        return build_reply(None)
+
+    async def _list_readers(self, _: web.Request) -> web.Response:
+        return build_reply([])
+
+    async def _get_capacity(self, _: web.Request) -> web.Response:
+        return build_reply(self.pool.has_capacity)
+
+    async def _get_roster_entry(self, _: web.Request) -> web.Response:
+        public_keys = self.pool.roster.public_keys
+        return build_reply(RosterEntry(next(iter(public_keys.values()), None), 0, len(public_keys)))
+
+    async def _get_proof(self, request: web.Request) -> web.Response:
+        return build_reply(self.pool.proofs[int(request.match_info["round"])])
 
     async def _wait_for_change(self, request: web.Request, condition: Callable[[], bool]) -> None:
         with contextlib.suppress(TimeoutError):

@@ -20,6 +20,7 @@ from coframe.protocol.encoding import derive_bytes, encode_message, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.report_proofs import ReportIndex, ReportProof, build_round_result
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Commitment,
@@ -31,9 +32,10 @@ from coframe.protocol.rounds import (
     RoundResult,
     Submission,
     Verdict,
+    build_revision,
     derive_trace_context,
-    hash_accepted_commitments,
     hash_round_secret,
+    select_accepted,
 )
 from coframe.protocol.signatures import Signed, SigningKey
 
@@ -58,6 +60,8 @@ class MockPool:
         self.records: list[RoundRecord] = []
         self.results: dict[int, tuple[RoundResult, Revision | None]] = {}
         self.slots: dict[int, Slot] = {}
+        self.proofs: dict[int, ReportProof] = {}
+        self.has_capacity = True
         self.seed_salt = b""
         # Everything that the site ever sent, including what the pool refused.
         self.received_commitments: dict[int, set[str]] = defaultdict(set)
@@ -89,9 +93,10 @@ class MockPool:
             best_weights=base.weights,
             config=self.add_blob(encode_message(self.config)),
             roster=self.add_blob(encode_message(self.roster)),
-            quorum=1,
+            quorum=self.config.rounds.quorum,
             deadline_ms=deadline_ms,
             secret_hash=hash_round_secret(ROUND_SECRET),
+            version=self.config.version,
         )
         self.records.append(record)
         return record
@@ -107,11 +112,9 @@ class MockPool:
         if is_published:
             revision, skip = self._create_revision(record, submissions), None
             self.revisions.append(revision)
-        report = RoundReport(record, ROUND_SECRET, submissions, revision, skip, None, 0, {})
-        head = self.revisions[-1]
-        result = RoundResult(
-            record.round_number, self.add_blob(encode_message(report)), head.number, hash_message(head), skip
-        )
+        report = RoundReport(record, ROUND_SECRET, submissions, revision, skip, None, 0, {}, record.version)
+        result = build_round_result(report, self.add_blob(encode_message(report)), self.revisions[-1])
+        self.proofs[record.round_number] = ReportIndex(report).build_proof(next(iter(self.roster.public_keys), ""))
         self.results[record.round_number] = (result, revision)
 
     def publish_revisions(self, count: int) -> None:
@@ -123,16 +126,9 @@ class MockPool:
         base = self.get_weights(record.base_revision)
         sums = self._generator.integers(-1000, 1000, len(base), np.int32)
         update = bytes(encode_update(sums, base, OuterStep(1 << 24, 0, 8)))
-        accepted = [entry.commitment.message for entry in submissions if entry.verdict.refusal is None]
-        return Revision(
-            record.parent_revision + 1,
-            record.parent_hash,
-            record.round_number,
-            record.config,
-            hash_accepted_commitments(accepted),
-            record.base_revision,
-            self.add_blob(apply_update(base, update).tobytes(), BlobKind.REVISION),
-            self.add_blob(update, BlobKind.REVISION),
+        weights_blob = self.add_blob(apply_update(base, update).tobytes(), BlobKind.REVISION)
+        return build_revision(
+            record, select_accepted(submissions), self.add_blob(update, BlobKind.REVISION), weights_blob
         )
 
     def get_seed(self, round_number: int, exchange_index: int) -> bytes:

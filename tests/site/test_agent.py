@@ -1,6 +1,7 @@
 """The daemon's local gate warnings, fixed frame, export and handling of local errors."""
 
 import asyncio
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -11,17 +12,21 @@ from coframe.alignment.frames import fold_rotation, generate_frame
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.config_files import ConfigError
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.gate_config import GateConfig, IncreaseGate, Measurements
+from coframe.protocol.rounds import Refusal, Verdict
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
 from coframe.site.evidence import ForkError
 from coframe.site.local_gates import find_near_limit
 from coframe.site.logs import LogError, LogOptions
 from coframe.site.settings import load_settings
-from coframe.site.state import read_history
+from coframe.site.state import HistoryEntry, SiteStore, read_history
 from coframe.site.status import read_status
+from coframe.site.work_directory import get_work_directory
+from tests.administration.live_pool import invoke_command
 from tests.site.mock_pool import wait_until
+from tests.site.user_files import USER_FILE_NAMES, write_user_files
 
 
 def start_agent(directory, round_count=1, **settings):
@@ -102,7 +107,57 @@ async def test_full_disk_costs_one_round(pool, site_directory, monkeypatch):
     failed, accepted = read_status(site_directory, 10).rounds
     assert (failed.result, accepted.result) == ("local_error", "accepted")
     assert "No space left" in failed.message
-    assert not list(site_directory.glob("round-*"))
+    assert not list(get_work_directory(site_directory).glob("round-*"))
+
+
+async def test_disk_that_is_full_until_the_round_closes_is_named_as_the_cause(pool, site_directory, monkeypatch):
+    def fail_to_allocate(*_):
+        monkeypatch.undo()
+        pool.end_round()
+        raise OSError(28, "No space left on device")
+
+    monkeypatch.setattr("os.posix_fallocate", fail_to_allocate)
+    pool.open_round()
+    await asyncio.wait_for(start_agent(site_directory), 60)
+    (missed,) = read_status(site_directory, 10).rounds
+    assert "No space left" in missed.message
+    assert missed.advice.startswith("Free space")
+
+
+async def test_full_pool_appears_in_the_status_until_it_has_space(pool, site_directory, monkeypatch):
+    monkeypatch.setattr("coframe.site.agent.POLL_INTERVAL_S", 0.01)
+    pool.has_capacity = False
+    agent = start_agent(site_directory)
+    await wait_until(
+        lambda: "out of disk space. Ask the administrator" in "".join(read_status(site_directory, 1).notices)
+    )
+    pool.has_capacity = True
+    await wait_until(lambda: not read_status(site_directory, 1).notices)
+    agent.cancel()
+    await asyncio.wait([agent])
+
+
+def test_damped_delta_and_skipped_round_appear_in_the_status_with_remedies(site_directory):
+    damped, full = (Verdict(None, Measurements(0, 0, 0, 0, weight=weight)) for weight in (1, 256))
+    with closing(SiteStore(site_directory)) as store:
+        store.append_history(HistoryEntry(1, 0, 1, None, None, damped))
+        store.append_history(HistoryEntry(2, 0, None, Refusal(Reason.BELOW_QUORUM, "9 of 10"), None, full))
+        store.append_history(HistoryEntry(3, 0, 2, None, None, full))
+    output = invoke_command("site", "status", "-d", site_directory)
+    for expected in ("accepted, damped", "damped to weight 0.004", "coframe data inspect"):
+        assert output.count(expected) == 1
+    for expected in ("accepted, round skipped", "skipped: 9 of 10", "who is missing"):
+        assert output.count(expected) == 1
+
+
+async def test_operator_files_in_the_site_directory_are_unchanged(pool, site_directory):
+    expected = write_user_files(site_directory, [*USER_FILE_NAMES, "evidence/photos.json"])
+    for _ in range(2):
+        await run_audited_round(pool, site_directory)
+    assert [entry.result for entry in read_status(site_directory, 10).rounds] == ["accepted", "accepted"]
+    with pytest.raises(CoframeError, match="is not an earlier output"):
+        await start_agent(site_directory, export_path=site_directory / "weights.bin")
+    assert {path: path.read_bytes() for path in expected} == expected
 
 
 async def test_fork_ends_the_daemon_and_appears_in_the_status(pool, site_directory):

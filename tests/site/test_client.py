@@ -8,14 +8,20 @@ from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
 from coframe.model.data import EpisodeSource
+from coframe.protocol.api import RosterEntry
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Roster
+from coframe.protocol.report_proofs import verify_report_proof
 from coframe.protocol.signatures import verify_message
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.contributor import Contributor
+from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError, Violation, load_evidence
+from coframe.site.follower import ROSTER_COPY_COUNT, is_roster_replica
 from coframe.site.state import DirectoryLockedError, read_history, read_state
+from coframe.site.work_directory import get_work_directory
+from tests.site.conftest import SITE_NAME
 from tests.site.mock_pool import wait_until
 
 
@@ -68,7 +74,7 @@ async def test_rounds_send_a_valid_transcript_and_download_only_updates(pool, no
     ]
     assert read_history(tmp_path).entries == tuple(entries)
     assert count_model_downloads(pool, nodes) == 1
-    assert not list(tmp_path.glob("round-*"))
+    assert not list(get_work_directory(tmp_path).glob("round-*"))
     pool.verify_audit(2)
 
 
@@ -98,7 +104,7 @@ async def test_restart_reuses_intact_weights_and_replaces_torn_weights(pool, nod
         async with create_site() as site:
             await run_audited_round(pool, site)
     assert count_model_downloads(pool, nodes) == 1
-    with (tmp_path / "weights.bin").open("r+b") as file:
+    with (get_work_directory(tmp_path) / "weights.bin").open("r+b") as file:
         file.write(b"torn")
     async with create_site() as site:
         await run_audited_round(pool, site)
@@ -124,7 +130,7 @@ async def test_missing_update_is_replaced_by_the_whole_model(pool, create_site, 
         del pool.blobs[pool.revisions[1].update.digest]
         await site.apply_outcome(await site.wait_for_outcome(1))
         assert np.array_equal(site.weights.get_weights(), pool.get_weights(1))
-    lines = (tmp_path / "revisions.jsonl").read_bytes().split()
+    lines = (get_work_directory(tmp_path) / "revisions.jsonl").read_bytes().split()
     assert lines == [encode_message(pool.key.sign_message(revision)) for revision in pool.revisions]
 
 
@@ -182,17 +188,69 @@ async def test_site_does_not_train_on_a_parent_older_than_its_head(pool, create_
     assert read_state(tmp_path).head.message.number == 2
 
 
-async def test_dropped_delta_leaves_a_proof(pool, create_site, tmp_path):
+@pytest.fixture(params=[1, 2])
+def version(request, pool):
+    pool.config = replace(pool.config, version=request.param)
+    return request.param
+
+
+def count_report_downloads(pool, nodes):
+    return sum(node.count_downloads({result.report.digest for result, _ in pool.results.values()}) for node in nodes)
+
+
+async def test_dropped_delta_leaves_a_proof(pool, nodes, version, create_site, tmp_path):
     async with create_site() as site:
         entry = await run_audited_round(pool, site, omit_submission=True, is_published=False)
     (evidence,) = load_evidence(tmp_path).values()
     assert entry.error_code == evidence.violation == Violation.DROPPED_DELTA
     assert verify_message(evidence.receipt, pool.key.public_key).round_number == 1
     assert verify_message(evidence.result, pool.key.public_key).round_number == 1
-    assert evidence.report.submissions == ()
+    if version == 1:
+        assert evidence.report.submissions == ()
+    else:
+        assert verify_report_proof(evidence.proof, evidence.result.message, SITE_NAME) is None
+        assert count_report_downloads(pool, nodes) == 0
 
 
-async def test_revision_below_quorum_leaves_a_proof(pool, create_site):
+@pytest.mark.parametrize(("changes", "download_count"), [({}, 0), ({"entries": ()}, 1), ({"acceptance": None}, 1)])
+async def test_report_is_downloaded_only_after_an_invalid_proof(pool, nodes, create_site, changes, download_count):
+    pool.config = replace(pool.config, version=2)
+    async with create_site() as site:
+        pool.open_round()
+        running = asyncio.create_task(site.run_round())
+        await wait_until(lambda: pool.is_audited(1) or running.done())
+        pool.end_round()
+        pool.proofs[1] = replace(pool.proofs[1], **changes)
+        entry = await running
+    assert (entry.verdict.refusal, entry.error_code) == (None, None)
+    assert count_report_downloads(pool, nodes) == download_count
+
+
+@pytest.mark.parametrize(
+    ("config_changes", "policy", "expected"),
+    [
+        ({}, DisclosurePolicy(min_quorum=2), "the round's quorum is 1, min_quorum is 2"),
+        ({"version": 2, "delta_access": "open"}, DisclosurePolicy(), "allow_open_deltas is false"),
+    ],
+)
+async def test_low_quorum_and_open_deltas_need_consent(pool, create_site, config_changes, policy, expected):
+    pool.config = replace(pool.config, **config_changes)
+    async with create_site(disclosure_limits=policy) as site:
+        entry = await run_declined_round(pool, site)
+    assert (entry.error_code, pool.slots) == ("disclosure_limit", {})
+    assert expected in entry.error_message
+    async with create_site(disclosure_limits=DisclosurePolicy(allow_open_deltas=True)) as site:
+        await site.wait_for_round()
+        assert (await run_audited_round(pool, site)).verdict.refusal is None
+
+
+@pytest.mark.parametrize("roster_size", [1, 31, 32, 33, 400, 4000])
+def test_number_of_roster_copies_is_bounded(roster_size):
+    copy_count = sum(is_roster_replica(RosterEntry("0" * 64, index, roster_size)) for index in range(roster_size))
+    assert copy_count == min(roster_size, ROSTER_COPY_COUNT)
+
+
+async def test_revision_below_quorum_leaves_a_proof(pool, nodes, version, create_site):
     async with create_site() as site:
         pool.open_round()
         await site.submit(await site.prepare_submission(await site.wait_for_round()))
@@ -200,6 +258,7 @@ async def test_revision_below_quorum_leaves_a_proof(pool, create_site):
         entry = await site.finish_round(await site.wait_for_outcome(1))
     assert entry.error_code == Violation.INVALID_REPORT
     assert "0 accepted deltas, below the quorum of 1" in entry.error_message
+    assert count_report_downloads(pool, nodes) == (version == 1)
 
 
 @pytest.mark.parametrize("answered_count", [1, 2, 3])
@@ -291,7 +350,7 @@ async def test_corrupt_pending_payload_is_abandoned_without_a_second_commitment(
     pool.open_round()
     async with create_site() as site:
         await site.prepare_submission(await site.wait_for_round())
-    (tmp_path / "round-1" / "payload.bin").write_bytes(b"corrupt")
+    (get_work_directory(tmp_path) / "round-1" / "payload.bin").write_bytes(b"corrupt")
     pool.end_round()
     async with create_site() as site:
         assert (await site.run_round()).error_code == "local_error"

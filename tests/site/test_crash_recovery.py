@@ -10,6 +10,7 @@ from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_bytes
 from coframe.site.evidence import load_evidence
 from coframe.site.state import read_history, read_state
+from coframe.site.work_directory import get_work_directory
 from tests.site.mock_pool import wait_until
 from tests.site.site_process import start_site
 
@@ -72,9 +73,12 @@ class CrashHarness:
         assert self.head_numbers == sorted(self.head_numbers)
         entries = read_history(self.directory).entries
         assert [(entry.round_number, entry.verdict.refusal) for entry in entries] == [(n, None) for n in rounds]
-        assert hash_bytes((self.directory / "weights.bin").read_bytes()) == pool.revisions[-1].weights.digest
+        assert (
+            hash_bytes((get_work_directory(self.directory) / "weights.bin").read_bytes())
+            == pool.revisions[-1].weights.digest
+        )
         assert not load_evidence(self.directory)
-        assert len(list(self.directory.glob("round-*"))) <= 1
+        assert len(list(get_work_directory(self.directory).glob("round-*"))) <= 1
         for number in rounds:
             pool.verify_audit(number)
 
@@ -108,6 +112,6 @@ async def test_kill_in_every_request(harness, nodes):
         for node in nodes:
             node.on_point = kill_once
         if point == "download_revision":
-            (harness.directory / "weights.bin").unlink()
+            (get_work_directory(harness.directory) / "weights.bin").unlink()
         assert await harness.run_round(), point
     harness.check_promises()

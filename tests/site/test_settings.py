@@ -8,10 +8,12 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import PoolIdentity
+from coframe.site.disclosure_policy import PinnedLimits
 from coframe.site.logs import LogOptions
 from coframe.site.network_settings import NetworkSettings, build_client_options
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.state import MAX_HISTORY_LENGTH, History, HistoryEntry, SiteStore, read_history, read_state
+from coframe.site.work_directory import get_work_directory
 
 IDENTITY = PoolIdentity("0" * 64, ("https://node0.pool.example:7400",), None)
 
@@ -35,7 +37,9 @@ def test_invalid_setting_names_the_cause(tmp_path, text, expected):
 
 def test_initial_file_restores_its_values(tmp_path):
     data, options = Path('/logs/"dock" ü\\1'), LogOptions(camera="front", episodes=("28", "3*"))
-    (tmp_path / "site.toml").write_text(format_initial_settings(data, "http://proxy:3128", options, 500), "utf-8")
+    (tmp_path / "site.toml").write_text(
+        format_initial_settings(data, "http://proxy:3128", options, PinnedLimits()), "utf-8"
+    )
     settings = load_settings(tmp_path)
     assert (settings.data, settings.logs, settings.network.proxy) == (data, options, "http://proxy:3128")
     assert settings.disclosure.min_local_steps == 100
@@ -94,17 +98,17 @@ def test_unreadable_state_is_never_replaced_by_an_empty_one(tmp_path, content):
 
 def test_history_keeps_only_the_newest_rounds(tmp_path):
     entries = [HistoryEntry(number, 0, None, None, None, None) for number in range(1, MAX_HISTORY_LENGTH + 2)]
-    (tmp_path / "history.json").write_bytes(encode_message(History(tuple(entries[:-1]))))
     store = SiteStore(tmp_path)
+    (store.work_directory / "history.json").write_bytes(encode_message(History(tuple(entries[:-1]))))
     store.append_history(entries[-1])
     store.close()
     assert read_history(tmp_path).entries == tuple(entries[1:])
 
 
 def test_corrupt_history_is_set_aside(tmp_path):
-    (tmp_path / "history.json").write_text("corrupt")
     store, entry = SiteStore(tmp_path), HistoryEntry(1, 0, None, None, None, None)
+    (store.work_directory / "history.json").write_text("corrupt")
     store.append_history(entry)
     store.close()
     assert read_history(tmp_path).entries == (entry,)
-    assert (tmp_path / "history.json.corrupt").read_text() == "corrupt"
+    assert (get_work_directory(tmp_path) / "history.json.corrupt").read_text() == "corrupt"

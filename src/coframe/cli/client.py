@@ -8,10 +8,11 @@ from typing import TypeVar
 
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import Revision
 from coframe.site.credentials import load_credentials
+from coframe.site.key_recovery import recover_key
 from coframe.site.network_settings import NetworkSettings, build_client_options, load_network_settings
 from coframe.site.transport import ClientOptions, PoolClient
 
@@ -38,6 +39,11 @@ def run_with_client(
 
     async def run_operation(options: ClientOptions) -> T:
         async with PoolClient(credentials, options) as client:
+            try:
+                return await operation(client)
+            except RefusalError as error:
+                if error.reason != Reason.UNAUTHENTICATED or not await recover_key(client, directory):
+                    raise
             return await operation(client)
 
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)

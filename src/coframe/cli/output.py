@@ -1,6 +1,7 @@
 """A command's result as JSON, a table or CSV."""
 
 import csv
+import io
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import zip_longest
 from pathlib import Path
@@ -11,6 +12,8 @@ from rich import box
 from rich.cells import cell_len
 from rich.console import Console
 from rich.table import Table
+
+from coframe.storage.output_files import write_output_file
 
 REDIRECTED_WIDTH = 160
 MAX_RICH_ROW_COUNT = 200  # Rich takes about 0.5 ms for each row.
@@ -70,7 +73,9 @@ def write_csv(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object
     def escape_formula(cell: object) -> object:
         return f"'{cell}" if isinstance(cell, str) and cell.lstrip().startswith(FORMULA_PREFIXES) else cell
 
-    with path.open("w", encoding="utf-8-sig", newline="") as file:
-        writer = csv.writer(file, quoting=csv.QUOTE_NONNUMERIC)
-        writer.writerow(columns)
-        writer.writerows(map(escape_formula, row) for row in rows)
+    text = io.StringIO()
+    writer = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
+    writer.writerow(columns)
+    header = text.getvalue().encode("utf-8-sig")
+    writer.writerows(map(escape_formula, row) for row in rows)
+    write_output_file(path, text.getvalue().encode("utf-8-sig"), header)

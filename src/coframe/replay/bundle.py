@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import os
+import re
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -16,11 +17,14 @@ from coframe.protocol.rounds import RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost, list_genesis_blobs
 from coframe.site.transport import PoolClient
-from coframe.storage.files import write_file_atomically
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 MANIFEST_NAME = "manifest.json"
 BLOB_DIRECTORY_NAME = "blobs"
 DOWNLOAD_CONCURRENCY = 8
+MAX_MANIFEST_SIZE = 512 << 20  # About 350,000 rounds: 10 years of the default schedule.
+# A round's directory, and in it a blob, a partial download or a temporary file of an atomic write.
+_BLOB_PATH_PATTERN = re.compile(r"\d{6,}(/\.?[0-9a-f]{64}((\.[0-9a-f]+)?\.(partial|tmp))?)?")
 
 T = TypeVar("T")
 
@@ -70,7 +74,7 @@ async def export_bundle(
     first_round: int = 1,
     last_round: int | None = None,
 ) -> PoolHistory:
-    """Write a bundle to ``directory``, or resume an interrupted export. The manifest is written last.
+    """Write an owner-only bundle to ``directory``, or resume an interrupted export. The manifest is written last.
 
     A blob with an intact copy under ``link_directories`` is hard-linked instead of downloaded.
     """
@@ -106,17 +110,26 @@ async def export_bundle(
             path.unlink()
     key = client.credentials.key
     manifest = key.sign_message(BundleManifest(history, key.public_key))
-    write_file_atomically(directory / MANIFEST_NAME, encode_message(manifest), 0o644)
+    write_file_atomically(directory / MANIFEST_NAME, encode_message(manifest), PRIVATE_FILE_MODE)
     return history
 
 
 def has_unrelated_files(directory: Path) -> bool:
     """Return whether ``directory`` holds more than the blobs of an interrupted export or backup."""
-    return any(path.name != BLOB_DIRECTORY_NAME for path in directory.glob("[!.]*"))
+    blob_directory = directory / BLOB_DIRECTORY_NAME
+    return any(path != blob_directory for path in directory.glob("[!.]*")) or not all(
+        _BLOB_PATH_PATTERN.fullmatch(path.relative_to(blob_directory).as_posix()) for path in blob_directory.rglob("*")
+    )
+
+
+def check_manifest_size(path: Path) -> None:
+    if (size := path.stat().st_size) > MAX_MANIFEST_SIZE:
+        raise IntegrityError(f"{path} has {size:,} bytes; the limit for a manifest is {MAX_MANIFEST_SIZE:,}")
 
 
 def _read_manifest(path: Path) -> BundleManifest:
     try:
+        check_manifest_size(path)
         data = path.read_bytes()
         signed = decode_message(data, Signed[BundleManifest])
         manifest = verify_message(signed, signed.message.exporter)
@@ -154,7 +167,8 @@ def _index_files_by_digest(directories: Sequence[Path]) -> dict[str, list[Path]]
 
 def _reuse_local_copy(blob: BlobRef, path: Path, link_sources: Sequence[Path]) -> bool:
     """Return whether ``path`` holds the blob, from an earlier export or as a new hard link."""
-    path.parent.mkdir(parents=True, exist_ok=True)
+    if not path.parent.exists():
+        create_directory(path.parent, PRIVATE_DIRECTORY_MODE)
     for source in (path, *link_sources):
         try:
             if source != path:

@@ -1,10 +1,18 @@
 """What each outcome of a round means for a site's operator."""
 
-from coframe.protocol.errors import Reason
+import errno
+from typing import NamedTuple
+
+from coframe.audit.disclosure import DisclosureError
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.gate_config import FULL_WEIGHT, Measurements
 from coframe.site.evidence import Violation
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry
 
 ACCEPTED_CODE = "accepted"
+DAMPED_WEIGHT_LIMIT = FULL_WEIGHT // 2
+DISK_FULL_ADVICE = "Free space on the disk of the site's directory; the site continues by itself."
+_DISK_FULL_PREFIXES = (f"[Errno {errno.ENOSPC}]", f"[Errno {errno.EDQUOT}]")
 _CHECK_INSTALLATION = "Run the same Coframe version as the pool, and test this machine's memory and disk."
 _CHECK_LOGS = (
     "Check the camera and action keys with `coframe data inspect`, and that the actions have the pool's order, "
@@ -12,7 +20,6 @@ _CHECK_LOGS = (
 )
 _SEND_EVIDENCE = "Send the file with the proof to the pool's administrator and its other members."
 _ADVICE = {
-    ACCEPTED_CODE: "",
     Reason.LATE: "If this recurs while the site is running, raise thread_count or upload_mbit_s in site.toml.",
     Reason.NOT_ON_ROSTER: (
         "A new site or key takes part from the next round. If this recurs, the site is suspended: ask the "
@@ -31,6 +38,17 @@ _ADVICE = {
     Reason.UPLOAD_LIMIT: "The upload restarted too often. Check the network path and the proxy's limits.",
     Reason.CONFLICTING_COMMITMENT: "Another process has this site's key. Stop it, or run `coframe site rotate-key`.",
     DISCLOSURE_LIMIT_CODE: "Review `coframe site disclosure` before you raise any limit in site.toml.",
+    Reason.ROUND_TIMEOUT: "The pool delayed the audit until the round's time ran out. No action is needed.",
+    Reason.ROUND_ABORTED: "The administrator aborted the round. No action is needed.",
+    Reason.EVALUATION_FAILED: "The nodes failed to evaluate the delta. Ask the administrator to read their logs.",
+    Reason.STORAGE_FULL: (
+        "The pool's nodes are out of disk space. Ask the administrator to add space, or to configure retention or an "
+        "archive."
+    ),
+    Reason.BELOW_QUORUM: "Too few other sites took part. If this recurs, ask the administrator who is missing.",
+    Reason.REGRESSION: (
+        "The combined update made the model worse. If this recurs, ask the administrator to run `coframe pool explain`."
+    ),
     LOCAL_ERROR_CODE: "Fix the cause on this machine; the site tries again in the next round.",
     Violation.DROPPED_DELTA: _SEND_EVIDENCE,
     Violation.INVALID_REPORT: _SEND_EVIDENCE,
@@ -38,15 +56,41 @@ _ADVICE = {
 _DEFAULT_ADVICE = "The site tries again in the next round. If this recurs, tell the administrator."
 
 
-def summarize_entry(entry: HistoryEntry) -> tuple[str, str]:
-    """Return a stable code and a message for the site's result in a round."""
+class EntrySummary(NamedTuple):
+    code: str  # Stable.
+    message: str
+    advice: str
+
+
+def classify_failure(failure: Exception) -> tuple[str, str]:
+    """Return the ``error_code`` and ``error_message`` of a history entry."""
+    if isinstance(failure, RefusalError):
+        return str(failure.reason), failure.message
+    return DISCLOSURE_LIMIT_CODE if isinstance(failure, DisclosureError) else LOCAL_ERROR_CODE, str(failure)
+
+
+def summarize_entry(entry: HistoryEntry) -> EntrySummary:
     if entry.error_code is not None and (entry.verdict is None or entry.error_code != Reason.LATE):
-        return entry.error_code, entry.error_message or ""
+        message = entry.error_message or ""
+        advice = DISK_FULL_ADVICE if message.startswith(_DISK_FULL_PREFIXES) else get_advice(entry.error_code)
+        return EntrySummary(entry.error_code, message, advice)
     if entry.verdict is None:
-        return Reason.LATE, "the round ended before a delta was saved"
-    if entry.verdict.refusal is not None:
-        return entry.verdict.refusal.reason, entry.verdict.refusal.message
-    return ACCEPTED_CODE, "" if entry.skip is None else f"the round was skipped: {entry.skip.message}"
+        return EntrySummary(Reason.LATE, "the round ended before a delta was saved", get_advice(Reason.LATE))
+    if (refusal := entry.verdict.refusal) is not None:
+        return EntrySummary(refusal.reason, refusal.message, get_advice(refusal.reason))
+    advice_by_message = {}
+    if entry.skip is not None:
+        advice_by_message[f"the round was skipped: {entry.skip.message}"] = get_advice(entry.skip.reason)
+    if (measurements := entry.verdict.measurements) is not None and is_damped(measurements):
+        message = f"the delta was damped to weight {measurements.weight / FULL_WEIGHT:.3f}"
+        if measurements.reputation and measurements.reputation < FULL_WEIGHT:
+            message += f", including a factor of {measurements.reputation / FULL_WEIGHT:.3f} for its earlier deltas"
+        advice_by_message[message] = _CHECK_LOGS
+    return EntrySummary(ACCEPTED_CODE, "; ".join(advice_by_message), " ".join(advice_by_message.values()))
+
+
+def is_damped(measurements: Measurements) -> bool:
+    return 0 < measurements.weight < DAMPED_WEIGHT_LIMIT
 
 
 def get_advice(code: str) -> str:

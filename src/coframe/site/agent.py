@@ -5,6 +5,7 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import structlog
 
 from coframe.alignment.frames import fold_rotation
@@ -15,24 +16,28 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Role
+from coframe.protocol.rounds import Refusal
 from coframe.site.advice import ACCEPTED_CODE, get_advice, summarize_entry
+from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contribution, Contributor, TrainingJob
 from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.evidence import ForkError
+from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.local_gates import predict_refusal
 from coframe.site.logs import Logs, LogSource, open_logs
 from coframe.site.network_settings import SETTINGS_FILE_NAME, build_client_options
 from coframe.site.options import SiteOptions
-from coframe.site.restore_reporter import run_restore_reporter
-from coframe.site.settings import SiteSettings
+from coframe.site.restore_reporter import report_head
+from coframe.site.settings import SiteSettings, pin_disclosure_policy
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.state import HistoryEntry
-from coframe.site.transport import ClientOptions
-from coframe.storage.files import write_file_atomically
+from coframe.site.transport import ClientOptions, Exchange, PoolClient
+from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_file, write_output_file
 
 MIN_ERROR_DELAY_S = 1.0
 MAX_ERROR_DELAY_S = 60.0
+POLL_INTERVAL_S = 15.0
 
 logger = structlog.get_logger()
 
@@ -109,6 +114,18 @@ class LogContributor(Contributor):
         return replace(contribution, warning=warning)
 
 
+async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
+    """Watch for the two conditions in which no round opens: a restore and full disks. Runs until it is cancelled."""
+    async with PoolClient(credentials, options) as pool:
+        while True:
+            try:
+                if not await report_head(pool, directory):
+                    await record_pool_capacity(pool, directory)
+            except (CoframeError, OSError) as error:
+                logger.debug("the pool's condition is unknown", cause=str(error))
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
 class SiteAgent:
     """Killing the process at any instant is a valid way to stop it. ``round_count`` of None never returns."""
 
@@ -121,20 +138,22 @@ class SiteAgent:
 
     async def run(self) -> None:
         load_credentials(self._directory)  # Fails before the logs are indexed, which can take long.
+        if self._settings.export_path is not None:
+            check_output_file(self._settings.export_path, MODEL_EXPORT_SIGNATURE)
         contributor = await asyncio.to_thread(LogContributor, self._directory, self._settings)
         try:
             while True:
                 credentials = load_credentials(self._directory)
                 options = build_client_options(self._settings.network, credentials.identity, retry_timeout_s=None)
-                reporter = asyncio.create_task(run_restore_reporter(credentials, self._directory, options))
+                poller = asyncio.create_task(poll_pool(credentials, self._directory, options))
                 try:
                     return await self._run_rounds(credentials, options, contributor)
                 except RefusalError as error:
                     # The key may have been rotated, or the member may be reinstated or restored later.
                     await self._wait_after_error(error)
                 finally:
-                    reporter.cancel()
-                    await asyncio.wait([reporter])
+                    poller.cancel()
+                    await asyncio.wait([poller])
         finally:
             contributor.logs.close()
 
@@ -147,17 +166,26 @@ class SiteAgent:
         self, credentials: Credentials, client_options: ClientOptions, contributor: LogContributor
     ) -> None:
         settings = self._settings
+
+        def record_full_pool(exchange: Exchange) -> None:
+            if isinstance(exchange.reply, Refusal) and exchange.reply.reason == Reason.STORAGE_FULL:
+                site.delay_cause = RefusalError(exchange.reply.reason, exchange.reply.message)
+
         options = SiteOptions(
-            client_options,
-            disclosure_limits=settings.disclosure,
+            replace(client_options, observer=record_full_pool),
             max_submissions_per_day=settings.max_submissions_per_day,
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
         async with SiteClient(self._directory, credentials, contributor, options) as site:
             logger.info("connecting", name=credentials.name, nodes=" ".join(credentials.identity.node_urls))
+            await recover_key(site.pool, self._directory)
             if (role := (await site.pool.get_member()).role) != Role.SITE:
                 raise CoframeError(f"{credentials.name!r} has the role {role}, but only a site can submit deltas")
             config, _ = await options.cache.get_current_config(site.pool)
+            await save_certificate(site.pool, self._directory)
+            policy = pin_disclosure_policy(self._directory, settings.disclosure, config)
+            self._settings = msgspec.structs.replace(settings, disclosure=policy)
+            site.options = replace(options, disclosure_limits=policy)
             # Logs that do not fit the pool's model are a configuration error, which ends the process.
             contributor.logs.select_stem((await options.cache.get_assets(site.pool, config.assets)).stem)
             while self._remaining_round_count != 0:
@@ -169,12 +197,13 @@ class SiteAgent:
                 except (CoframeError, OSError) as error:
                     if isinstance(error, ForkError) or getattr(error, "reason", None) == Reason.UNAUTHENTICATED:
                         raise
+                    site.delay_cause = error
                     await self._wait_after_error(error)
 
     def _record_entry(self, entry: HistoryEntry) -> None:
-        code, message = summarize_entry(entry)
-        details = {key: value for key, value in {"cause": message, "advice": get_advice(code)}.items() if value}
-        log = logger.info if code == ACCEPTED_CODE else logger.warning
+        code, message, advice = summarize_entry(entry)
+        details = {key: value for key, value in {"cause": message, "advice": advice}.items() if value}
+        log = logger.info if code == ACCEPTED_CODE and not advice else logger.warning
         log("round ended", round=entry.round_number, result=str(code), revision=entry.revision, **details)
         is_nonparticipant = entry.receipt is None and code in (Reason.LATE, Reason.NOT_ON_ROSTER)
         if self._remaining_round_count is not None and not is_nonparticipant:
@@ -198,8 +227,7 @@ class SiteAgent:
             if self._settings.fixed_frame:
                 alignment = align_to_site_frame(self._directory, config.model, assets, weights)
                 weights, metadata["frame"] = fold_rotation(config.model, weights, alignment.rotation), "site"
-            path.parent.mkdir(parents=True, exist_ok=True)
-            write_file_atomically(path, export_model(config.model, assets.stem, weights, metadata))
+            write_output_file(path, export_model(config.model, assets.stem, weights, metadata), MODEL_EXPORT_SIGNATURE)
 
         await asyncio.to_thread(write_export)
         self._exported_revision = head.number

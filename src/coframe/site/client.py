@@ -11,20 +11,22 @@ from msgspec.structs import replace
 
 from coframe.aggregation.payload import get_payload_size
 from coframe.audit.commitment import get_trace_size
-from coframe.audit.disclosure import DisclosureError, check_disclosure_limits
+from coframe.audit.disclosure import DisclosureError
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.encoding import Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
-from coframe.protocol.rounds import Commitment, Receipt, Refusal, RoundReport, Verdict, derive_trace_context
+from coframe.protocol.rounds import Commitment, Receipt, Refusal, derive_trace_context
 from coframe.protocol.signatures import Signed
+from coframe.site.advice import classify_failure
 from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
 from coframe.site.credentials import Credentials
-from coframe.site.evidence import Evidence, Violation, save_evidence
+from coframe.site.disclosure_policy import check_round_disclosure
+from coframe.site.evidence import save_evidence
 from coframe.site.follower import PoolFollower, Round
 from coframe.site.options import SiteOptions
 from coframe.site.payload_file import load_payload, write_payload
-from coframe.site.reports import find_report_defect, find_submission
-from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, PendingSubmission
+from coframe.site.reports import check_outcome
+from coframe.site.state import HistoryEntry, PendingSubmission
 from coframe.site.transport import UploadHook
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
@@ -61,6 +63,7 @@ class SiteClient(PoolFollower):
     ) -> None:
         super().__init__(directory, credentials, options)
         self.contributor = contributor
+        self.delay_cause: Exception | None = None  # Recorded in place of ``late``, if the site misses the round.
 
     async def run_round(self, current: Round | None = None) -> HistoryEntry:
         """Take part in ``current``. With None, finish the pending round, or else take part in the next one."""
@@ -153,7 +156,7 @@ class SiteClient(PoolFollower):
             raise DisclosureError(
                 f"the site has committed in round {state.last_committed_round}, so it cannot in round {round_number}"
             )
-        check_disclosure_limits(config.model, config.recipe, config.audit, self.options.disclosure_limits)
+        check_round_disclosure(config, current.record.quorum, self.options.disclosure_limits)
         limit = self.options.max_submissions_per_day
         if limit is None:
             return []
@@ -208,16 +211,18 @@ class SiteClient(PoolFollower):
         receipt = None if pending is None else pending.receipt
         if receipt is None and outcome.submission is not None:
             receipt = outcome.submission.receipt
-        verdict, evidence = (None, None) if receipt is None else await self._check_report(outcome, receipt)
+        record = None if pending is None else pending.record
+        verdict, evidence = (
+            (None, None) if receipt is None else await check_outcome(self.pool, outcome, receipt, record)
+        )
+        if receipt is None and isinstance(failure, RefusalError) and failure.reason == Reason.LATE:
+            failure = self.delay_cause or failure
         error_code = error_message = None
         if evidence is not None:
             path = save_evidence(self.store.directory, evidence)
             error_code, error_message = str(evidence.violation), f"{evidence.description}; the proof is in {path}"
-        elif isinstance(failure, RefusalError):
-            error_code, error_message = str(failure.reason), failure.message
         elif failure is not None:
-            error_code = DISCLOSURE_LIMIT_CODE if isinstance(failure, DisclosureError) else LOCAL_ERROR_CODE
-            error_message = str(failure)
+            error_code, error_message = classify_failure(failure)
         entry = HistoryEntry(
             round_number,
             get_unix_time_ms(),
@@ -230,25 +235,8 @@ class SiteClient(PoolFollower):
             error_message,
         )
         await asyncio.to_thread(self.store.append_history, entry)
+        self.delay_cause = None
         if pending is not None:
             await self.store.update_state(pending=None)
         await asyncio.to_thread(self.store.remove_round_directories)
         return entry
-
-    async def _check_report(
-        self, outcome: RoundOutcome, receipt: Signed[Receipt]
-    ) -> tuple[Verdict | None, Evidence | None]:
-        """Return the verdict from the signed report; the one in ``outcome`` is not signed."""
-        skip = outcome.result.message.skip
-        if skip is not None and skip.reason == Reason.ROUND_LOST:
-            return Verdict(skip), None
-        report = await self.pool.download_message(outcome.result.message.report, RoundReport)
-        entry = find_submission(report, receipt.message)
-        violation, defect = Violation.INVALID_REPORT, find_report_defect(report, outcome.result.message)
-        if entry is None:
-            violation = Violation.DROPPED_DELTA
-            defect = f"the report of round {receipt.message.round_number} omits a delta that has a receipt"
-        evidence = None
-        if defect is not None:
-            evidence = Evidence(violation, defect, receipt=receipt, result=outcome.result, report=report)
-        return None if entry is None else entry.verdict, evidence

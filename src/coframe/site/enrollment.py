@@ -8,6 +8,7 @@ from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.site.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_credentials
 from coframe.site.invitations import Invitation
+from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.files import fsync_directory
 
@@ -27,6 +28,7 @@ async def join_pool(directory: Path, invitation: Invitation, options: ClientOpti
     credentials = _prepare_next_credentials(directory, invitation.identity, invitation.name)
     async with PoolClient(credentials, options) as client:
         member = await client.join_pool(invitation.token)
+        await save_certificate(client, directory)
     _activate_next_credentials(directory)
     return member
 
@@ -38,6 +40,7 @@ async def rotate_key(directory: Path, options: ClientOptions | None = None) -> M
     rotation = KeyRotation(current.identity.public_key, current.name, following.key.public_key)
     try:
         async with PoolClient(current, options) as client:
+            await recover_key(client, directory)
             await client.request("POST", "/v1/member/key", Member, following.key.sign_message(rotation))
     except RefusalError as error:
         # The current key is refused if an earlier attempt has already replaced it.
@@ -45,6 +48,7 @@ async def rotate_key(directory: Path, options: ClientOptions | None = None) -> M
             raise
     async with PoolClient(following, options) as client:
         member = await client.get_member()
+        await save_certificate(client, directory)
     _activate_next_credentials(directory)
     return member
 

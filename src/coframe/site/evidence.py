@@ -4,8 +4,11 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from coframe.protocol.encoding import Message, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed
 from coframe.storage.files import create_directory, read_message_file, write_file_atomically
@@ -31,7 +34,8 @@ class Evidence(Message, frozen=True):
     receipt: Signed[Receipt] | None = None
     result: Signed[RoundResult] | None = None
     report: RoundReport | None = None
-    version: Literal[1] = 1
+    version: Literal[1, 2] = 1
+    proof: ReportProof | UnsetType = UNSET  # Version 2, in place of ``report``.
 
 
 class ForkError(IntegrityError):
@@ -49,5 +53,6 @@ def save_evidence(site_directory: Path, evidence: Evidence) -> Path:
 
 
 def load_evidence(site_directory: Path) -> dict[Path, Evidence]:
-    paths = sorted((site_directory / EVIDENCE_DIRECTORY_NAME).glob("*.json"))
+    directory, suffix = site_directory / EVIDENCE_DIRECTORY_NAME, "[0-9a-f]" * 16 + ".json"
+    paths = sorted(path for violation in Violation for path in directory.glob(f"{violation}-{suffix}"))
     return {path: read_message_file(path, Evidence) for path in paths}

@@ -8,7 +8,7 @@ from typing import Self
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.protocol.api import MAX_WAIT_MS, RoundOutcome
+from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
@@ -21,6 +21,8 @@ from coframe.site.options import SiteOptions
 from coframe.site.state import SiteStore
 from coframe.site.transport import PoolClient
 from coframe.site.weights import WeightsFile
+
+ROSTER_COPY_COUNT = 32  # This many sites keep the whole roster, for a pool that is restored from a backup.
 
 logger = structlog.get_logger()
 
@@ -40,6 +42,11 @@ class Round:
         return self.signed_record.message
 
 
+def is_roster_replica(entry: RosterEntry) -> bool:
+    """Select ``ROSTER_COPY_COUNT`` evenly spaced sites, or all sites of a smaller roster."""
+    return entry.public_key is not None and entry.index * ROSTER_COPY_COUNT % entry.roster_size < ROSTER_COPY_COUNT
+
+
 class PoolFollower:
     """Use as an async context manager. It holds the lock on ``directory`` until it is closed."""
 
@@ -48,9 +55,9 @@ class PoolFollower:
         self.store = SiteStore(directory)
         self.pool = PoolClient(credentials, options.client)
         self.chain = ChainFollower(self.pool, self.store)
-        self.weights = WeightsFile(directory)
+        self.weights = WeightsFile(self.store.work_directory)
         self._cache = options.cache
-        self._saved_roster_digest: str | None = None
+        self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
         self._last_round = self.store.state.last_committed_round
         if options.rank is not None:
             self.pool.connection.select_node(options.rank)
@@ -84,24 +91,23 @@ class PoolFollower:
         record = status.record.message
         await self.chain.follow_record(status.record)
         await self.chain.save_head(record=status.record)
-        roster = await self._load_roster(record.roster)
-        name, public_key = self.pool.credentials.name, self.pool.credentials.key.public_key
-        rank = self.options.rank
-        self.pool.connection.select_node(sum(other < name for other in roster) if rank is None else rank)
+        entry = await self._load_roster_entry(record)
+        self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
         assets = await self._cache.get_assets(self.pool, config.assets)
         is_open = status.phase == "open" and record.parent_revision == self.get_head().number
         if is_open:
             await self.synchronize_weights(record.base_weights)
         self._last_round = record.round_number
-        return Round(status.record, config, assets, is_open, roster.get(name) == public_key)
+        return Round(status.record, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
 
-    async def _load_roster(self, blob: BlobRef) -> dict[str, str]:
-        roster = await self._cache.get_roster(self.pool, blob)
-        if blob.digest != self._saved_roster_digest:
-            await asyncio.to_thread(self.store.save_roster, roster)
-            self._saved_roster_digest = blob.digest
-        return roster.public_keys
+    async def _load_roster_entry(self, record: RoundRecord) -> RosterEntry:
+        if record.roster not in self._roster_entries:
+            entry = await self.pool.get_roster_entry(record.round_number)
+            if is_roster_replica(entry):
+                await asyncio.to_thread(self.store.save_roster, await self._cache.get_roster(self.pool, record.roster))
+            self._roster_entries = {record.roster: entry}
+        return self._roster_entries[record.roster]
 
     def _is_new_record(self, signed: Signed[RoundRecord]) -> bool:
         known, number = self.store.state.record, signed.message.round_number
@@ -142,7 +148,7 @@ class PoolFollower:
         if self.weights.digest == weights.digest:
             return
         head = self.get_head()
-        if head.weights == weights and head.update is not None and self._has_revision(head.base_revision):
+        if head.weights == weights and head.update is not None and self._has_base_weights(head):
             try:
                 await self.weights.download_update(self.pool, head.update, weights)
                 return
@@ -153,8 +159,9 @@ class PoolFollower:
         self.check_disk_limit(weights.size)
         await self.weights.download_weights(self.pool, weights)
 
-    def _has_revision(self, number: int) -> bool:
-        known = [(revision.number, revision.weights) for revision in self.chain.recent_revisions]
+    def _has_base_weights(self, revision: Revision) -> bool:
+        known = {recent.number: recent.weights for recent in self.chain.recent_revisions}
         if (record := self.store.state.record) is not None:
-            known.append((record.message.base_revision, record.message.base_weights))
-        return any(other == number and weights.digest == self.weights.digest for other, weights in known)
+            known[record.message.base_revision] = record.message.base_weights  # Converted, after an upgrade.
+        base = known.get(revision.base_revision)
+        return base is not None and (base.digest, base.size) == (self.weights.digest, revision.weights.size)

@@ -11,21 +11,23 @@ import numpy as np
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.payload import get_payload_size
 from coframe.aggregation.validation import HORIZON, compute_held_out_ratios
-from coframe.audit.disclosure import DisclosureError, check_disclosure_limits, describe_disclosure
+from coframe.audit.disclosure import DisclosureError, describe_disclosure
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
+from coframe.protocol.api import DeltaReader
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment, derive_trace_context
 from coframe.site.agent import LogContributor, open_site_logs
 from coframe.site.contributor import TrainingJob
+from coframe.site.disclosure_policy import check_round_disclosure
 from coframe.site.logs import LogSource
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.pool_cache import PoolCache
-from coframe.site.settings import SiteSettings
+from coframe.site.settings import SiteSettings, pin_disclosure_policy
 from coframe.site.transport import PoolClient
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 EVALUATION_WINDOW_COUNT = 1024
 
@@ -51,6 +53,12 @@ class DisclosureReport:
     max_submissions_per_day: int
     min_local_steps: int
     exceeded_limit: str | None  # Why the site would decline a round with this configuration.
+    quorum: int
+    min_quorum: int
+    revision_disclosure: str  # What a revision at the quorum reveals to the other sites.
+    has_open_deltas: bool  # Whether every site may read the payloads and answers.
+    readers: list[DeltaReader]
+    node_urls: tuple[str, ...]  # The nodes read everything too.
 
 
 @dataclass(frozen=True)
@@ -61,7 +69,21 @@ class RevisionScore:
     five_step_ratio: float
 
 
-def build_disclosure_report(config: PoolConfig, settings: SiteSettings) -> DisclosureReport:
+def describe_revision_disclosure(quorum: int) -> str:
+    if quorum == 1:
+        return "A revision can hold this site's delta alone, so every site can read that delta from the update."
+    if quorum == 2:
+        return "A revision can hold only 2 deltas. The other site can subtract its own, and read this site's."
+    return (
+        f"A revision is a weighted mean of at least {quorum} deltas, and shows every site what their logs have in "
+        f"common. The other {quorum - 1} sites together can subtract their deltas, and read this site's. So can "
+        "fewer, if the rest have low weights."
+    )
+
+
+async def build_disclosure_report(pool: PoolClient, directory: Path, settings: SiteSettings) -> DisclosureReport:
+    config, _ = await PoolCache().get_current_config(pool)
+    policy, quorum = pin_disclosure_policy(directory, settings.disclosure, config), config.rounds.quorum
     audit_arguments = config.model, config.recipe, config.audit
     parameter_count = get_parameter_count(config.model)
     frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * PROBE_COUNT * LATENT_WIDTH
@@ -87,16 +109,26 @@ def build_disclosure_report(config: PoolConfig, settings: SiteSettings) -> Discl
         ),
     ]
     counts = [
-        DisclosedCount(name, maximum, getattr(settings.disclosure, name, None))
+        DisclosedCount(name, maximum, getattr(policy, name, None))
         for name, maximum in describe_disclosure(*audit_arguments).items()
     ]
     exceeded_limit = None
     try:
-        check_disclosure_limits(*audit_arguments, settings.disclosure)
+        check_round_disclosure(config, quorum, policy)
     except DisclosureError as error:
         exceeded_limit = str(error)
     return DisclosureReport(
-        items, counts, settings.max_submissions_per_day, settings.disclosure.min_local_steps, exceeded_limit
+        items,
+        counts,
+        settings.max_submissions_per_day,
+        policy.min_local_steps,
+        exceeded_limit,
+        quorum,
+        policy.min_quorum,
+        describe_revision_disclosure(quorum),
+        config.has_open_deltas,
+        await pool.list_readers(),
+        pool.credentials.identity.node_urls,
     )
 
 
@@ -104,6 +136,10 @@ async def write_sample_submission(
     pool: PoolClient, directory: Path, settings: SiteSettings, output_directory: Path
 ) -> list[Path]:
     """Train as in the newest round, answer random challenges, and write the bytes that would be sent."""
+    names = PAYLOAD_FILE_NAME, *(f"answer-{index}.bin" for index in range(EXCHANGE_COUNT))
+    payload_path, *answer_paths = paths = [output_directory / name for name in names]
+    if existing_path := next((path for path in paths if path.exists()), None):
+        raise CoframeError(f"{existing_path} exists; delete it or choose another --output-directory")
     cache = PoolCache()
     config, record = await cache.get_current_config(pool)
     if record is None:
@@ -112,16 +148,14 @@ async def write_sample_submission(
     weights = np.frombuffer(await pool.download_blob(record.base_weights), np.int32)
     context = derive_trace_context(record, pool.credentials.name)
     contributor = LogContributor(directory, settings)
-    output_directory.mkdir(parents=True, exist_ok=True)
-    paths = [output_directory / PAYLOAD_FILE_NAME]
+    create_directory(output_directory, PRIVATE_DIRECTORY_MODE)
     try:
         with tempfile.TemporaryDirectory(dir=output_directory) as trace_directory:
             job = TrainingJob(record, config, assets, weights, context, secrets.token_bytes(32), Path(trace_directory))
-            paths[0].write_bytes(contributor.build_contribution(job).payload)
+            write_file_atomically(payload_path, contributor.build_contribution(job).payload, PRIVATE_FILE_MODE)
             prover = contributor.create_prover(job.directory)
-            for index in range(EXCHANGE_COUNT):
-                paths.append(output_directory / f"answer-{index}.bin")
-                paths[-1].write_bytes(prover.answer(index, secrets.token_bytes(32)))
+            for index, path in enumerate(answer_paths):
+                write_file_atomically(path, prover.answer(index, secrets.token_bytes(32)), PRIVATE_FILE_MODE)
     finally:
         contributor.logs.close()
     return paths

@@ -3,8 +3,8 @@
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 
-from coframe.audit.disclosure import DisclosureLimits
 from coframe.site.connection import ClientOptions
+from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.pool_cache import PoolCache
 
 
@@ -14,6 +14,6 @@ class SiteOptions:
     cache: PoolCache = field(default_factory=PoolCache)
     training_executor: Executor | None = None  # Separate, so that no audit answer queues behind training.
     rank: int | None = None  # Selects the node. None uses the index on the roster, which spreads sites evenly.
-    disclosure_limits: DisclosureLimits = field(default_factory=DisclosureLimits)
+    disclosure_limits: DisclosurePolicy = field(default_factory=DisclosurePolicy)
     max_submissions_per_day: int | None = None
     max_disk_bytes: int | None = None

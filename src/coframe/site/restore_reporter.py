@@ -17,26 +17,14 @@ from coframe.protocol.restore import HeadReport, RestoreStatus
 from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.site.connection import Request
-from coframe.site.credentials import Credentials
-from coframe.site.state import REVISIONS_FILE_NAME, ROSTER_FILE_NAME, read_state
-from coframe.site.transport import ClientOptions, PoolClient
-from coframe.site.weights import WEIGHTS_FILE_NAME
+from coframe.site.key_recovery import recover_key
+from coframe.site.state import read_state
+from coframe.site.transport import PoolClient
+from coframe.site.work_directory import REVISIONS_FILE_NAME, ROSTER_FILE_NAME, WEIGHTS_FILE_NAME, get_work_directory
 
-POLL_INTERVAL_S = 15.0
 _STATUS_TYPE: Any = RestoreStatus | None
 
 logger = structlog.get_logger()
-
-
-async def run_restore_reporter(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
-    """Run until cancelled. It only reads ``directory``, so it needs no lock."""
-    async with PoolClient(credentials, options) as pool:
-        while True:
-            try:
-                await report_head(pool, directory)
-            except (CoframeError, OSError) as error:
-                logger.debug("the restore status is unknown", cause=str(error))
-            await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def report_head(pool: PoolClient, directory: Path) -> bool:
@@ -60,6 +48,7 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
         pool, directory, [item.message for number, item in revisions.items() if number <= head_revision]
     )
     if not status.has_reported:
+        await recover_key(pool, directory)  # Also if the key works: the pool then refuses older certificates.
         report = HeadReport(status.restore_id, state.head, state.record, _read_roster(directory, state.record))
         await pool.request("POST", "/v1/restore/report", object, report)
         logger.info("reported the head to the restored pool", revision=state.head and state.head.message.number)
@@ -67,7 +56,7 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
 
 
 def _read_revisions(directory: Path, first_number: int, pool_key: str) -> Iterator[tuple[int, Signed[Revision]]]:
-    with suppress(FileNotFoundError), (directory / REVISIONS_FILE_NAME).open("rb") as file:
+    with suppress(FileNotFoundError), (get_work_directory(directory) / REVISIONS_FILE_NAME).open("rb") as file:
         for line in file:
             with suppress(CoframeError):  # The file is not fsynced, and other sites fill a gap.
                 signed = decode_message(line, Signed[Revision])
@@ -78,7 +67,7 @@ def _read_revisions(directory: Path, first_number: int, pool_key: str) -> Iterat
 def _read_roster(directory: Path, record: Signed[RoundRecord] | None) -> Roster | None:
     with suppress(FileNotFoundError, CoframeError):
         if record is not None:
-            data = (directory / ROSTER_FILE_NAME).read_bytes()
+            data = (get_work_directory(directory) / ROSTER_FILE_NAME).read_bytes()
             verify_blob(record.message.roster, data)
             return decode_message(data, Roster)
     return None
@@ -86,7 +75,7 @@ def _read_roster(directory: Path, record: Signed[RoundRecord] | None) -> Roster 
 
 async def _send_weights(pool: PoolClient, directory: Path, revisions: list[Revision]) -> None:
     """Upload the site's weights if they belong to one of ``revisions``."""
-    path = directory / WEIGHTS_FILE_NAME
+    path = get_work_directory(directory) / WEIGHTS_FILE_NAME
     if not revisions or not path.exists():
         return
     weights = await asyncio.to_thread(path.read_bytes)

@@ -7,13 +7,14 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec.structs import replace
 
-from coframe.audit.disclosure import DisclosureLimits
-from coframe.protocol.config_files import load_config
+from coframe.protocol.config_files import load_config, read_toml
 from coframe.protocol.encoding import PositiveCount
+from coframe.protocol.pool_config import PoolConfig
+from coframe.site.disclosure_policy import DisclosurePolicy, PinnedLimits, load_pinned_limits, pin_limits
 from coframe.site.logs import LogOptions
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
 
-INITIAL_MIN_LOCAL_STEPS = 100  # After very few steps, a delta is nearly the gradient of one batch.
+PINNED_KEYS = ("min_local_steps", "min_quorum")
 
 
 class SiteSettings(msgspec.Struct, frozen=True):
@@ -26,7 +27,7 @@ class SiteSettings(msgspec.Struct, frozen=True):
     export_path: Path | None = None
     logs: LogOptions = msgspec.field(default_factory=LogOptions)
     network: NetworkSettings = NetworkSettings()
-    disclosure: DisclosureLimits = msgspec.field(default_factory=DisclosureLimits)
+    disclosure: DisclosurePolicy = msgspec.field(default_factory=DisclosurePolicy)
     version: Literal[1] = 1
 
 
@@ -34,16 +35,24 @@ def load_settings(directory: Path) -> SiteSettings:
     """Return the defaults if there is no file. Relative paths in the file are relative to ``directory``."""
     path = directory / SETTINGS_FILE_NAME
     settings = load_config(path, SiteSettings) if path.exists() else SiteSettings()
+    given_keys, pinned = read_toml(path).get("disclosure", {}) if path.exists() else {}, load_pinned_limits(directory)
+    limits = {key: getattr(pinned, key) for key in PINNED_KEYS if key not in given_keys}
     return replace(
         settings,
+        disclosure=replace(settings.disclosure, **limits),
         data=settings.data and directory / settings.data,
         export_path=settings.export_path and directory / settings.export_path,
     )
 
 
-def format_initial_settings(
-    data: Path | None, proxy: str | None, log_options: LogOptions, pool_local_steps: int
-) -> str:
+def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, config: PoolConfig) -> DisclosurePolicy:
+    """Pin the limits of a site that ``site join`` has not pinned them for, and return its resulting policy."""
+    is_from_file = policy == load_settings(directory).disclosure
+    pin_limits(directory, config)
+    return load_settings(directory).disclosure if is_from_file else policy
+
+
+def format_initial_settings(data: Path | None, proxy: str | None, log_options: LogOptions, limits: PinnedLimits) -> str:
     """Return a settings file that sets the given values and shows the other keys as comments."""
     defaults = SiteSettings()
 
@@ -67,6 +76,7 @@ def format_initial_settings(
         format_key("upload_mbit_s", None, 50),
         format_key("download_mbit_s", None, 200),
         "\n[disclosure]",
-        format_key("min_local_steps", min(pool_local_steps, INITIAL_MIN_LOCAL_STEPS), None),
+        *(format_key(key, getattr(limits, key), None) for key in PINNED_KEYS),
+        format_key("allow_open_deltas", None, defaults.disclosure.allow_open_deltas),
     ]
     return "\n".join(lines) + "\n"

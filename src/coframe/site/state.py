@@ -17,6 +17,15 @@ from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
 from coframe.protocol.signatures import Signed
+from coframe.site.work_directory import (
+    HISTORY_FILE_NAME,
+    REVISIONS_FILE_NAME,
+    ROSTER_FILE_NAME,
+    WorkDirectoryBuilder,
+    format_round_directory_name,
+    get_work_directory,
+    is_message_file,
+)
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
@@ -26,9 +35,6 @@ from coframe.storage.files import (
 )
 
 STATE_FILE_NAME = "state.json"
-HISTORY_FILE_NAME = "history.json"
-REVISIONS_FILE_NAME = "revisions.jsonl"
-ROSTER_FILE_NAME = "roster.json"
 MAX_HISTORY_LENGTH = 1000
 DISCLOSURE_LIMIT_CODE = "disclosure_limit"
 LOCAL_ERROR_CODE = "local_error"
@@ -75,11 +81,29 @@ class History(Message, frozen=True):
 
 
 def read_state(directory: Path) -> SiteState:
-    return _read_file(directory / STATE_FILE_NAME, SiteState)
+    path = directory / STATE_FILE_NAME
+    state = _read_file(path, SiteState)
+    if state == SiteState() and path.exists() and not is_message_file(path, SiteState):
+        raise IntegrityError(f"{path} was not written by Coframe; move it, or use another site directory")
+    return state
 
 
 def read_history(directory: Path) -> History:
-    return _read_file(directory / HISTORY_FILE_NAME, History)
+    work_directory = get_work_directory(directory)
+    is_unmigrated = not work_directory.exists() and is_message_file(directory / HISTORY_FILE_NAME, History)
+    return _read_file((directory if is_unmigrated else work_directory) / HISTORY_FILE_NAME, History)
+
+
+def _create_work_directory(directory: Path, state: SiteState) -> None:
+    builder = WorkDirectoryBuilder(directory)
+    if state.head is not None and state.record is not None:  # Release 0.1.0 has run in ``directory``.
+        builder.move_message_file(HISTORY_FILE_NAME, History)
+        builder.move_message_file(ROSTER_FILE_NAME, Roster)
+        builder.move_revisions()
+        builder.move_weights([state.head.message.weights, state.record.message.base_weights])
+    if state.pending is not None:
+        builder.move_pending_round(state.pending.record.message.round_number)
+    builder.commit()
 
 
 def _read_file(path: Path, message_type: type[T]) -> T:
@@ -121,17 +145,21 @@ class SiteStore:
     def __init__(self, directory: Path) -> None:
         create_directory(directory, PRIVATE_DIRECTORY_MODE)
         self.directory = directory
+        self.work_directory = get_work_directory(directory)
         self._write_lock = threading.Lock()
         self._lock_descriptor = _lock_directory(directory, fcntl.LOCK_EX, LOCK_TIMEOUT_S)
         if self._lock_descriptor is None:
             raise DirectoryLockedError(f"another process is using the site directory {directory}")
         try:
             self.state = read_state(directory)
+            if not self.work_directory.exists():
+                _create_work_directory(directory, self.state)
         except BaseException:
             self.close()
             raise
-        for temporary_path in directory.glob(".*.tmp"):
-            temporary_path.unlink()
+        state_pattern = f".{STATE_FILE_NAME}.{'[0-9a-f]' * 16}.tmp"
+        for temporary_path in (*directory.glob(state_pattern), *self.work_directory.glob(".*.tmp")):
+            temporary_path.unlink(missing_ok=True)
 
     def close(self) -> None:
         with self._write_lock:
@@ -152,32 +180,33 @@ class SiteStore:
 
     def append_history(self, entry: HistoryEntry) -> None:
         """Add ``entry`` unless its round has one already, and drop the oldest entries."""
+        path = self.work_directory / HISTORY_FILE_NAME
         try:
             entries = read_history(self.directory).entries
         except IntegrityError:
             # No promise depends on the history, so it must not keep the site from finishing a round.
-            (self.directory / HISTORY_FILE_NAME).replace(self.directory / f"{HISTORY_FILE_NAME}.corrupt")
+            path.replace(path.with_name(f"{path.name}.corrupt"))
             entries = ()
         if all(other.round_number != entry.round_number for other in entries):
             history = History((*entries, entry)[-MAX_HISTORY_LENGTH:])
-            write_file_atomically(self.directory / HISTORY_FILE_NAME, encode_message(history), PRIVATE_FILE_MODE)
+            write_file_atomically(path, encode_message(history), PRIVATE_FILE_MODE)
 
     def append_revisions(self, revisions: Sequence[Signed[Revision]]) -> None:
         """Keep ``revisions`` for a pool that is restored from a backup. The site itself needs only its head."""
-        with (self.directory / REVISIONS_FILE_NAME).open("ab") as file:
+        with (self.work_directory / REVISIONS_FILE_NAME).open("ab") as file:
             # The leading newline ends a line that a crash may have torn.
             file.write(b"".join(b"\n" + encode_message(revision) for revision in revisions))
 
     def save_roster(self, roster: Roster) -> None:
-        write_file_atomically(self.directory / ROSTER_FILE_NAME, encode_message(roster))
+        write_file_atomically(self.work_directory / ROSTER_FILE_NAME, encode_message(roster))
 
     def get_round_directory(self, round_number: int) -> Path:
-        return self.directory / f"round-{round_number}"
+        return self.work_directory / format_round_directory_name(round_number)
 
     def remove_round_directories(self) -> None:
         """Delete every payload and trace except those of the pending submission."""
         pending = self.state.pending
         kept = None if pending is None else self.get_round_directory(pending.record.message.round_number)
-        for path in self.directory.glob("round-*"):
+        for path in self.work_directory.glob("round-*"):
             if path != kept and path.name.removeprefix("round-").isdecimal():
                 shutil.rmtree(path)

@@ -1,16 +1,28 @@
 """The data behind ``coframe site status``. It comes from the site's directory alone."""
 
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
 from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.signatures import Signed
-from coframe.site.advice import get_advice, summarize_entry
+from coframe.site.advice import DISK_FULL_ADVICE, get_advice, summarize_entry
+from coframe.site.capacity_monitor import is_pool_full
 from coframe.site.credentials import load_credentials
 from coframe.site.evidence import load_evidence
-from coframe.site.state import HistoryEntry, PendingSubmission, is_directory_locked, read_history, read_state
+from coframe.site.state import (
+    HistoryEntry,
+    PendingSubmission,
+    SiteState,
+    is_directory_locked,
+    read_history,
+    read_state,
+)
+
+MIN_FREE_BYTES = 16 << 20
 
 
 @dataclass(frozen=True)
@@ -35,6 +47,7 @@ class SiteStatus:
     head_hash: str | None
     rounds: list[RoundSummary]
     evidence: dict[str, str]  # The description of each proof, by path.
+    notices: list[str]  # What keeps the site from taking part now, each with its remedy.
 
 
 def read_status(directory: Path, round_count: int) -> SiteStatus:
@@ -51,16 +64,28 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
         None if head is None else hash_message(head),
         rounds[-round_count:],
         {str(path): evidence.description for path, evidence in load_evidence(directory).items()},
+        _list_notices(directory, state),
     )
 
 
+def _list_notices(directory: Path, state: SiteState) -> list[str]:
+    notices = []
+    # A full disk also keeps the site from recording the failure in its history.
+    free_bytes = shutil.disk_usage(directory).free
+    if free_bytes < max(MIN_FREE_BYTES, state.head.message.weights.size if state.head else 0):
+        notices.append(f"The disk of {directory} is full: {free_bytes:,} bytes are free. {DISK_FULL_ADVICE}")
+    if is_pool_full(directory):
+        notices.append(f"No round opens. {get_advice(Reason.STORAGE_FULL)}")
+    return notices
+
+
 def _summarize_ended_round(entry: HistoryEntry) -> RoundSummary:
-    code, message = summarize_entry(entry)
+    code, message, advice = summarize_entry(entry)
     return RoundSummary(
         entry.round_number,
         str(code),
         message,
-        get_advice(code) or ("" if entry.warning is None else get_advice(entry.warning.reason)),
+        advice or ("" if entry.warning is None else get_advice(entry.warning.reason)),
         None if entry.warning is None else entry.warning.message,
         entry.receipt,
         None if entry.verdict is None else entry.verdict.measurements,

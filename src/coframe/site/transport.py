@@ -10,22 +10,27 @@ from blake3 import blake3
 
 from coframe.protocol.api import (
     MAX_PAGE_SIZE,
+    DeltaReader,
     JoinRequest,
     PoolSettings,
+    RosterEntry,
     RoundOutcome,
     RoundStatus,
     SubmissionStatus,
     format_blob_target,
 )
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Commitment, Revision, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.site.connection import Attempt, ClientOptions, Connection, Exchange, Request, UploadHook
 from coframe.site.credentials import Credentials
+from coframe.storage.files import PRIVATE_FILE_MODE
 
 __all__ = ["ClientOptions", "Exchange", "PoolClient", "UploadHook"]
 
@@ -108,6 +113,22 @@ class PoolClient:
             self._verify_signatures(outcome.result, outcome.revision, receipt)
         return outcome
 
+    async def get_roster_entry(self, round_number: int) -> RosterEntry:
+        return await self.request("GET", f"/v1/rounds/{round_number}/roster-entry", RosterEntry)
+
+    async def get_report_proof(self, round_number: int) -> ReportProof:
+        return await self.request("GET", f"/v1/rounds/{round_number}/proof", ReportProof)
+
+    async def list_readers(self) -> list[DeltaReader]:
+        return await self.request("GET", "/v1/readers", list[DeltaReader])
+
+    async def list_cosignatures(self) -> list[Signed[Cosignature]]:
+        """Return each auditor's newest cosignature. The auditors' signatures are not verified."""
+        return await self.request("GET", "/v1/cosignatures", list[Signed[Cosignature]])
+
+    async def put_cosignature(self, cosignature: Signed[Cosignature]) -> None:
+        await self.request("PUT", "/v1/cosignature", object, cosignature)
+
     async def get_head(self) -> Signed[Revision]:
         head = await self.request("GET", "/v1/head", Signed[Revision])
         self._verify_signatures(head)
@@ -137,6 +158,10 @@ class PoolClient:
     async def put_config(self, config: PoolConfig) -> BlobRef:
         return await self.request("PUT", "/v1/admin/config", BlobRef, config)
 
+    async def put_assets(self, data: Bytes) -> BlobRef:
+        blob: BlobRef = await self._send_request(Request("PUT", "/v1/admin/assets", BlobRef, body=data))
+        return blob
+
     async def download_message(self, blob: BlobRef, message_type: type[T]) -> T:
         return decode_message(await self.download_blob(blob), message_type)
 
@@ -154,10 +179,10 @@ class PoolClient:
         await self._download_intact_copy(blob, write_chunk)
 
     async def download_file(self, blob: BlobRef, path: Path) -> None:
-        """Create ``path``, which appears only once its content is verified."""
+        """Create the owner-only file ``path``, which appears only once its content is verified."""
         partial_path = path.with_name(f"{path.name}.{os.urandom(4).hex()}.partial")
         try:
-            with partial_path.open("wb") as file:
+            with open(os.open(partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE), "wb") as file:
 
                 def write_chunk(offset: int, chunk: bytes) -> None:
                     file.seek(offset)

@@ -1,5 +1,7 @@
 """Backup, the loss of every node, restore, and reconciliation with the sites' heads."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -15,12 +17,14 @@ from coframe.protocol.restore import HeadReport, RestoreStatus
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
 from coframe.site.connection import Request
-from coframe.site.credentials import load_credentials
+from coframe.site.credentials import load_credentials, save_credentials
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
+from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.restore_reporter import report_head
 from coframe.site.transport import PoolClient
-from coframe.site.weights import WEIGHTS_FILE_NAME
+from coframe.site.work_directory import ROSTER_FILE_NAME, WEIGHTS_FILE_NAME
+from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
 from tests.node.cluster.training_pool import TrainingPool
@@ -96,7 +100,7 @@ async def test_lost_weights_and_a_revocation_after_the_backup(pool_path):
             await write_backup(pool.administrator, pool_path.parent / "backup", has_submissions=False)
             await revoke_site(pool, "b")
             await pool.run_round(2, "a")
-        (pool.sites["a"].store.directory / WEIGHTS_FILE_NAME).unlink()
+        (pool.sites["a"].store.work_directory / WEIGHTS_FILE_NAME).unlink()
 
         async with restore_cluster(pool):
             await report_heads(pool, "ab")
@@ -107,6 +111,57 @@ async def test_lost_weights_and_a_revocation_after_the_backup(pool_path):
             await pool.run_round(3, "a")
             head = (await pool.administrator.get_head()).message
             assert (head.number, head.base_revision) == (3, 1)
+
+
+@pytest.mark.parametrize("is_recovered_before_reconciliation", [True, False])
+async def test_key_that_was_replaced_after_the_newest_roster_stays_replaced(
+    pool_path, is_recovered_before_reconciliation
+):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.run_round(1)
+            old_client, directory = pool.sites["a"].pool, pool.sites["a"].store.directory
+            stolen_directory = pool_path.parent / "stolen"
+            for path in (directory, stolen_directory):
+                save_credentials(path, old_client.credentials)
+                await save_certificate(old_client, path)
+            await rotate_key(directory)
+
+        async with restore_cluster(pool) as cluster, PoolClient(load_credentials(directory)) as new_client:
+            await cluster.wait_until_ready()
+            await report_heads(pool, "a")
+            with expect_refusal(Reason.CONFLICT, "cannot rotate its key while the pool is read-only"):
+                await rotate_key(stolen_directory)
+            if is_recovered_before_reconciliation:
+                assert await recover_key(new_client, directory)
+            await attempt_reconciliation(pool.administrator)
+            if not is_recovered_before_reconciliation:
+                await asyncio.to_thread(invoke_command, "site", "disclosure", "-d", directory)
+            assert (await new_client.get_member()).name == "a"
+            assert not await recover_key(old_client, stolen_directory)
+            await pool.allow_rounds(2)
+            record = (await new_client.get_round(after=1, wait_ms=20_000)).record.message
+            roster = await new_client.download_message(record.roster, Roster)
+            assert roster.public_keys == {"a": new_client.credentials.key.public_key}
+            with expect_refusal(Reason.UNAUTHENTICATED, "revoked or replaced"):
+                await old_client.get_member()
+
+
+async def test_roster_that_no_site_supplies_stops_the_reconciliation(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.run_round(1)
+        (pool.sites["a"].store.work_directory / ROSTER_FILE_NAME).unlink()
+
+        async with restore_cluster(pool):
+            await report_heads(pool, "a")
+            with pytest.raises(CoframeError, match="no site has supplied the roster of round 1"):
+                await attempt_reconciliation(pool.administrator)
+            assert (await attempt_reconciliation(pool.administrator, keep_members=True)).head_revision == 1
 
 
 async def test_tampered_reports_are_refused(pool_path):
@@ -143,7 +198,9 @@ async def test_tampered_reports_are_refused(pool_path):
             await client.connection.run_operation(lambda attempt: attempt.send_request(request))
             await client.request("POST", "/v1/restore/report", object, report)
             with expect_refusal(Reason.CONFLICT, "none has supplied the header of revision 2"):
-                await attempt_reconciliation(pool.administrator)
+                await attempt_reconciliation(
+                    pool.administrator, keep_members=True
+                )  # The recorded report has no roster.
 
 
 async def test_the_restored_administrator_reconciles_after_a_key_rotation_that_the_backup_lacks(pool_path):

@@ -1,6 +1,5 @@
 """``coframe pool token``."""
 
-import time
 from pathlib import Path
 
 import click
@@ -9,9 +8,10 @@ from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
-from coframe.protocol.read_tokens import create_read_token
+from coframe.protocol.read_tokens import TOKEN_PREFIX, create_read_token
 from coframe.site.transport import PoolClient
-from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE
+from coframe.storage.output_files import write_output_file
 
 
 def create_token(
@@ -24,11 +24,12 @@ def create_token(
         if ca_path is not None:
             if identity.ca_certificate is None:
                 raise CoframeError("--ca-certificate was given, but the pool runs without TLS")
-            ca_path.write_text(identity.ca_certificate)
-        expires_at_s = int(time.time() + hours * 3600)
+            write_output_file(ca_path, identity.ca_certificate.encode(), identity.ca_certificate.encode())
+        # The nodes compare the expiry with their own clocks, which may differ from this machine's.
+        expires_at_s = int(await client.request("GET", "/v1/time", int) / 1000 + hours * 3600)
         token = create_read_token(client.credentials.key, identity.public_key, expires_at_s)
         if output_path is not None:
-            write_file_atomically(output_path, token.encode(), PRIVATE_FILE_MODE)
+            write_output_file(output_path, token.encode(), TOKEN_PREFIX.encode(), PRIVATE_FILE_MODE)
         if as_json:
             print_json({"token": token if output_path is None else None, "expires_at_s": expires_at_s})
         elif output_path is None:

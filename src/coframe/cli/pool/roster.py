@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from coframe.protocol.config_files import ConfigError, read_text_file, suggest_nearest
-from coframe.protocol.members import MemberName, Role
+from coframe.protocol.members import MemberName, Role, find_name_defect
 
 MAX_ROSTER_BYTES = 16 << 20
 MAX_ROSTER_ENTRIES = 20_000
@@ -48,6 +48,8 @@ def parse_entry(name: str, role: str | None, public_key: str | None) -> RosterEn
         msgspec.convert(name, MemberName)
     except (msgspec.ValidationError, UnicodeError) as error:
         raise ConfigError(f"the name is {name[:200]!r}, expected 1 to 128 printable characters") from error
+    if (defect := find_name_defect(name)) is not None:
+        raise ConfigError(defect)
     if not any(character.isalnum() for character in name):
         raise ConfigError(f"the name {name!r} has no letter or digit")
     if role and role.casefold() not in ROLE_ALIASES:
@@ -87,19 +89,22 @@ def _parse_roster(text: str, default_role: str | None) -> list[RosterEntry]:
         if len(entries) > MAX_ROSTER_ENTRIES:
             raise ConfigError(f"the roster has more than the limit of {MAX_ROSTER_ENTRIES} members")
     if not entries:
-        raise ConfigError(f"no member follows the header on line {header_line}")
+        raise ConfigError(f"no member follows the header on line {header_line}, or the 'name' column is missing")
     return entries
 
 
 def _parse_row(cells: list[str], column_count: int, columns: dict[str, int], default_role: str | None) -> RosterEntry:
-    if len(cells) > column_count:
-        raise ConfigError(f"the row has {len(cells)} cells and the header {column_count}; quote a name with a comma")
     values = {column: cells[index] for column, index in columns.items() if index < len(cells)}
     name = values.get("name", "")
     if "\n" in name or "\r" in name:
         raise ConfigError(f"the name {name[:200]!r} contains a line break")
     if re.fullmatch(r"(grand |sub)?totals?:?( \d+)?", name, re.IGNORECASE):
         raise ConfigError(f"{name!r} looks like a summary row; delete it, or enroll that member by name")
+    if "role" not in columns and name.casefold() in ROLE_ALIASES:
+        # The role "site" in the first row reads as the header of a name column.
+        raise ConfigError(f"{name!r} is a role, so the 'name' column is missing; use a header such as: name,role")
+    if len(cells) > column_count:
+        raise ConfigError(f"the row has {len(cells)} cells and the header {column_count}; quote a name with a comma")
     return parse_entry(name, values.get("role") or default_role, values.get("public_key"))
 
 

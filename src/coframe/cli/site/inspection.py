@@ -9,13 +9,11 @@ from coframe.cli.client import run_with_client
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.cli.site.settings import load_site_settings
 from coframe.site.inspection import build_disclosure_report, evaluate_revisions, write_sample_submission
-from coframe.site.pool_cache import PoolCache
 
 
 def show_disclosure(directory: Path, data: Path | None, output_directory: Path | None, as_json: bool) -> None:
     settings = load_site_settings(directory, data)
-    config, _ = run_with_client(directory, PoolCache().get_current_config)
-    report = build_disclosure_report(config, settings)
+    report = run_with_client(directory, lambda pool: build_disclosure_report(pool, directory, settings))
     if as_json:
         print_json(report)
     else:
@@ -23,11 +21,21 @@ def show_disclosure(directory: Path, data: Path | None, output_directory: Path |
         print_table(["item", ">at most, bytes", "content"], items, "Sent in one round")
         counts = [(count.name, f"{count.maximum:,}", format_number(count.limit, ",")) for count in report.counts]
         print_table(["quantity", ">at most", ">site's limit"], counts, "Disclosed by the audit answers")
+        readers = [
+            *((reader.name, str(reader.role)) for reader in report.readers),
+            *((url, "node") for url in report.node_urls),
+        ]
+        if report.has_open_deltas:
+            readers.append(("every site (open deltas)", "site"))
+        print_table(["reader", "role"], readers, "Who can read the payload and the answers")
         click.echo(
             f"The site submits at most {report.max_submissions_per_day} times in 24 hours, "
-            f"and never after fewer than {report.min_local_steps} training steps."
+            f"never after fewer than {report.min_local_steps} training steps, "
+            f"and never at a quorum below {report.min_quorum}."
         )
-        click.echo("No frame, action, file name or episode count is sent. Every member of the pool can read the above.")
+        click.echo("No frame, action, file name or episode count is sent.")
+        click.echo("A reader can still learn aggregates of the logs from one delta, such as a floor plan.")
+        click.echo(f"The quorum is {report.quorum}. {report.revision_disclosure}")
         if report.exceeded_limit is not None:
             click.echo(f"The site would decline the round: {report.exceeded_limit}.")
     if output_directory is not None:

@@ -13,12 +13,14 @@ from coframe.cli.output import print_json
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.members import Role
+from coframe.site.disclosure_policy import PinnedLimits, pin_limits
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
 from coframe.site.logs import LogOptions, open_logs
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
 from coframe.site.pool_cache import PoolCache
-from coframe.site.settings import INITIAL_MIN_LOCAL_STEPS, format_initial_settings, load_settings
+from coframe.site.settings import format_initial_settings, load_settings
+from coframe.site.state import read_state
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 
@@ -29,15 +31,17 @@ def redeem_invitation(
     options = build_log_options(log_arguments)
     if settings_path.exists() and (data, proxy, options) != (None, None, LogOptions()):
         raise ConfigError(f"{settings_path} exists; set the logs and the proxy there instead of on the command line")
+    read_state(directory)  # Refuses a state.json that is not Coframe's.
     if data is not None:
         open_logs(data, options)  # An error here leaves the invitation unused.
     network = load_settings(directory).network if proxy is None else NetworkSettings(proxy)
     member = run_with_options(network, invitation.identity, partial(join_pool, directory, invitation))
+    limits = PinnedLimits()
+    if member.role == Role.SITE:
+        with contextlib.suppress(UnavailableError):  # The invitation is spent, so the settings must be written anyway.
+            limits = pin_limits(directory, run_with_client(directory, PoolCache().get_current_config, network)[0])
     if not settings_path.exists() and (member.role == Role.SITE or proxy is not None):
-        local_steps = INITIAL_MIN_LOCAL_STEPS
-        with contextlib.suppress(UnavailableError):  # The invitation is spent, so the file must be written anyway.
-            local_steps = run_with_client(directory, PoolCache().get_current_config, network)[0].recipe.local_steps
-        text = format_initial_settings(data, proxy, options, local_steps)
+        text = format_initial_settings(data, proxy, options, limits)
         write_file_atomically(settings_path, text.encode(), PRIVATE_FILE_MODE)
     if as_json:
         print_json(member)

@@ -6,7 +6,8 @@ import click
 
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
-from coframe.site.status import read_status
+from coframe.site.advice import ACCEPTED_CODE, is_damped
+from coframe.site.status import RoundSummary, read_status
 
 
 def show_status(directory: Path, round_count: int, as_json: bool) -> None:
@@ -21,7 +22,7 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
         (
             entry.round,
             None if entry.receipt is None else entry.receipt.message.commitment_hash[:16],
-            entry.result,
+            _format_result(entry),
             None if entry.measurements is None else format_number(entry.measurements.weight / FULL_WEIGHT),
             None if entry.measurements is None else format_number(entry.measurements.residual / Q16_ONE),
             entry.revision,
@@ -39,3 +40,14 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
             click.echo(f"  What to do: {entry.advice}")
     for path, description in status.evidence.items():
         click.echo(f"The pool broke a promise: {description}. Proof: {path}")
+    for notice in status.notices:
+        click.echo(notice)
+
+
+def _format_result(entry: RoundSummary) -> str:
+    labels = [entry.result]
+    if entry.measurements is not None and is_damped(entry.measurements):
+        labels.append("damped")
+    if entry.result == ACCEPTED_CODE and entry.revision is None:
+        labels.append("round skipped")
+    return ", ".join(labels)

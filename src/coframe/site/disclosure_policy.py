@@ -1,0 +1,51 @@
+"""The rounds that a site declines because of who would learn what from its delta."""
+
+from pathlib import Path
+from typing import Literal
+
+from coframe.audit.disclosure import DisclosureError, DisclosureLimits, check_disclosure_limits
+from coframe.protocol.encoding import Count, Message, encode_message
+from coframe.protocol.pool_config import PoolConfig
+from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
+
+PINNED_LIMITS_FILE_NAME = ".coframe-limits.json"
+
+
+class DisclosurePolicy(DisclosureLimits, frozen=True):
+    """The ``[disclosure]`` table of ``site.toml``."""
+
+    min_quorum: Count = 1
+    allow_open_deltas: bool = False
+
+
+class PinnedLimits(Message, frozen=True):
+    """The lower limits for keys that ``site.toml`` omits. They are fixed at the site's first contact with the pool."""
+
+    min_local_steps: Count = 100  # After very few steps, a delta is nearly the gradient of one batch.
+    min_quorum: Count = 10  # A revision of very few sites is close to their deltas.
+    version: Literal[2] = 2
+
+
+def load_pinned_limits(directory: Path) -> PinnedLimits:
+    path = directory / PINNED_LIMITS_FILE_NAME
+    return read_message_file(path, PinnedLimits) if path.exists() else PinnedLimits()
+
+
+def pin_limits(directory: Path, config: PoolConfig) -> PinnedLimits:
+    """Lower the default limits to the values of ``config``, unless ``directory`` already has pinned limits."""
+    path, limits = directory / PINNED_LIMITS_FILE_NAME, load_pinned_limits(directory)
+    if not path.exists():
+        limits = PinnedLimits(
+            min(limits.min_local_steps, config.recipe.local_steps), min(limits.min_quorum, config.rounds.quorum)
+        )
+        write_file_atomically(path, encode_message(limits), PRIVATE_FILE_MODE)
+    return limits
+
+
+def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePolicy) -> None:
+    """Raise ``DisclosureError`` if ``policy`` forbids a round with ``config`` and ``quorum``."""
+    check_disclosure_limits(config.model, config.recipe, config.audit, policy)
+    if quorum < policy.min_quorum:
+        raise DisclosureError(f"the round's quorum is {quorum}, min_quorum is {policy.min_quorum}")
+    if config.has_open_deltas and not policy.allow_open_deltas:
+        raise DisclosureError("the pool lets every site read every delta, and allow_open_deltas is false")
