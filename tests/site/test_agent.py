@@ -3,9 +3,11 @@
 import asyncio
 from contextlib import closing
 
+import h5py
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from structlog.testing import capture_logs
 
 from coframe.aggregation.payload import parse_payload
 from coframe.alignment.frames import fold_rotation, generate_frame
@@ -158,6 +160,21 @@ async def test_operator_files_in_the_site_directory_are_unchanged(pool, site_dir
     with pytest.raises(CoframeError, match="is not an earlier output"):
         await start_agent(site_directory, export_path=site_directory / "weights.bin")
     assert {path: path.read_bytes() for path in expected} == expected
+
+
+async def test_identical_frames_are_not_submitted(pool, site_directory, tmp_path):
+    with h5py.File(tmp_path / "frozen.hdf5", "w") as file:
+        file["data/demo_0/obs/front_image"] = np.repeat(generate_raw_episodes(3, 1).frames[0, :1], 2000, axis=0)
+        file["data/demo_0/actions"] = np.random.default_rng(1).uniform(-1, 1, (2000, 2)).astype(np.float32)
+    pool.open_round()
+    with capture_logs() as events:
+        agent = start_agent(site_directory, data=tmp_path / "frozen.hdf5")
+        await wait_until(lambda: agent.done() or any(event["event"] == "no delta was completed" for event in events))
+        pool.end_round(is_published=False)
+        await agent
+    (declined,) = read_status(site_directory, 10).rounds
+    assert (declined.result, pool.slots) == ("insufficient_variety", {})
+    assert "coframe data preview" in declined.advice
 
 
 async def test_fork_ends_the_daemon_and_appears_in_the_status(pool, site_directory):

@@ -4,12 +4,14 @@ import errno
 from typing import NamedTuple
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.model.variety import InsufficientVarietyError
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import FULL_WEIGHT, Measurements
 from coframe.site.evidence import Violation
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry
 
 ACCEPTED_CODE = "accepted"
+INSUFFICIENT_VARIETY_CODE = "insufficient_variety"
 DAMPED_WEIGHT_LIMIT = FULL_WEIGHT // 2
 DISK_FULL_ADVICE = "Free space on the disk of the site's directory; the site continues by itself."
 _DISK_FULL_PREFIXES = (f"[Errno {errno.ENOSPC}]", f"[Errno {errno.EDQUOT}]")
@@ -49,6 +51,10 @@ _ADVICE = {
     Reason.REGRESSION: (
         "The combined update made the model worse. If this recurs, ask the administrator to run `coframe pool explain`."
     ),
+    INSUFFICIENT_VARIETY_CODE: (
+        "Nothing was sent. Check with `coframe data preview` that the camera and the actions change, and add "
+        "recordings in which the robot moves."
+    ),
     LOCAL_ERROR_CODE: "Fix the cause on this machine; the site tries again in the next round.",
     Violation.DROPPED_DELTA: _SEND_EVIDENCE,
     Violation.INVALID_REPORT: _SEND_EVIDENCE,
@@ -66,6 +72,8 @@ def classify_failure(failure: Exception) -> tuple[str, str]:
     """Return the ``error_code`` and ``error_message`` of a history entry."""
     if isinstance(failure, RefusalError):
         return str(failure.reason), failure.message
+    if isinstance(failure, InsufficientVarietyError):
+        return INSUFFICIENT_VARIETY_CODE, str(failure)
     return DISCLOSURE_LIMIT_CODE if isinstance(failure, DisclosureError) else LOCAL_ERROR_CODE, str(failure)
 
 

@@ -9,9 +9,10 @@ import msgspec
 import structlog
 
 from coframe.alignment.frames import fold_rotation
-from coframe.model.data import Transitions
+from coframe.model.data import Episodes, Transitions
 from coframe.model.export import export_model
 from coframe.model.stem import Stem
+from coframe.model.variety import check_variety
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
@@ -56,6 +57,7 @@ class SiteLogs:
         self._settings = settings
         self._source: LogSource | None = None
         self._stem: Stem | None = None
+        self.reference: Episodes | None = None  # The pool's public episodes, which set the scale of the variety check.
         self._index_logs()
 
     def _index_logs(self) -> None:
@@ -82,9 +84,12 @@ class SiteLogs:
         return self._source
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
-        if self._source is None:
-            raise CoframeError("select_stem must be called before sample_transitions")
-        return self._source.sample_transitions(count, seed)
+        """Raises ``InsufficientVarietyError`` if a delta would disclose single frames or actions of the sample."""
+        if self._source is None or self.reference is None:
+            raise CoframeError("the stem and the reference must be set before sample_transitions")
+        transitions = self._source.sample_transitions(count, seed)
+        check_variety(transitions, self.reference)
+        return transitions
 
     def close(self) -> None:
         if self._source is not None:
@@ -101,7 +106,7 @@ class LogContributor(Contributor):
         super().__init__(self.logs, thread_count=settings.thread_count)
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
-        source = self.logs.select_stem(job.assets.stem)
+        source, self.logs.reference = self.logs.select_stem(job.assets.stem), job.assets.validation
         if self._frame_directory is not None:
             alignment = align_to_site_frame(self._frame_directory, job.config.model, job.assets, job.base_weights)
             self.frame = alignment.rotation
