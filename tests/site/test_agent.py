@@ -165,7 +165,7 @@ async def test_operator_files_in_the_site_directory_are_unchanged(pool, site_dir
 async def test_identical_frames_are_not_submitted(pool, site_directory, tmp_path):
     with h5py.File(tmp_path / "frozen.hdf5", "w") as file:
         file["data/demo_0/obs/front_image"] = np.repeat(generate_raw_episodes(3, 1).frames[0, :1], 2000, axis=0)
-        file["data/demo_0/actions"] = np.random.default_rng(1).uniform(-1, 1, (2000, 2)).astype(np.float32)
+        file["data/demo_0/actions"] = np.random.default_rng(1).uniform(-1, 1, (2000, 3)).astype(np.float32)
     pool.open_round()
     with capture_logs() as events:
         agent = start_agent(site_directory, data=tmp_path / "frozen.hdf5")

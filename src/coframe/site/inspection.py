@@ -89,9 +89,9 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * PROBE_COUNT * LATENT_WIDTH
     header_bytes = get_payload_size(config.model) - frame_bytes - embedding_bytes - 4 * parameter_count
     answer_contents = (
-        "Gradient histories of sampled weights, each summed over a batch, and blinded mixtures of each sampled batch.",
-        "Masked values of linear functions of the sampled columns.",
-        "One random share of each sampled column, sampled weight rows and columns, and proofs.",
+        "Gradient histories of sampled weights, each summed over a batch, and digests.",
+        "Sampled weight gradients, the bit length of the largest sampled accumulators, masked terms and digests.",
+        "Masked columns, blinded mixtures of sampled batches, sampled weight rows and columns, and proofs.",
     )
     items = [
         DisclosedItem("commitment", 1024, f"Signed: {', '.join(Commitment.__struct_fields__)}."),
