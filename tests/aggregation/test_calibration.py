@@ -9,7 +9,7 @@ from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, Measurements
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
-from coframe.simulation import genesis
+from coframe.simulation import calibration, genesis
 from coframe.simulation.calibration import CalibrationError, derive_gates, scale_weight_decay
 from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
 from coframe.simulation.genesis import create_pool_definition
@@ -29,7 +29,7 @@ def public():
 
 @pytest.fixture
 def small_budget(monkeypatch):
-    monkeypatch.setattr(genesis, "_CALIBRATION_BUDGET", 0)
+    monkeypatch.setattr(calibration, "_CALIBRATION_BUDGET", 0)
     monkeypatch.setattr(genesis, "_MAX_PRETRAINING_STEPS", 500)
 
 

@@ -40,6 +40,8 @@ def compute_weight(gate: IncreaseGate, increase: int) -> int:
     """Return the weight for an ``increase`` within ``gate.limit``. It is at least 1, so weights never sum to zero."""
     if increase <= gate.full_weight_limit:
         return FULL_WEIGHT
+    if gate.is_reciprocal:
+        return max(1, FULL_WEIGHT * gate.halving_width // (gate.halving_width + increase - gate.full_weight_limit))
     halving_count, remainder = divmod(increase - gate.full_weight_limit, gate.halving_width)
     return max(1, (FULL_WEIGHT - FULL_WEIGHT * remainder // (2 * gate.halving_width)) >> halving_count)
 

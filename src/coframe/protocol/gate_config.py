@@ -29,6 +29,9 @@ class IncreaseGate(Message, frozen=True):
     full_weight_limit: SignedQ16 = MAX_INTEGER
     halving_width: PositiveCount = MAX_INTEGER  # The weight halves for each such excess over ``full_weight_limit``.
     limit: SignedQ16 = MAX_INTEGER  # Above this, the delta is refused.
+    # Version 2. The weight falls as 1 / (1 + excess / halving_width), which bounds weight times harm, and leaves a
+    # useful weight to a site with unusual data.
+    is_reciprocal: bool | UnsetType = UNSET
 
 
 class ReviewPolicy(Message, frozen=True):
@@ -146,6 +149,7 @@ class GateHistory(Message, frozen=True):
     penalties: dict[MemberName, PositiveCount] = msgspec.field(default_factory=dict)  # Q16. Most sites have none.
     reverts_to_best: bool = False  # The round starts from the best revision, because the head is worse.
     rate_halving_count: Annotated[int, msgspec.Meta(ge=0, le=8)] = 0  # Of the outer rate, after regressions.
+    median_norm: PositiveCount = MAX_INTEGER  # Q24, of the latest reviewed round. Longer deltas are clipped to it.
 
 
 class Comparison(Message, frozen=True):

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate, Measurements, ReviewPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
-from coframe.simulation.federation import FederatedSite, Federation
+from coframe.protocol.pool_config import PoolConfig
+from coframe.simulation.federation import Federation, TrainingSite
 
 StageCallback = Callable[[str, int, int], None]
 """Receives the name of a stage, the number of completed units and their total."""
@@ -24,6 +26,9 @@ MIN_INCREASE_LIMIT = Q16_ONE // 20
 MIN_HALVING_WIDTH = Q16_ONE // 500
 MIN_LIMIT_WIDTHS = 20  # A few public episodes understate the tail. The weight is already 1 after 8 widths.
 REGRESSION_LIMIT = Q16_ONE // 20
+_CALIBRATION_BUDGET = 7 * 10**9  # Parameters times training steps.
+_EVALUATION_STEPS = 10  # Gating one delta costs about as much as this many steps.
+_CALIBRATION_SIZES = ((16, 8), (16, 4), (8, 4), (8, 2), (4, 2))  # Sites and rounds.
 _SAMPLE_BUDGET = 10**9  # Parameters times validation transitions, for each delta.
 _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 96, 1024
 _CONTRIBUTION_BITS = 9  # A clipped delta's RMS is 256 to 511 units of the partial sum.
@@ -51,6 +56,13 @@ def create_open_gates(model: ModelConfig, recipe: Recipe) -> GateConfig:
         weight_decay=scale_weight_decay(recipe),
         review=ReviewPolicy(max_penalty=0),
     )
+
+
+def choose_calibration_size(config: PoolConfig) -> tuple[int, int]:
+    """Return the numbers of simulated sites and rounds."""
+    delta_cost = get_parameter_count(config.model) * (config.recipe.local_steps + _EVALUATION_STEPS)
+    affordable = (size for size in _CALIBRATION_SIZES if size[0] * size[1] * delta_cost <= _CALIBRATION_BUDGET)
+    return next(affordable, _CALIBRATION_SIZES[-1])
 
 
 def _find_percentile(values: Sequence[int], percent: int) -> int:
@@ -90,7 +102,7 @@ def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Seque
 
 def calibrate_gates(
     definition: PoolDefinition,
-    sites: Sequence[FederatedSite],
+    site_episodes: Sequence[Episodes],
     round_count: int,
     seed: int,
     thread_count: int,
@@ -102,6 +114,8 @@ def calibrate_gates(
     """
     model, open_gates = definition.config.model, definition.config.gates
     federation = Federation(definition, seed, thread_count)
+    site_thread_count = max(1, thread_count // len(site_episodes))
+    sites = [TrainingSite(EpisodeSource(episodes), thread_count=site_thread_count) for episodes in site_episodes]
     measurements: list[Measurements] = []
     for round_index in range(round_count):
         progress("Calibrating", round_index, round_count)

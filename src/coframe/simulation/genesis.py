@@ -25,18 +25,28 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import decode_message, derive_bytes, encode_message, hash_bytes
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.simulation.calibration import CalibrationError, StageCallback, calibrate_gates, create_open_gates
-from coframe.simulation.federation import TrainingSite
-from coframe.simulation.public_data import PublicData, generate_public_split, split_public_data
+from coframe.simulation.calibration import (
+    CalibrationError,
+    StageCallback,
+    calibrate_gates,
+    choose_calibration_size,
+    create_open_gates,
+)
+from coframe.simulation.public_data import (
+    MAX_VALIDATION_EPISODE_COUNT,
+    PublicData,
+    PublicSplit,
+    generate_public_split,
+    split_public_data,
+)
 from coframe.storage.files import write_file_atomically
 
 # Budgets count parameters times training steps.
 _PRETRAINING_BUDGET = 4 * 10**9
-_CALIBRATION_BUDGET = 7 * 10**9
 _MAX_PRETRAINING_STEPS = 2000
+_MAX_PRETRAINING_EPOCHS = 8  # With 250 epochs of a few real episodes, the genesis was five times worse than no change.
 _MIN_IMPROVEMENT = 0.002  # Rounding alone changes the ratio by less.
-_EVALUATION_STEPS = 10  # Gating one delta costs about as much as this many steps.
-_CALIBRATION_SIZES = ((16, 16), (16, 8), (16, 4), (8, 4), (8, 2), (4, 2))  # Sites and rounds.
+_SUFFICIENT_WINDOW_COUNT = 1024  # With fewer public windows, a failed calibration says nothing about the recipe.
 _CACHE_SOURCES = (
     "model/*.py",
     "alignment/*.py",
@@ -62,8 +72,11 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "coframe"
 
 
-def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes) -> PoolConfig:
-    """Return the configuration of a new pool before calibration: gates without limits, and a quorum of 1."""
+def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes = b"") -> PoolConfig:
+    """Return a version 2 configuration before calibration: gates without limits, and a quorum of 1.
+
+    An architecture or a delta encoding that is UNSET takes its version 2 default.
+    """
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe)
     return PoolConfig(model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, 2 if model.has_decoder else 1)
 
@@ -71,8 +84,9 @@ def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes) 
 def pretrain_genesis(
     model: ModelConfig, episodes: Episodes, seed: int, thread_count: int, progress: StageCallback
 ) -> NDArray[np.int32]:
-    """Train from random weights with the default recipe, for as many steps as the budget allows."""
-    step_count = min(_MAX_PRETRAINING_STEPS, _PRETRAINING_BUDGET // get_parameter_count(model))
+    """Train from random weights with the default recipe, for as many steps as the budget and the episodes allow."""
+    epoch_limit = _MAX_PRETRAINING_EPOCHS * episodes.transition_count // BATCH_SIZE
+    step_count = min(_MAX_PRETRAINING_STEPS, _PRETRAINING_BUDGET // get_parameter_count(model), epoch_limit)
     recipe = Recipe(local_steps=min(step_count, Recipe().local_steps))
     segment_count = step_count // recipe.local_steps
     weights = initialize_weights(model, seed)
@@ -85,34 +99,33 @@ def pretrain_genesis(
     return weights
 
 
-def _choose_calibration_size(model: ModelConfig, recipe: Recipe) -> tuple[int, int]:
-    delta_count = _CALIBRATION_BUDGET // (get_parameter_count(model) * (recipe.local_steps + _EVALUATION_STEPS))
-    return next((size for size in _CALIBRATION_SIZES if size[0] * size[1] <= delta_count), _CALIBRATION_SIZES[-1])
-
-
-def _build_assets(model: ModelConfig, stem: Stem, validation: Episodes, genesis: NDArray[np.int32]) -> PoolAssets:
+def build_assets(model: ModelConfig, stem: Stem, validation: Episodes, genesis: NDArray[np.int32]) -> PoolAssets:
     frames = validation.frame_features.reshape(-1, model.feature_width)
     probes = frames[np.linspace(0, len(frames) - 1, PROBE_COUNT, dtype=np.int64)]
     return PoolAssets(stem, probes, embed_probes(model, probes, split_layers(model, genesis)), validation)
 
 
+def _pretrain_definition(request: _Request, split: PublicSplit, episodes: Episodes) -> PoolDefinition:
+    genesis = pretrain_genesis(request.model, episodes, request.seed, request.thread_count, request.progress)
+    assets_bytes = encode_assets(build_assets(request.model, split.stem, split.validation, genesis))
+    config = create_open_config(request.model, request.recipe, assets_bytes)
+    return PoolDefinition(config, assets_bytes, genesis)
+
+
 def _compute_tensors(request: _Request) -> Tensors:
     model, recipe, seed, public, progress, thread_count = request
-    site_count, round_count = _choose_calibration_size(model, recipe)
+    site_count, round_count = choose_calibration_size(create_open_config(model, recipe))
     progress("Preparing public episodes", 0, 1)
     split = split_public_data(public, site_count) if public else generate_public_split(model, site_count)
     progress("Preparing public episodes", 1, 1)
-    genesis = pretrain_genesis(model, split.pretraining, seed, thread_count, progress)
-    assets_bytes = encode_assets(_build_assets(model, split.stem, split.validation, genesis))
-    config = create_open_config(model, recipe, assets_bytes)
-    site_thread_count = max(1, thread_count // site_count)
-    sites = [TrainingSite(EpisodeSource(episodes), thread_count=site_thread_count) for episodes in split.sites]
-    definition = PoolDefinition(config, assets_bytes, genesis)
-    gates, *ratios = calibrate_gates(definition, sites, round_count, seed, thread_count, progress)
+    definition = _pretrain_definition(request, split, split.pretraining)
+    gates, *ratios = calibrate_gates(definition, split.sites, round_count, seed, thread_count, progress)
+    if split.training is not None:
+        definition = _pretrain_definition(request, split, split.training)
     return {
-        "genesis": genesis,
-        "assets": np.frombuffer(assets_bytes, np.uint8),
-        "config": np.frombuffer(encode_message(replace(config, gates=gates)), np.uint8),
+        "genesis": definition.genesis_weights,
+        "assets": np.frombuffer(definition.assets_bytes, np.uint8),
+        "config": np.frombuffer(encode_message(replace(definition.config, gates=gates)), np.uint8),
         "ratios": np.array(ratios),
     }
 
@@ -136,6 +149,11 @@ def _load_or_compute(path: Path, compute: Callable[[], Tensors]) -> Tensors:
         if not path.exists():
             write_file_atomically(path, safetensors.numpy.save(compute()))
     return safetensors.numpy.load_file(path)
+
+
+def _count_sufficient_windows(stem: Stem) -> int:
+    """A model step spans ``frame_stride`` frames, so that many consecutive windows are nearly equal."""
+    return min(_SUFFICIENT_WINDOW_COUNT * stem.frame_stride, MAX_VALIDATION_EPISODE_COUNT // 2)
 
 
 def create_pool_definition(
@@ -165,9 +183,16 @@ def create_pool_definition(
         tensors = _load_or_compute(path, lambda: _compute_tensors(request))
     before, after = tensors["ratios"]
     if require_improvement and after > before * (1 - _MIN_IMPROVEMENT):
+        cause = (
+            f"the recipe (local_steps {recipe.local_steps}, step_size {recipe.step_size}) does not improve the model"
+        )
+        if public and public.episodes.episode_count < (expected := _count_sufficient_windows(public.stem)):
+            cause = (
+                f"too few public episodes ({public.episodes.episode_count} windows; add recordings, for {expected} or "
+                "more) to calibrate the pool"
+            )
         raise CalibrationError(
-            f"the recipe (local_steps {recipe.local_steps}, step_size {recipe.step_size}) does not improve the model: "
-            f"simulated honest sites took the 1-step validation ratio from {before:.4f} to {after:.4f}, "
+            f"{cause}: simulated honest sites took the 1-step validation ratio from {before:.4f} to {after:.4f}, "
             f"expected a decrease of at least {_MIN_IMPROVEMENT:.1%}"
         )
     config = replace(decode_message(tensors["config"].tobytes(), PoolConfig), rounds=round_policy)

@@ -34,6 +34,7 @@ class PublicSplit(NamedTuple):
     pretraining: Episodes
     validation: Episodes
     sites: list[Episodes]
+    training: Episodes | None = None  # For the genesis, if it is more than the calibration's ``pretraining``.
 
 
 def _list_site_sizes(smallest: int, largest: int, site_count: int) -> list[int]:
@@ -45,30 +46,48 @@ def generate_held_out_episodes(stem: Stem) -> Episodes:
     return generate_mixed_episodes(stem, range(_HELD_OUT_SEED, _HELD_OUT_SEED + 32), 64)
 
 
+def generate_calibration_sites(stem: Stem, site_count: int) -> list[Episodes]:
+    sizes = _list_site_sizes(MIN_SITE_EPISODE_COUNT, MAX_SITE_EPISODE_COUNT, site_count)
+    return [generate_episodes(stem, _CALIBRATION_SEED + index, size) for index, size in enumerate(sizes)]
+
+
+def split_sites(episodes: Episodes, site_count: int) -> list[Episodes]:
+    """Return overlapping ranges of ``episodes`` of uneven size."""
+    count = episodes.episode_count
+    sizes = _list_site_sizes(min(MIN_SITE_EPISODE_COUNT, max(1, count // 4)), count, site_count)
+    offsets = [(count - size) * (index % 4) // 3 for index, size in enumerate(sizes)]
+    return [episodes.select(slice(offset, offset + size)) for offset, size in zip(offsets, sizes, strict=True)]
+
+
 def generate_public_split(model: ModelConfig, site_count: int) -> PublicSplit:
     stem = create_stem(model)
     validation_seeds = range(_VALIDATION_SEED, _VALIDATION_SEED + VALIDATION_SITE_COUNT)
-    sizes = _list_site_sizes(MIN_SITE_EPISODE_COUNT, MAX_SITE_EPISODE_COUNT, site_count)
     return PublicSplit(
         stem,
         generate_mixed_episodes(stem, range(_PRETRAINING_SEED, _PRETRAINING_SEED + 16), 128),
         generate_mixed_episodes(stem, validation_seeds, MAX_VALIDATION_EPISODE_COUNT // VALIDATION_SITE_COUNT),
-        [generate_episodes(stem, _CALIBRATION_SEED + index, size) for index, size in enumerate(sizes)],
+        generate_calibration_sites(stem, site_count),
     )
 
 
 def split_public_data(public: PublicData, site_count: int) -> PublicSplit:
-    """Give the first quarter to pre-training, the last to validation, and ranges of the rest to simulated sites."""
+    """Give the first quarter to pre-training, the last to validation, and ranges of the rest to simulated sites.
+
+    The genesis itself trains on everything but the validation set.
+    """
     episodes = public.episodes
     count, transition_count = episodes.action_features.shape[:2]
     if count < MIN_PUBLIC_EPISODE_COUNT or transition_count < HORIZON:
         raise CalibrationError(
-            f"the public data has {count} windows of {transition_count} transitions, "
+            f"too few public episodes: the public data has {count} windows of {transition_count} transitions, "
             f"expected at least {MIN_PUBLIC_EPISODE_COUNT} of {HORIZON}"
         )
     start, end = count // 4, count - count // 4
     validation_indices = np.linspace(end, count - 1, min(count - end, MAX_VALIDATION_EPISODE_COUNT), dtype=np.int64)
-    sizes = _list_site_sizes(min(MIN_SITE_EPISODE_COUNT, (end - start) // 4), end - start, site_count)
-    offsets = [start + (end - start - size) * (index % 4) // 3 for index, size in enumerate(sizes)]
-    sites = [episodes.select(slice(offset, offset + size)) for offset, size in zip(offsets, sizes, strict=True)]
-    return PublicSplit(public.stem, episodes.select(slice(start)), episodes.select(validation_indices), sites)
+    return PublicSplit(
+        public.stem,
+        episodes.select(slice(start)),
+        episodes.select(validation_indices),
+        split_sites(episodes.select(slice(start, end)), site_count),
+        episodes.select(slice(end)),
+    )
