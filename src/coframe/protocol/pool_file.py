@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from functools import reduce
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 import msgspec
@@ -64,7 +65,11 @@ _FILE_TYPE = _define_table(
 def describe_config(config: PoolConfig) -> dict[str, dict[str, float]]:
     """Return the tables of a file that ``apply_changes`` turns back into exactly ``config``."""
     return {
-        table: {key: _read_setting(config, setting) for key, setting in settings.items()}
+        table: {
+            key: _read_setting(config, setting)
+            for key, setting in settings.items()
+            if attrgetter(".".join(setting.path))(config) is not msgspec.UNSET
+        }
         for table, settings in SETTINGS.items()
     }
 
