@@ -20,7 +20,7 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.node.etcd.process import HISTORY_RETENTION_S
 from coframe.node.runtime import open_metadata
-from coframe.node.settings import EtcdOptions, NodeOptions, read_settings
+from coframe.node.settings import EtcdOptions, NodeOptions
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
@@ -66,10 +66,7 @@ async def start_cluster(node_count: int, election_ms: int | None = None) -> Asyn
         cluster = await stack.enter_async_context(MeasuredCluster(path))
         cluster.start_s = time.monotonic() - started_at
         directories = map(cluster.get_node_directory, range(node_count))
-        cluster.stores = [
-            await stack.enter_async_context(open_metadata(directory, read_settings(directory.path)))
-            for directory in directories
-        ]
+        cluster.stores = [await stack.enter_async_context(open_metadata(directory)) for directory in directories]
         yield cluster
 
 

@@ -21,7 +21,6 @@ from process_times import ROLES
 
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import open_metadata
-from coframe.node.settings import load_settings
 from coframe.node.state.ledger import Ledger
 from coframe.storage.blobs import get_submission_directory
 from coframe.storage.blobs.space import measure_directory_size
@@ -54,7 +53,7 @@ def read_counters(node: psutil.Process, interface: str | None) -> dict[str, floa
 
 async def inject_fault(arguments: argparse.Namespace, process_id: int) -> None:
     saved: set[str] = set()
-    async with open_metadata(NodeDirectory(arguments.directory), load_settings(arguments.directory)) as metadata:
+    async with open_metadata(NodeDirectory(arguments.directory)) as metadata:
         async for _, slots in Ledger(metadata).watch_slots(arguments.round):
             saved.update(slot.participant for slot in slots if slot.is_saved)
             if len(saved) >= arguments.saved_count:

@@ -15,9 +15,9 @@ import psutil
 
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, describe_log_tail
 from coframe.node.etcd.guard import MemberStatus
-from coframe.node.etcd.supervisor_api import fetch_statuses, open_status_session
+from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.settings import read_settings
+from coframe.node.settings import read_node_set, read_settings
 from coframe.protocol.errors import CoframeError
 from coframe.site.http_session import create_session
 
@@ -38,11 +38,20 @@ class LocalCluster:
         self, directory: Path, environment: Mapping[str, str] | None = None, command: Sequence[str] = NODE_COMMAND
     ) -> None:
         self.directory = directory
-        self.settings = read_settings(get_node_directory(directory, 0))
-        self.node_count = self.settings.node_count
+        self.refresh_settings()
         self._environment = {**os.environ, **(environment or {})}
         self._command = command
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def refresh_settings(self) -> None:
+        """Follow a change of the serving nodes."""
+        self.settings = read_settings(get_node_directory(self.directory, 0))
+        self.node_count = self.settings.node_count
+
+    def count_required_nodes(self) -> int:
+        """Return how many nodes must run: the serving ones, and those that are being added or removed."""
+        node_set = read_node_set(get_node_directory(self.directory, 0))
+        return max(len(node_set.nodes), len(node_set.target))
 
     async def __aenter__(self) -> Self:
         try:
@@ -71,7 +80,7 @@ class LocalCluster:
         return process.pid if process is not None and process.poll() is None else None
 
     def start(self) -> None:
-        for node_index in range(self.node_count):
+        for node_index in range(self.count_required_nodes()):
             self.start_node(node_index)
 
     def start_node(
@@ -136,8 +145,7 @@ class LocalCluster:
         await self.wait_until_ready()
 
     async def fetch_member_statuses(self) -> list[MemberStatus | None]:
-        async with open_status_session(self.get_node_directory(0)) as session:
-            return await fetch_statuses(session, self.settings)
+        return await fetch_statuses(self.get_node_directory(0), self.settings.nodes)
 
     async def find_etcd_leader(self) -> int | None:
         """Return the index of the node whose member led within the last half second, or None."""

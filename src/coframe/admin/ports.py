@@ -43,10 +43,13 @@ def allocate_loopback_address() -> NodeAddress:
 def check_ports_are_free(settings: NodeSettings) -> None:
     """Raise ``CoframeError`` if another process listens on a port of the node."""
     address = settings.address
-    internal_ports = (address.peer_port, address.control_port, address.supervisor_port, address.etcd_peer_port)
-    for host, port in [(settings.api_bind_host, address.api_port), *((settings.bind_host, p) for p in internal_ports)]:
+    endpoints = [(settings.api_bind_host, address.api_port), *((settings.bind_host, p) for p in address.internal_ports)]
+    for host, port in endpoints:
         try:
-            socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+            for family, _, _, _, endpoint in socket.getaddrinfo(
+                host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
+            ):
+                socket.create_server(endpoint, family=family).close()
         except OSError as error:
             if error.errno == errno.EADDRINUSE:
                 raise CoframeError(f"node {settings.node_index} needs port {port} of {host}, which is in use") from None

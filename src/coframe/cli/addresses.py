@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from coframe.node.settings import PORTS_PER_NODE, NodeAddress, NodeOptions, build_address
+from coframe.node.settings import ALL_INTERFACES, PORTS_PER_NODE, NodeAddress, NodeOptions, build_address
 from coframe.protocol.config_files import ConfigError
 
 DEFAULT_FIRST_PORT = 7400
@@ -51,7 +51,8 @@ def choose_listen_hosts(options: NodeOptions, addresses: Sequence[NodeAddress]) 
     """On separate machines, listen on all interfaces: a machine's own name may resolve to a loopback or NAT address."""
     if is_local(addresses):
         return options
-    wildcard = "::" if any(":" in address.host for address in addresses) else "0.0.0.0"
     return replace(
-        options, listen_host=options.listen_host or wildcard, api_listen_host=options.api_listen_host or wildcard
+        options,
+        listen_host=options.listen_host or ALL_INTERFACES,
+        api_listen_host=options.api_listen_host or ALL_INTERFACES,
     )

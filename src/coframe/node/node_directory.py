@@ -3,16 +3,21 @@
 Everything outside ``data/`` is small, changes only on an operator's command and can be copied to a new machine.
 """
 
+import asyncio
 import ssl
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
+from weakref import WeakKeyDictionary
 
 from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.rounds import Revision
 from coframe.storage.files import read_message_file
+
+_LOADED_KEY_PAIRS: WeakKeyDictionary[ssl.SSLContext, tuple[Path, bytes]] = WeakKeyDictionary()
 
 
 class PoolRecord(Message, frozen=True):
@@ -98,13 +103,13 @@ class NodeDirectory:
 
     @property
     def etcd_socket_path(self) -> Path:
-        """etcd requires the form HOST:PORT in the URL of a Unix socket too."""
+        """The workers' link to ``etcd_member_socket_path``. It exists only while the member has all records."""
         return self.path / "etcd.sock:0"
 
     @property
-    def etcd_voter_path(self) -> Path:
-        """Exists if the log in ``etcd_state_directory`` belongs to a voter."""
-        return self.etcd_directory / "voter"
+    def etcd_member_socket_path(self) -> Path:
+        """etcd requires the form HOST:PORT in the URL of a Unix socket too."""
+        return self.path / "etcd-member.sock:0"
 
     @property
     def database_path(self) -> Path:
@@ -130,6 +135,7 @@ def _create_context(protocol: int, key_pair_path: Path, ca_path: Path | None) ->
     """Return a context that presents the key pair and, with ``ca_path``, trusts only that authority."""
     context = ssl.SSLContext(protocol)
     try:
+        _LOADED_KEY_PAIRS[context] = key_pair_path, key_pair_path.read_bytes()
         context.load_cert_chain(key_pair_path)
         if ca_path is not None:
             context.load_verify_locations(ca_path)
@@ -137,3 +143,14 @@ def _create_context(protocol: int, key_pair_path: Path, ca_path: Path | None) ->
     except OSError as error:
         raise CoframeError(f"cannot load the TLS files in {key_pair_path.parent}: {error}") from error
     return context
+
+
+async def reload_key_pairs() -> None:
+    """Make this process's contexts present the key pairs that their files have now, as etcd does."""
+    for context, (path, loaded_content) in list(_LOADED_KEY_PAIRS.items()):
+        with suppress(OSError):  # The operator may still be copying the file.
+            if (content := await asyncio.to_thread(path.read_bytes)) != loaded_content:
+                # A failure would leave ``context`` without a key, so another context tries first.
+                ssl.SSLContext(context.protocol).load_cert_chain(path)
+                context.load_cert_chain(path)
+                _LOADED_KEY_PAIRS[context] = path, content

@@ -6,9 +6,13 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import NodeSettings, load_settings
+from coframe.node.settings import NodeSettings, load_settings, read_node_set
+from coframe.node.state.node_set import fence_worker
 from coframe.protocol.members import Member, PoolIdentity
+from coframe.protocol.nodes import NodeSet
 from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs import BlobStore, PeerNetwork
@@ -39,9 +43,9 @@ class NodeRuntime:
 
 
 @asynccontextmanager
-async def open_metadata(directory: NodeDirectory, settings: NodeSettings) -> AsyncIterator[MetadataStore]:
+async def open_metadata(directory: NodeDirectory) -> AsyncIterator[MetadataStore]:
     store: MetadataStore
-    if settings.node_count == 1:
+    if len(read_node_set(directory.path).nodes) == 1:
         store = SqliteStore(directory.database_path)
     else:
         store = EtcdStore(EtcdGateway.connect_socket(directory.etcd_socket_path))
@@ -51,38 +55,45 @@ async def open_metadata(directory: NodeDirectory, settings: NodeSettings) -> Asy
         await store.close()
 
 
+def build_peer_network(directory: NodeDirectory, settings: NodeSettings, node_set: NodeSet) -> PeerNetwork:
+    return PeerNetwork(
+        node_index=settings.node_index,
+        addresses=tuple((address.host, address.peer_port) for address in node_set.serving_nodes),
+        token=directory.load_secrets().peer_token,
+        listen_host=settings.bind_host,
+        server_ssl_context=directory.create_node_server_context() if settings.tls else None,
+        client_ssl_context=directory.create_node_client_context() if settings.tls else None,
+        generation=node_set.worker_generation,
+        draining_addresses=tuple((address.host, address.peer_port) for address in node_set.draining_nodes),
+    )
+
+
 @asynccontextmanager
 async def open_runtime(node_directory: Path) -> AsyncIterator[NodeRuntime]:
-    directory = NodeDirectory(node_directory)
+    """The runtime's nodes never change. When the pool's do, the supervisor starts new workers."""
+    directory, node_set = NodeDirectory(node_directory), read_node_set(node_directory)
+    # If the node set has changed since it was read, the fence is the older one, and so refuses every write.
     settings = load_settings(node_directory)
     record, secrets = directory.load_pool_record(), directory.load_secrets()
-    server_context = directory.create_node_server_context() if settings.tls else None
-    client_context = directory.create_node_client_context() if settings.tls else None
-    network = PeerNetwork(
-        node_index=settings.node_index,
-        addresses=tuple((address.host, address.peer_port) for address in settings.nodes),
-        token=secrets.peer_token,
-        listen_host=settings.bind_host,
-        server_ssl_context=server_context,
-        client_ssl_context=client_context,
-    )
+    network = build_peer_network(directory, settings, node_set)
     async with (
-        open_metadata(directory, settings) as metadata,
+        open_metadata(directory) as metadata,
         BlobStore(directory.blobs_directory, network, settings.storage) as blobs,
     ):
+        fence_worker(metadata, node_set)
         yield NodeRuntime(
             directory=node_directory,
             data_directory=directory.data_directory,
             settings=settings,
             metadata=metadata,
             blobs=blobs,
-            identity=record.identity,
+            identity=replace(record.identity, node_urls=node_set.list_api_urls(settings.tls)),
             genesis=record.genesis,
             administrator=record.administrator,
             initial_last_round=record.initial_last_round,
             signing_key=SigningKey(bytes.fromhex(secrets.signing_key)),
             peer_token=secrets.peer_token,
             api_ssl_context=directory.create_api_context() if settings.tls else None,
-            peer_server_ssl_context=server_context,
-            peer_client_ssl_context=client_context,
+            peer_server_ssl_context=network.server_ssl_context,
+            peer_client_ssl_context=network.client_ssl_context,
         )

@@ -10,35 +10,21 @@ from msgspec.structs import replace
 
 from coframe.concurrency.processes import count_available_cores
 from coframe.protocol.config_files import load_config
-from coframe.protocol.encoding import Count, Message
+from coframe.protocol.encoding import Count, Message, encode_message
+from coframe.protocol.nodes import NODE_COUNTS as NODE_COUNTS
+from coframe.protocol.nodes import NodeAddress as NodeAddress
+from coframe.protocol.nodes import NodeSet
+from coframe.protocol.nodes import format_url as format_url
 from coframe.storage.blobs.options import StorageOptions
-from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 SETTINGS_FILE_NAME = "node.toml"
+NODE_SET_FILE_NAME = "nodes.json"
 LOOPBACK_HOST = "127.0.0.1"
-NODE_COUNTS = (1, 3, 5, 7)
+ALL_INTERFACES = "::"  # As a listen host: both IPv4 and IPv6.
 PORTS_PER_NODE = 5
 MAX_DEFAULT_API_WORKER_COUNT = 3  # Each holds up to 300 MB.
 MAX_DEFAULT_EVALUATOR_THREAD_COUNT = 4  # Each holds 120 MB with the full preset.
-
-Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
-
-
-def format_url(host: str, port: int, tls: bool = True) -> str:
-    return f"{'https' if tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
-
-
-class NodeAddress(Message, frozen=True):
-    host: str
-    api_port: Port  # The only port that sites use.
-    peer_port: Port  # Blob replication.
-    control_port: Port  # Heartbeats and partial sums.
-    supervisor_port: Port  # Rejoin and recovery of etcd members.
-    etcd_peer_port: Port
-
-    @property
-    def etcd_peer_url(self) -> str:
-        return format_url(self.host, self.etcd_peer_port)
 
 
 def build_address(host: str, first_port: int) -> NodeAddress:
@@ -98,11 +84,11 @@ class NodeSettings(NodeOptions, frozen=True, kw_only=True):
 
     @property
     def bind_host(self) -> str:
-        return self.listen_host or self.address.host
+        return _get_bind_host(self.listen_host or self.address.host)
 
     @property
     def api_bind_host(self) -> str:
-        return self.api_listen_host or self.address.host
+        return _get_bind_host(self.api_listen_host or self.address.host)
 
     def get_api_url(self, node_index: int) -> str:
         return format_url(self.nodes[node_index].host, self.nodes[node_index].api_port, self.tls)
@@ -110,8 +96,10 @@ class NodeSettings(NodeOptions, frozen=True, kw_only=True):
     def get_control_url(self, node_index: int) -> str:
         return format_url(self.nodes[node_index].host, self.nodes[node_index].control_port, self.tls)
 
-    def get_supervisor_url(self, node_index: int) -> str:
-        return format_url(self.nodes[node_index].host, self.nodes[node_index].supervisor_port)
+
+def _get_bind_host(listen_host: str) -> str:
+    # asyncio binds "::" with IPV6_V6ONLY. For an empty host it opens one socket in each available family.
+    return "" if listen_host == ALL_INTERFACES else listen_host
 
 
 def count_node_cores(settings: NodeSettings, core_count: int) -> int:
@@ -130,9 +118,35 @@ def resolve_worker_counts(settings: NodeSettings, core_count: int) -> NodeSettin
     )
 
 
-def read_settings(node_directory: Path) -> NodeSettings:
-    """Return the settings as they are stored."""
+def read_settings_file(node_directory: Path) -> NodeSettings:
+    """Return ``node.toml`` as it is stored. Of its addresses, only the node's own is always current."""
     return load_config(node_directory / SETTINGS_FILE_NAME, NodeSettings)
+
+
+def read_node_set(node_directory: Path) -> NodeSet:
+    """Return the newest node set that the node has seen."""
+    try:
+        return read_message_file(node_directory / NODE_SET_FILE_NAME, NodeSet)
+    except FileNotFoundError:
+        return NodeSet.build_initial(read_settings_file(node_directory).nodes)
+
+
+def save_node_set(node_directory: Path, node_set: NodeSet) -> None:
+    write_file_atomically(node_directory / NODE_SET_FILE_NAME, encode_message(node_set), PRIVATE_FILE_MODE)
+
+
+def is_listed(settings: NodeSettings, nodes: tuple[NodeAddress, ...]) -> bool:
+    return nodes[settings.node_index : settings.node_index + 1] == (settings.address,)
+
+
+def apply_node_set(settings: NodeSettings, node_set: NodeSet) -> NodeSettings:
+    """Return ``settings`` with the serving nodes, if this node is one of them."""
+    return replace(settings, nodes=node_set.serving_nodes) if is_listed(settings, node_set.serving_nodes) else settings
+
+
+def read_settings(node_directory: Path) -> NodeSettings:
+    """Return the settings with the current addresses."""
+    return apply_node_set(read_settings_file(node_directory), read_node_set(node_directory))
 
 
 def load_settings(node_directory: Path) -> NodeSettings:

@@ -36,7 +36,7 @@ class CrashPoint(StrEnum):
     AFTER_ROUND_ENDED = "after_round_ended"
 
 
-def reach_crash_point(point: CrashPoint) -> None:
+def reach_crash_point(point: StrEnum) -> None:
     if _DIRECTORY is None:
         return
     try:

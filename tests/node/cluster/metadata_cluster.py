@@ -13,7 +13,6 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.definition import PoolDefinition
 from coframe.node.runtime import open_metadata
-from coframe.node.settings import read_settings
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import UnavailableError
@@ -60,7 +59,7 @@ class MetadataCluster(LocalCluster):
 
     def open_store(self, node_index: int) -> AbstractAsyncContextManager[MetadataStore]:
         directory = self.get_node_directory(node_index)
-        return open_metadata(directory, read_settings(directory.path))
+        return open_metadata(directory)
 
     @asynccontextmanager
     async def open_gateway(self, node_index: int) -> AsyncIterator[EtcdGateway]:

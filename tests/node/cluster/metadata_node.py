@@ -2,19 +2,28 @@
 
 import asyncio
 import sys
+from contextlib import AsyncExitStack
 from pathlib import Path
 
-from coframe.node.etcd import member
-from coframe.node.etcd.guard import Action, Decision
+from coframe.node.etcd.member import EtcdMember
+from coframe.node.etcd.process import EtcdProcess
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import load_settings
 from coframe.node.workers.supervisor import supervise_node
 from coframe.node.workers.worker import configure_process, run_until_signal
+
+
+async def resume_local_log(member: EtcdMember, stack: AsyncExitStack) -> EtcdProcess:
+    """Start the first member from its own log, as etcd does by itself."""
+    EtcdMember._start_member = start_member_with_guard
+    member._epoch = member._best_log.epoch
+    return await stack.enter_async_context(member._start_etcd([]))
+
 
 if __name__ == "__main__":
     directory = NodeDirectory(Path(sys.argv[1]))
     settings = load_settings(directory.path)
     configure_process(settings.log_level)
     if "--without-guard" in sys.argv:
-        member.choose_action = lambda *_: Decision(Action.RESUME, "the test has removed the guard")
+        start_member_with_guard, EtcdMember._start_member = EtcdMember._start_member, resume_local_log
     asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, [], "--trust-disk" in sys.argv)))

@@ -8,7 +8,7 @@ from itertools import count
 import psutil
 import pytest
 
-from coframe.node.etcd.member import MIN_FREE_BYTES_TO_DEFRAGMENT, defragment_if_sparse
+from coframe.node.etcd.defragmentation import MIN_FREE_BYTES_TO_DEFRAGMENT, defragment_if_sparse
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import gateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until

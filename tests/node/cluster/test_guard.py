@@ -3,113 +3,132 @@
 from itertools import permutations, product
 
 import pytest
+from msgspec.structs import replace
 
-from coframe.node.etcd.guard import Action, MemberStatus, choose_action
-from coframe.node.etcd.write_ahead_log import LogPosition, read_log_position
+from coframe.node.etcd import write_ahead_log as wal
+from coframe.node.etcd.guard import Action, MemberStatus, choose_action, find_reason_to_stop
+from coframe.node.etcd.protobuf import encode_fields
+from coframe.node.etcd.write_ahead_log import LogPosition, encode_segment, read_log_position
+from coframe.node.settings import build_address
+from coframe.protocol.errors import IntegrityError
+from coframe.protocol.nodes import NodeSet
 
-POSITIONS = [None, LogPosition(2, 9), LogPosition(3, 5), LogPosition(3, 6)]
+LOGS = [None, (0, LogPosition(2, 9)), (0, LogPosition(3, 5)), (0, LogPosition(3, 6)), (1, LogPosition(2, 4))]
+"""Epochs and positions, from stale to up to date."""
+ADDRESSES = tuple(build_address(f"node-{index}.example", 7400) for index in range(7))
+RUNNING = MemberStatus("running", "")
+SERVING = replace(RUNNING, has_quorum=True)
 
 
-def build_waiting_status(index: int, position: LogPosition | None = POSITIONS[1], **fields) -> MemberStatus:
-    return MemberStatus("waiting", f"run-{index}", log_position=position, **fields)
+def build_waiting_status(index: int, stored_log=LOGS[1], **fields) -> MemberStatus:
+    epoch, position = stored_log or (0, None)
+    return MemberStatus("waiting", f"run-{index}", log_position=position, log_epoch=epoch, last_epoch=epoch, **fields)
 
 
-def list_actions(statuses) -> list[Action]:
-    return [choose_action(index, statuses).action for index, item in enumerate(statuses) if item.state == "waiting"]
+def list_actions(statuses, node_set: NodeSet | None = None) -> list[Action]:
+    node_set = node_set or NodeSet.build_initial(ADDRESSES[: len(statuses)])
+    waiting_indices = [index for index, status in enumerate(statuses) if status and status.state == "waiting"]
+    return [choose_action(index, node_set, statuses).action for index in waiting_indices]
 
 
 @pytest.mark.parametrize("node_count", [3, 5])
-def test_exactly_a_majority_resumes_and_it_has_the_longest_log(node_count):
-    majority = node_count // 2 + 1
-    for positions, running_count in product(product(POSITIONS, repeat=node_count), range(majority)):
-        if None in positions[:running_count]:
-            continue
-        for order in (range(node_count), reversed(range(node_count))):
-            statuses = [build_waiting_status(index, position) for index, position in enumerate(positions)]
-            statuses[:running_count] = [MemberStatus("running", "")] * running_count
-            for index in order:  # Each node sees the starts of the earlier ones.
-                if statuses[index].state == "waiting" and choose_action(index, statuses).action is Action.RESUME:
-                    statuses[index] = MemberStatus("running", "")
-            running = [positions[index] for index, status in enumerate(statuses) if status.state == "running"]
-            usable = [position for position in positions if position is not None]
-            if len(usable) < majority:
-                assert len(running) == running_count
-            else:
-                assert (len(running), max(running)) == (majority, max(usable))
+def test_exactly_one_node_founds_and_it_has_the_most_recent_log(node_count):
+    for logs in product(LOGS, repeat=node_count):
+        actions = list_actions([build_waiting_status(index, item) for index, item in enumerate(logs)])
+        founder_logs = [item for item, action in zip(logs, actions, strict=True) if action is not Action.WAIT]
+        has_majority = logs.count(None) <= node_count // 2
+        assert founder_logs == ([max(logs, key=LOGS.index)] if has_majority else [])
 
 
-@pytest.mark.parametrize("other", [None, MemberStatus("joining", "")], ids=["unreachable", "joining"])
-def test_no_member_resumes_while_a_log_is_unknown(other):
+@pytest.mark.parametrize(
+    "other",
+    [None, MemberStatus("joining", ""), RUNNING, MemberStatus("waiting", "run-2")],
+    ids=["unreachable", "joining", "running", "release_0.1.0"],
+)
+def test_no_node_founds_while_a_log_is_unknown(other):
     for statuses in permutations([build_waiting_status(0), build_waiting_status(1), other]):
-        for index in (index for index in range(3) if statuses[index] is not other):
-            assert choose_action(index, statuses).action is Action.WAIT
+        assert set(list_actions(statuses)) == {Action.WAIT}
 
 
-def test_a_fresh_copy_of_a_node_never_creates_a_second_cluster():
+def test_the_override_needs_a_majority_and_every_waiting_node():
+    first, second = (build_waiting_status(index, trusts_disk=True) for index in range(2))
+    assert list_actions([first, second, None]) == [Action.FOUND, Action.WAIT]
+    assert list_actions([first, build_waiting_status(1), None]) == [Action.WAIT] * 2
+    assert list_actions([first, None, None]) == [Action.WAIT]
+
+
+def test_a_fresh_copy_of_a_node_never_founds_a_second_cluster():
     fresh = [build_waiting_status(index, None, is_first_start=True) for index in range(3)]
-    assert list_actions(fresh) == [Action.CREATE] * 3
+    assert list_actions(fresh) == [Action.FOUND, Action.WAIT, Action.WAIT]
     assert list_actions([*fresh[:2], build_waiting_status(2)]) == [Action.WAIT] * 3
-    assert choose_action(0, [*fresh[:2], None]).action is Action.WAIT
-    founder = MemberStatus("running", "run-2", founder_run_ids=("run-0", "earlier run", "run-2"), has_quorum=True)
-    assert list_actions([*fresh[:2], founder]) == [Action.CREATE, Action.REJOIN]
+    assert list_actions([*fresh[:2], None]) == [Action.WAIT] * 2
+    founder = MemberStatus("joining", "run-2", founder_run_ids=("run-0", "earlier run", "run-2"))
+    assert list_actions([*fresh[:2], founder]) == [Action.COFOUND, Action.WAIT]
 
 
-def encode_varint(value: int) -> bytes:
-    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
+def test_a_new_node_joins_only_once_a_majority_has_stored_its_address():
+    node_set = NodeSet(2, ADDRESSES[:5], 3, ADDRESSES[:5], 0)
+    informed, new = replace(SERVING, node_set=node_set), build_waiting_status(3, None, node_set=node_set)
+    assert list_actions([informed, SERVING, SERVING, new, None], node_set) == [Action.WAIT]
+    assert list_actions([informed, informed, SERVING, new, None], node_set) == [Action.REJOIN]
 
 
-def encode_fields(*fields: int | bytes) -> bytes:
-    return b"".join(
-        bytes([number << 3]) + encode_varint(field)
-        if isinstance(field, int)
-        else bytes([number << 3 | 2]) + encode_varint(len(field)) + field
-        for number, field in enumerate(fields, 1)
-    )
+@pytest.mark.parametrize(
+    ("others", "should_stop"),
+    [
+        ([build_waiting_status(1), build_waiting_status(2)], True),
+        ([build_waiting_status(1), RUNNING], False),
+        ([build_waiting_status(1), None], False),
+        ([build_waiting_status(1, trusts_disk=True), None], True),
+        ([SERVING, SERVING], False),
+        ([replace(SERVING, last_epoch=1), None], True),
+    ],
+)
+def test_a_member_without_a_quorum_stops_only_for_a_recovery(others, should_stop):
+    assert (find_reason_to_stop(0, [RUNNING, *others]) is not None) == should_stop
 
 
-def encode_frame(record_type: int, *fields: int | bytes) -> bytes:
-    """The CRC is wrong, which matters only in a record that has a sector of zeros."""
-    record = encode_fields(record_type, 1, encode_fields(*fields))
-    padding = -len(record) % 8
-    return (len(record) | (padding and 0x80 | padding) << 56).to_bytes(8, "little") + record + bytes(padding)
+def build_entry(term: int, index: int, data: bytes = b"data") -> wal.Record:
+    return wal.ENTRY_RECORD, encode_fields(0, term, index, data)
 
 
-def encode_entry(term: int, index: int, data: bytes = b"data") -> bytes:
-    return encode_frame(2, 0, term, index, data)
+def build_state(commit_index: int) -> wal.Record:
+    return wal.STATE_RECORD, encode_fields(1, 1, commit_index)
 
 
-def encode_state(commit_index: int) -> bytes:
-    return encode_frame(3, 1, 1, commit_index)
+def build_snapshot(term: int, index: int) -> wal.Record:
+    return wal.SNAPSHOT_RECORD, encode_fields(index, term)
+
+
+def write_segments(directory, *segments: bytes) -> None:
+    (directory / wal.WAL_PATH).mkdir(parents=True, exist_ok=True)
+    for index, segment in enumerate(segments):
+        (directory / wal.WAL_PATH / f"{index:016x}-{0:016x}.wal").write_bytes(segment)
 
 
 @pytest.mark.parametrize(
     ("segments", "expected"),
     [
-        ([], None),
-        ([encode_frame(5, 0, 0)], None),
-        ([encode_entry(2, 300) + encode_entry(2, 301) + encode_entry(3, 300)], (3, 300)),
-        ([encode_entry(2, 7), encode_state(7)], (2, 7)),
-        ([encode_entry(2, 7) + encode_frame(5, 5, 2) + encode_state(7)], (2, 7)),
-        ([encode_entry(2, 7) + encode_frame(5, 90, 4) + encode_state(90)], (4, 90)),
-        ([encode_entry(2, 7) + encode_state(7) + encode_frame(5, 90, 4)], (2, 7)),
-        ([encode_entry(2, 7) + encode_entry(2, 8, b"x" + bytes(1024) + b"x") + encode_entry(2, 9)], (2, 7)),
-        ([encode_entry(2, 7) + encode_entry(2, 8, 9000 * b"x")[:100]], (2, 7)),
-    ],
-    ids=[
-        "no_log",
-        "no_entry",
-        "overwritten_entries",
-        "new_segment",
-        "own_snapshot",
-        "received_snapshot",
-        "uncommitted_snapshot",
-        "torn_write",
-        "truncated_file",
+        pytest.param([], None, id="no_log"),
+        pytest.param([[build_snapshot(0, 0)]], None, id="no_entry"),
+        pytest.param([[build_entry(2, 300), build_entry(2, 301), build_entry(3, 300)]], (3, 300), id="overwritten"),
+        pytest.param([[build_entry(2, 7)], [build_state(7)]], (2, 7), id="new_segment"),
+        pytest.param([[build_entry(2, 7), build_snapshot(2, 5), build_state(7)]], (2, 7), id="own_snapshot"),
+        pytest.param([[build_entry(2, 7), build_snapshot(4, 90), build_state(90)]], (4, 90), id="received_snapshot"),
+        pytest.param([[build_entry(2, 91), build_snapshot(4, 90), build_state(90)]], (4, 90), id="superseded_entry"),
+        pytest.param([[build_entry(2, 7), build_state(7), build_snapshot(4, 90)]], (2, 7), id="uncommitted_snapshot"),
     ],
 )
 def test_log_position(tmp_path, segments, expected):
-    directory = tmp_path / "member" / "wal"
-    directory.mkdir(parents=True)
-    for index, segment in enumerate(segments):
-        (directory / f"{index:016x}-{0:016x}.wal").write_bytes(segment + bytes(4096))
+    write_segments(tmp_path, *(encode_segment(records) + bytes(4096) for records in segments))
     assert read_log_position(tmp_path) == expected
+
+
+def test_a_torn_write_ends_the_log_and_other_damage_is_an_error(tmp_path):
+    segment = encode_segment([build_entry(2, 7), build_entry(2, 8, 2000 * b"x"), build_entry(2, 9)])
+    for torn_segment in (segment[:512] + bytes(512) + segment[1024:], segment[:700]):
+        write_segments(tmp_path, torn_segment)
+        assert read_log_position(tmp_path) == (2, 7)
+    write_segments(tmp_path, segment[:700] + b"y" + segment[701:])
+    with pytest.raises(IntegrityError, match="has CRC"):
+        read_log_position(tmp_path)

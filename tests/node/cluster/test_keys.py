@@ -29,7 +29,7 @@ async def test_only_the_owner_and_other_nodes_reach_etcd_even_without_tls(pool_p
         directory, settings = cluster.get_node_directory(0), cluster.settings
         anonymous, api_holder = (ssl.create_default_context(cafile=directory.node_ca_path) for _ in range(2))
         api_holder.load_cert_chain(directory.api_key_pair_path)
-        url = settings.get_supervisor_url(0)
+        url = settings.address.supervisor_url
         assert await can_read(url, directory.create_node_client_context())
         assert not await can_read(url, anonymous)
         assert not await can_read(url, api_holder)
@@ -59,7 +59,7 @@ async def test_the_node_authority_rotates_with_rolling_restarts(pool_path):
             await cluster.restart_nodes()
         assert await cluster.read_record(0, "record") == b"value"
         old_context.load_verify_locations(cluster.get_node_directory(0).node_ca_path)
-        assert not await can_read(cluster.settings.get_supervisor_url(0), old_context)
+        assert not await can_read(cluster.settings.address.supervisor_url, old_context)
 
 
 def test_rotation_steps_out_of_order_are_refused(pool_path):

@@ -4,6 +4,9 @@ import asyncio
 
 import pytest
 
+from coframe.concurrency.tasks import map_concurrently
+from coframe.node.etcd.extraction import extract_records
+from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.etcd.write_ahead_log import read_log_position
 from coframe.protocol.errors import UnavailableError
@@ -70,10 +73,11 @@ async def test_two_of_five_nodes_rejoin_while_the_other_is_down_or_rejoining(poo
         cluster.wipe_disk(D)
         async with cluster.open_gateway(A) as gateway:
             # D had removed its old member when it failed.
-            old_member = next(m for m in await list_members(gateway, cluster.settings) if m.node_index == D)
+            peer_urls = [node.etcd_peer_url for node in cluster.settings.nodes]
+            old_member = next(member for member in await list_members(gateway) if member.peer_url == peer_urls[D])
 
             async def remove_old_member() -> bool:
-                if old_member in await list_members(gateway, cluster.settings):
+                if old_member in await list_members(gateway):
                     await gateway.call_once("cluster/member/remove", {"ID": old_member.member_id})
                     return False
                 return True
@@ -81,8 +85,8 @@ async def test_two_of_five_nodes_rejoin_while_the_other_is_down_or_rejoining(poo
             await wait_until(remove_old_member)
             cluster.start_node(B)
             await cluster.wait_until_ready([B])
-            members = await list_members(gateway, cluster.settings)
-            assert sorted(member.node_index for member in members if not member.is_learner) == [A, B, C, D, E]
+            members = await list_members(gateway)
+            assert sorted(member.peer_url for member in members if not member.is_learner) == sorted(peer_urls)
         cluster.kill_node(A)
         cluster.start_node(A)
         cluster.start_node(D)
@@ -128,3 +132,38 @@ async def test_the_log_position_matches_etcd_and_the_override_recovers_without_t
         for node_index in {A, B, C} - {leader}:
             cluster.start_node(node_index, arguments=["--trust-disk"])
         assert await cluster.read_record((leader + 1) % 3, "record") == b"value"
+        cluster.start_node(leader)
+        assert await read_everywhere(cluster, "record") == {b"value"}
+
+
+async def test_a_member_of_a_replaced_cluster_joins_the_new_one(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await cluster.wait_for_log(A, "node_serving")
+        cluster.pause_node(A)
+        for node_index in (B, C):
+            cluster.kill_node(node_index)
+            cluster.start_node(node_index, arguments=["--trust-disk"])
+        await cluster.create_record(B, "record", b"value")
+        cluster.resume_node(A)
+        assert await cluster.read_record(A, "record") == b"value"
+
+
+async def test_extraction_covers_snapshots_and_the_entries_after_the_commit_index(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        keys = [f"record/{index}" for index in range(2 * SNAPSHOT_ENTRY_COUNT + 100)]
+        async with cluster.open_store(A) as store:
+            await map_concurrently(lambda key: store.transact({}, {key: b"value"}), keys, 200)
+        cluster.kill_node(C)
+        cluster.start_node(C)  # The leader has compacted its log, and sends a snapshot.
+        await cluster.wait_until_ready()
+        leader = await cluster.find_etcd_leader()
+        async with cluster.open_gateway(leader) as gateway:
+            for node_index in {A, B, C} - {leader}:
+                cluster.pause_node(node_index)
+            with pytest.raises(UnavailableError):
+                await gateway.call_once("kv/put", {"key": b"uncommitted", "value": b"value"}, 3)
+        await cluster.stop()
+        for node_index in (A, B, C):
+            directory = cluster.get_node_directory(node_index)
+            records = await extract_records(directory, cluster.settings, directory.etcd_state_directory)
+            assert records.keys() >= {*keys, *(["uncommitted"] if node_index == leader else [])}

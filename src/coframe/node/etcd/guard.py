@@ -4,30 +4,50 @@ from collections.abc import Sequence
 from enum import StrEnum
 from typing import Literal, NamedTuple
 
+from msgspec import UNSET, UnsetType
+
 from coframe.node.etcd.write_ahead_log import LogPosition
-from coframe.protocol.encoding import Message
+from coframe.protocol.encoding import Count, Message
+from coframe.protocol.nodes import NodeSet
 
 MemberState = Literal["waiting", "joining", "running"]
 
 
 class MemberStatus(Message, frozen=True):
-    """What a supervisor tells the others about its etcd member."""
+    """What a supervisor tells the others.
+
+    A running member of a pool that has neither recovered nor changed its nodes sets no optional field, so a node of
+    release 0.1.0 can rejoin through it during a rolling upgrade.
+    """
 
     state: MemberState
     run_id: str  # Random; changes whenever the member starts to wait again.
     is_first_start: bool = False  # The node's workers have never run.
-    log_position: LogPosition | None = None  # Of a waiting member; None if it has no usable log as a voter.
-    founder_run_ids: tuple[str, ...] = ()  # Of all members, if this one has created the cluster.
+    log_position: LogPosition | None = None  # Of a waiting member's best log; None if it has none.
+    founder_run_ids: tuple[str, ...] = ()  # By node, while this one founds a cluster. Empty for an absent node.
     has_quorum: bool = False  # A linearizable read has just succeeded.
     is_leader: bool = False
+    log_epoch: Count | UnsetType = UNSET  # Of ``log_position``.
+    last_epoch: Count | UnsetType = UNSET  # Of the cluster being founded, or else the highest that the node has seen.
+    trusts_disk: bool | UnsetType = UNSET
+    node_set: NodeSet | UnsetType = UNSET  # Durable on the node.
+    repaired_generation: Count | UnsetType = UNSET  # The worker generation in which its blob repair is complete.
     version: Literal[1] = 1
+
+    @property
+    def generation(self) -> int:
+        return self.node_set.generation if self.node_set else 0
+
+
+Statuses = Sequence[MemberStatus | None]
+"""By node index. The status of an unreachable node is None."""
 
 
 class Action(StrEnum):
     WAIT = "wait"
-    CREATE = "create"  # Start a new cluster.
-    REJOIN = "rejoin"  # Discard the local log and join the running cluster as a new member.
-    RESUME = "resume"  # Start from the local log.
+    REJOIN = "rejoin"  # Join the running cluster as a new member.
+    FOUND = "found"  # Start a new cluster with the other nodes, and give it the records of this node's log.
+    COFOUND = "cofound"  # Be a member of the cluster that another node founds.
 
 
 class Decision(NamedTuple):
@@ -35,32 +55,59 @@ class Decision(NamedTuple):
     reason: str
 
 
-def choose_action(node_index: int, statuses: Sequence[MemberStatus | None]) -> Decision:
-    """Decide for the waiting member ``node_index``. The status of an unreachable node is None."""
-    reachable = {index: status for index, status in enumerate(statuses) if status is not None}
-    own_status = reachable[node_index]
-    if any(own_status.run_id in status.founder_run_ids for status in reachable.values()):
-        return Decision(Action.CREATE, "the other nodes are creating the cluster with this one")
-    if any(status.has_quorum for status in reachable.values()):
-        return Decision(Action.REJOIN, "the other nodes have a quorum")
-    if unreachable := [index for index in range(len(statuses)) if index not in reachable]:
-        return Decision(Action.WAIT, f"there is no quorum, and nodes {unreachable} may have the only current log")
-    if all(status.is_first_start and status.state == "waiting" for status in reachable.values()):
-        return Decision(Action.CREATE, "no node has served this pool yet")
-    if joining := [index for index, status in reachable.items() if status.state == "joining"]:
-        return Decision(Action.WAIT, f"nodes {joining} are still trying to rejoin")
+def is_first_start(statuses: Statuses) -> bool:
+    return all(status is not None and status.is_first_start for status in statuses)
 
-    # Exactly a majority runs, and it includes the longest log of all nodes. An election then needs every running
-    # member's vote, so the winner has that log, and with it every committed entry.
-    majority = len(statuses) // 2 + 1
-    missing_count = majority - sum(status.state == "running" for status in reachable.values())
-    candidates = sorted(
-        ((status.log_position, index) for index, status in reachable.items() if status.log_position is not None),
-        reverse=True,
-    )
-    if len(candidates) < missing_count:
-        usable_count = majority - missing_count + len(candidates)
-        return Decision(Action.WAIT, f"{usable_count} nodes have a log, but {majority} are needed; restore a backup")
-    if node_index in [index for _, index in candidates[: max(missing_count, 0)]]:
-        return Decision(Action.RESUME, "all nodes are present, and this one has one of the longest logs")
-    return Decision(Action.WAIT, "the nodes with the longest logs are electing a leader")
+
+def _list_awaited_nodes(statuses: Statuses) -> list[int]:
+    """Return the unreachable nodes, unless the operator has declared that a reachable majority suffices."""
+    unreachable = [index for index, status in enumerate(statuses) if status is None]
+    overrides = {bool(status.trusts_disk) for status in statuses if status and status.state == "waiting"}
+    return [] if overrides == {True} and len(unreachable) <= len(statuses) // 2 else unreachable
+
+
+def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Decision:
+    """Decide for the waiting member ``node_index``, from the statuses of ``node_set.nodes``."""
+    reachable = {index: status for index, status in enumerate(statuses) if status is not None}
+    serving = [status for index, status in reachable.items() if index < node_set.serving_count]
+    majority = node_set.serving_count // 2 + 1
+    if any(reachable[node_index].run_id in status.founder_run_ids for status in reachable.values()):
+        return Decision(Action.COFOUND, "another node is founding a cluster with this one")
+    if any(status.has_quorum for status in reachable.values()):
+        if node_index >= node_set.voter_count:
+            return Decision(Action.WAIT, "this node is being removed, and needs no member")
+        # A node at a new address may hold a committed entry only once a recovery would certainly wait for it.
+        others = [item for index, item in enumerate(statuses[: node_set.serving_count]) if index != node_index]
+        informed_count = sum(item is not None and item.generation == node_set.generation for item in others)
+        if informed_count < min(majority, len(others)):
+            return Decision(Action.WAIT, f"only {informed_count} other nodes answer with the current node set")
+        return Decision(Action.REJOIN, "the other nodes have a quorum")
+    if awaited := _list_awaited_nodes(statuses):
+        return Decision(Action.WAIT, f"there is no quorum, and nodes {awaited} may have the only current log")
+    if active := [index for index, status in reachable.items() if status.state != "waiting"]:
+        return Decision(Action.WAIT, f"the members of nodes {active} have neither a quorum nor stopped")
+    if outdated := [index for index, status in reachable.items() if status.last_epoch is UNSET]:
+        return Decision(Action.WAIT, f"there is no quorum, and nodes {outdated} must be upgraded to recover")
+    if any(status.generation != node_set.generation for status in reachable.values()):
+        return Decision(Action.WAIT, f"some nodes have not yet stored generation {node_set.generation} of the node set")
+    if is_first_start(statuses):
+        return Decision(Action.FOUND if node_index == 0 else Action.WAIT, "no node has served this pool yet")
+    if (log_count := sum(status.log_position is not None for status in serving)) < majority:
+        return Decision(Action.WAIT, f"{log_count} nodes have a log, but {majority} are needed; restore a backup")
+    # Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry.
+    ranks = [(item.log_epoch or 0, item.log_position, -index) for index, item in reachable.items() if item.log_position]
+    best_index = -max(ranks)[2]
+    reason = f"all members are stopped, and node {best_index} has the most recent log"
+    return Decision(Action.FOUND if node_index == best_index else Action.WAIT, reason)
+
+
+def find_reason_to_stop(epoch: int, statuses: Statuses) -> str | None:
+    """Decide for a running member of ``epoch`` that has no quorum."""
+    reachable = [status for status in statuses if status is not None]
+    if any(status.has_quorum for status in reachable):
+        is_superseded = any(status.has_quorum and (status.last_epoch or 0) > epoch for status in reachable)
+        return f"the other nodes have replaced the cluster of epoch {epoch}" if is_superseded else None
+    waiting_count = sum(status.state == "waiting" for status in reachable)
+    if waiting_count and len(reachable) - waiting_count <= len(statuses) // 2 and not _list_awaited_nodes(statuses):
+        return "too few members run to form a quorum, so the nodes found a new cluster"
+    return None

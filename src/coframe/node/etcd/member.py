@@ -2,219 +2,220 @@
 
 import asyncio
 import secrets
-import shutil
 import time
-from collections.abc import Sequence
+from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
 
-import aiohttp
 import structlog
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.concurrency.tasks import run_until_first
-from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
-from coframe.node.etcd.guard import Action, Decision, MemberState, MemberStatus, choose_action
-from coframe.node.etcd.process import EtcdExitError, EtcdProcess, build_arguments, run_etcd
-from coframe.node.etcd.rejoin import Rejoin
-from coframe.node.etcd.supervisor_api import fetch_statuses, open_status_session, serve_supervisor_api
-from coframe.node.etcd.write_ahead_log import LogPosition, read_log_position
-from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import NodeSettings
-from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, write_file_atomically
+from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S
+from coframe.node.etcd.defragmentation import defragment_periodically
+from coframe.node.etcd.founding import Founding, complete_founding, raise_on_lost_founder
+from coframe.node.etcd.guard import (
+    Action,
+    MemberStatus,
+    Statuses,
+    choose_action,
+    find_reason_to_stop,
+    is_first_start,
+)
+from coframe.node.etcd.log_store import EpochFile, LogStore, StoredLog, fetch_epoch
+from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etcd
+from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
+from coframe.node.etcd.rejoin import MemberChanges, list_members
+from coframe.node.etcd.steps import FoundingStep, RejoinStep
+from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
-POLL_INTERVAL_S = 0.05
-IDLE_POLL_INTERVAL_S = 0.5
-PROBE_TIMEOUT_S = 1.0
+FAST_POLL_DURATION_S = 10.0
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 2 * TAKEOVER_TIMEOUT_S  # A node whose rejoins keep failing must let the lock expire.
-CREATION_TIMEOUT_S = 20.0
 PROMOTION_TIMEOUT_S = 60.0
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
 # it only after 6 s, or after a restart.
 ANNOUNCEMENT_TIMEOUT_S = 1.0
-DEFRAGMENTATION_CHECK_INTERVAL_S = 60.0
-DEFRAGMENTATION_TIMEOUT_S = 60.0
-MIN_FREE_BYTES_TO_DEFRAGMENT = 32 << 20
 
 log = structlog.get_logger()
 
 
-class EtcdMember:
-    """With ``trust_disk``, the first start uses the local log even though it may be old: the operator's override."""
+async def read_successor_records(state: SupervisorState, logs: LogStore, best_log: StoredLog) -> dict[str, bytes]:
+    """Return the records of the next epoch. Their node set, and this node's, is then the newer of the two."""
+    records = await logs.read_records(best_log)
+    reach_crash_point(FoundingStep.AFTER_RECORDS_EXTRACTED)
+    state.adopt_node_set(decode_node_set(records))
+    return records | build_node_set_records(state.node_set)
 
-    def __init__(self, directory: NodeDirectory, settings: NodeSettings, trust_disk: bool = False) -> None:
-        self.caught_up = asyncio.Event()
-        self._directory = directory
-        self._settings = settings
+
+class EtcdMember:
+    """With ``trust_disk``, the first start need not wait for unreachable nodes: the operator's override."""
+
+    def __init__(
+        self, state: SupervisorState, gateway: EtcdGateway, on_caught_up: Callable[[], None], trust_disk: bool = False
+    ) -> None:
+        self._state = state
+        self._directory = state.directory
+        self._settings = state.settings
+        self._gateway = gateway
+        self._on_caught_up = on_caught_up
         self._trust_disk = trust_disk
-        self._ssl_context = directory.create_node_client_context()
-        self._gateway = EtcdGateway.connect_socket(directory.etcd_socket_path)
-        self._status = MemberStatus("joining", "")
+        self._logs = LogStore(state.directory, state.settings)
+        self._best_log: StoredLog | None = None
+        self._epoch = 0
         self._retry_delay_s = MIN_RETRY_DELAY_S
 
     async def run(self) -> None:
-        async with aclosing(self._gateway), open_status_session(self._directory) as session:
-            await self._reset_status()
-            async with serve_supervisor_api(self._directory, self._settings, self._gateway, lambda: self._status):
-                while True:
-                    try:
-                        await self._run_once(session)
-                    except (CoframeError, OSError) as error:
-                        log.warning("etcd_stopped", error=str(error) or repr(error))
-                        if isinstance(error, EtcdExitError) and error.was_removed:
-                            await asyncio.to_thread(self._discard_log)
-                    await self._reset_status()
-                    await asyncio.sleep(self._retry_delay_s)
-                    self._retry_delay_s = min(1.5 * self._retry_delay_s, MAX_RETRY_DELAY_S)
-
-    async def _reset_status(self) -> None:
-        self._status = replace(self._status, has_quorum=False, is_leader=False, founder_run_ids=())
-        log_position = await asyncio.to_thread(self._read_log_position)
-        self._status = MemberStatus("waiting", secrets.token_hex(8), self._directory.is_first_start, log_position)
-
-    def _read_log_position(self) -> LogPosition | None:
-        if not self._directory.etcd_voter_path.exists():
-            return None
-        try:
-            return read_log_position(self._directory.etcd_state_directory)
-        except IntegrityError as error:
-            log.error("etcd_log_damaged", error=str(error))
-            return None
-
-    def _discard_log(self) -> None:
-        create_directory(self._directory.etcd_directory, PRIVATE_DIRECTORY_MODE)
-        self._directory.etcd_voter_path.unlink(missing_ok=True)
-        fsync_directory(self._directory.etcd_directory)
-        with suppress(FileNotFoundError):
-            shutil.rmtree(self._directory.etcd_state_directory)
-        create_directory(self._directory.etcd_state_directory, PRIVATE_DIRECTORY_MODE)
-
-    def _record_voter(self) -> None:
-        write_file_atomically(self._directory.etcd_voter_path, b"")
-
-    def _start_etcd(self, is_new_cluster: bool = False) -> AbstractAsyncContextManager[EtcdProcess]:
-        self._directory.etcd_socket_path.unlink(missing_ok=True)  # etcd cannot bind the socket that a crash has left.
-        arguments = build_arguments(self._directory, self._settings, is_new_cluster)
-        return run_etcd(self._settings.etcd.executable, arguments, self._directory.path)
-
-    async def _wait_for_action(self, session: aiohttp.ClientSession) -> tuple[Action, list[MemberStatus | None]]:
-        started_at, previous = time.monotonic(), None
+        await self._start_waiting()
         while True:
-            statuses = await fetch_statuses(session, self._settings)
-            statuses[self._settings.node_index] = self._status
-            decision = choose_action(self._settings.node_index, statuses)
-            if decision.action is Action.WAIT and self._trust_disk and self._status.log_position is not None:
-                decision = Decision(Action.RESUME, "the operator has declared that this disk is current")
-            if decision != previous:
-                log.info("etcd_guard", action=decision.action, reason=decision.reason)
-            if decision.action is not Action.WAIT:
-                self._trust_disk = False
-                return decision.action, statuses
-            previous = decision
-            await asyncio.sleep(POLL_INTERVAL_S if time.monotonic() - started_at < 10 else IDLE_POLL_INTERVAL_S)
+            try:
+                await self._run_once()
+            except (CoframeError, OSError) as error:
+                log.warning("etcd_stopped", error=str(error) or repr(error))
+            finally:
+                self._state.member = MemberStatus("joining", "")
+            await self._start_waiting()
+            await asyncio.sleep(self._retry_delay_s)
+            self._retry_delay_s = min(1.5 * self._retry_delay_s, MAX_RETRY_DELAY_S)
 
-    async def _run_once(self, session: aiohttp.ClientSession) -> None:
-        action, statuses = await self._wait_for_action(session)
-        state: MemberState = "joining" if action is Action.REJOIN else "running"
-        self._status = replace(self._status, state=state, log_position=None)
+    async def _start_waiting(self) -> None:
+        self._directory.etcd_socket_path.unlink(missing_ok=True)
+        best_log = self._best_log = await self._logs.find_best_log()
+        log_epoch = best_log.epoch if best_log else 0
+        self._state.member = MemberStatus(
+            "waiting",
+            secrets.token_hex(8),
+            self._directory.is_first_start,
+            log_position=best_log.position if best_log else None,
+            log_epoch=log_epoch,
+            last_epoch=max(log_epoch, self._logs.read_last_epoch()),
+            trusts_disk=self._trust_disk,
+        )
+
+    def _start_log(self, content: EpochFile) -> None:
+        self._epoch = content.epoch
+        # Not in a thread, which would go on renaming logs after a cancellation.
+        self._logs.start_log(self._best_log, content)
+
+    def _start_etcd(self, peer_urls: list[str], token: str | None = None) -> AbstractAsyncContextManager[EtcdProcess]:
+        # etcd cannot bind the socket that a crash has left.
+        self._directory.etcd_member_socket_path.unlink(missing_ok=True)
+        options = build_member_options(self._directory, self._settings, peer_urls, token)
+        return run_etcd(self._settings.etcd.executable, options, self._directory.path)
+
+    async def _wait_for_action(self) -> tuple[Action, Statuses]:
+        started_at, previous_reason = time.monotonic(), None
+        while True:
+            statuses = await self._state.poll_nodes()
+            action, reason = choose_action(self._settings.node_index, self._state.node_set, statuses)
+            problem = self._state.describe_certificate_problem() if action is Action.WAIT else None
+            if previous_reason != (previous_reason := problem or reason):
+                (log.error if problem else log.info)("etcd_guard", action=action, reason=problem or reason)
+            if action is not Action.WAIT:
+                return action, statuses
+            is_recent = time.monotonic() - started_at < FAST_POLL_DURATION_S
+            await asyncio.sleep(POLL_INTERVAL_S if is_recent else IDLE_POLL_INTERVAL_S)
+
+    async def _start_member(self, stack: AsyncExitStack) -> EtcdProcess:
+        action, statuses = await self._wait_for_action()
+        if action is Action.REJOIN:
+            return await self._rejoin_cluster(stack, statuses)
+        if action is Action.FOUND:
+            return await self._found_cluster(stack, await self._prepare_founding(statuses))
+        founder = next(item for item in statuses if item and self._state.member.run_id in item.founder_run_ids)
+        return await self._found_cluster(stack, Founding(founder.last_epoch or 0, founder.founder_run_ids))
+
+    async def _run_once(self) -> None:
         async with AsyncExitStack() as stack:
-            if action is Action.REJOIN:
-                process = await self._rejoin_cluster(stack, statuses)
-            elif action is Action.CREATE:
-                process = await self._create_cluster(stack, statuses)
-            else:
-                process = await stack.enter_async_context(self._start_etcd())
-            await run_until_first(process.raise_on_exit(), self._monitor_member(), self._defragment_periodically())
+            process = await self._start_member(stack)
+            self._logs.delete_database()
+            self._directory.etcd_socket_path.symlink_to(self._directory.etcd_member_socket_path.name)
+            self._state.member = MemberStatus("running", self._state.member.run_id, last_epoch=self._epoch or UNSET)
+            self._trust_disk = False
+            defragmentation = defragment_periodically(self._gateway, self._settings.node_index)
+            await process.run_while_alive(self._monitor_member(), defragmentation)
 
-    async def _create_cluster(self, stack: AsyncExitStack, statuses: Sequence[MemberStatus | None]) -> EtcdProcess:
-        reachable = [status for status in statuses if status is not None]
-        agreed_run_ids = max((status.founder_run_ids for status in reachable), key=len)
-        run_ids = agreed_run_ids or tuple(status.run_id for status in reachable)
-        self._status = replace(self._status, founder_run_ids=run_ids)
-        await asyncio.to_thread(self._discard_log)
-        await asyncio.to_thread(self._record_voter)
-        process = await stack.enter_async_context(self._start_etcd(is_new_cluster=True))
-        async with asyncio.timeout(CREATION_TIMEOUT_S):
-            await run_until_first(process.raise_on_exit(), self._wait_for_quorum())
+    async def _prepare_founding(self, statuses: Statuses) -> Founding:
+        records = {}
+        if self._best_log is not None and not is_first_start(statuses):
+            records = await read_successor_records(self._state, self._logs, self._best_log)
+
+        def identify_runs(items: Statuses) -> list[tuple[str, str, int] | None]:
+            return [(item.run_id, item.state, item.generation) if item else None for item in items]
+
+        # Equal replies before and after an instant prove that no member ran at that instant.
+        if identify_runs(await self._state.poll_nodes()) != identify_runs(statuses):
+            raise UnavailableError("a node changed its state while this one prepared a new cluster")
+        epoch = 1 + max(status.last_epoch or 0 for status in statuses if status)
+        return Founding(epoch, tuple(status.run_id if status else "" for status in statuses), records)
+
+    async def _found_cluster(self, stack: AsyncExitStack, founding: Founding) -> EtcdProcess:
+        state = self._state
+        state.member = MemberStatus(
+            "joining", state.member.run_id, founder_run_ids=founding.run_ids, last_epoch=founding.epoch
+        )
+        peer_urls = [node.etcd_peer_url for node in state.node_set.nodes]
+        self._start_log(EpochFile(founding.epoch, is_complete=False))
+        process = await stack.enter_async_context(self._start_etcd(peer_urls, "".join(founding.run_ids)))
+        reach_crash_point(FoundingStep.AFTER_FOUNDER_STARTED)
+        await process.run_while_alive(
+            complete_founding(self._gateway, self._logs, founding, self._settings.node_index),
+            raise_on_lost_founder(founding, state.poll_nodes),
+        )
+        log.info("etcd_cluster_founded", epoch=founding.epoch)
         return process
 
-    async def _rejoin_cluster(self, stack: AsyncExitStack, statuses: Sequence[MemberStatus | None]) -> EtcdProcess:
-        quorum_members = [
-            (status.is_leader, index) for index, status in enumerate(statuses) if status and status.has_quorum
-        ]
-        quorum_member_url = self._settings.get_supervisor_url(max(quorum_members)[1])
-        async with aclosing(EtcdGateway.connect_tls(quorum_member_url, self._ssl_context)) as gateway:
-            lock = ClusterLock(EtcdStore(gateway), self._settings.node_index)
-            rejoin = Rejoin(gateway, self._settings, lock)
-            await lock.acquire()
-            await rejoin.remove_old_member()
-            await asyncio.to_thread(self._discard_log)
-            member_id = await rejoin.add_learner()
-            process = await stack.enter_async_context(self._start_etcd())
+    async def _rejoin_cluster(self, stack: AsyncExitStack, statuses: Statuses) -> EtcdProcess:
+        state, node_set, own_url = self._state, self._state.node_set, self._settings.address.etcd_peer_url
+        state.member = MemberStatus("joining", state.member.run_id)
+        _, peer_index = max((item.is_leader, index) for index, item in enumerate(statuses) if item and item.has_quorum)
+        gateway = EtcdGateway.connect_tls(node_set.nodes[peer_index].supervisor_url, state.ssl_context)
+        async with aclosing(gateway):
+            changes, store = MemberChanges(gateway, self._settings.node_index), EtcdStore(gateway)
+            await changes.lock.acquire()
+            if state.adopt_node_set(await fetch_node_set(store)):
+                await changes.lock.release()
+                raise UnavailableError(f"generation {node_set.generation} of the node set is no longer current")
+            epoch = await fetch_epoch(store)
+            reach_crash_point(RejoinStep.AFTER_LOCK_ACQUIRED)
+            await changes.remove_old_members(own_url, node_set)
+            reach_crash_point(RejoinStep.AFTER_MEMBER_REMOVED)
+            self._start_log(EpochFile(epoch))
+            reach_crash_point(RejoinStep.AFTER_LOG_REPLACED)
+            learner = await changes.add_member(own_url, is_learner=True)
+            reach_crash_point(RejoinStep.AFTER_LEARNER_ADDED)
+            peer_urls = [member.peer_url for member in await list_members(gateway)]
+            process = await stack.enter_async_context(self._start_etcd(peer_urls))
+            reach_crash_point(RejoinStep.AFTER_LEARNER_STARTED)
             async with asyncio.timeout(PROMOTION_TIMEOUT_S):
-                promotion = rejoin.promote_learner(member_id)
-                await run_until_first(process.raise_on_exit(), lock.renew_periodically(), promotion)
-                # Whoever stores this write also stores that the promotion is committed, and applies it on a restart.
-                await lock.renew()
+                await process.run_while_alive(changes.lock.renew_periodically(), changes.promote_learner(learner))
+                reach_crash_point(RejoinStep.AFTER_LEARNER_PROMOTED)
                 try:
-                    readiness = asyncio.wait_for(self._wait_for_quorum(), ANNOUNCEMENT_TIMEOUT_S)
-                    await run_until_first(process.raise_on_exit(), lock.renew_periodically(), readiness)
+                    async with asyncio.timeout(ANNOUNCEMENT_TIMEOUT_S):
+                        await process.run_while_alive(changes.lock.renew_periodically(), wait_for_quorum(self._gateway))
                 except TimeoutError:
                     await stack.aclose()
-                    process = await stack.enter_async_context(self._start_etcd())
-                    await run_until_first(process.raise_on_exit(), lock.renew_periodically(), self._wait_for_quorum())
-            await asyncio.to_thread(self._record_voter)
-            self._status = replace(self._status, state="running")
+                    process = await stack.enter_async_context(self._start_etcd(peer_urls))
+                    await process.run_while_alive(changes.lock.renew_periodically(), wait_for_quorum(self._gateway))
+            reach_crash_point(RejoinStep.AFTER_MEMBER_CAUGHT_UP)
             with suppress(UnavailableError):  # The lock then expires.
-                await lock.release()
+                await changes.lock.release()
         return process
 
-    async def _probe_member(self) -> tuple[bool, bool]:
-        """Return whether a linearizable read succeeds, which etcd refuses on a learner, and whether it leads."""
-        try:
-            await self._gateway.call_once("kv/range", {"key": b"probe"}, PROBE_TIMEOUT_S)
-            reply = await self._gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S)
-        except UnavailableError:
-            return False, False
-        return True, reply.get("leader") == reply["header"]["member_id"]
-
-    async def _wait_for_quorum(self) -> None:
-        while not (await self._probe_member())[0]:
-            await asyncio.sleep(POLL_INTERVAL_S)
-
     async def _monitor_member(self) -> None:
+        state = self._state
         while True:
-            has_quorum, is_leader = await self._probe_member()
-            if (has_quorum, is_leader) != (self._status.has_quorum, self._status.is_leader):
+            has_quorum, is_leader = await probe_member(self._gateway)
+            if (has_quorum, is_leader) != (state.member.has_quorum, state.member.is_leader):
                 log.info("etcd_status", has_quorum=has_quorum, is_leader=is_leader)
-            self._status = replace(self._status, has_quorum=has_quorum, is_leader=is_leader)
+            state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)
             if has_quorum:
-                self.caught_up.set()
+                self._on_caught_up()
                 self._retry_delay_s = MIN_RETRY_DELAY_S
+            elif reason := find_reason_to_stop(self._epoch, await state.poll_nodes()):
+                raise UnavailableError(reason)
             await asyncio.sleep(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)
-
-    async def _defragment_periodically(self) -> None:
-        while True:
-            await asyncio.sleep(DEFRAGMENTATION_CHECK_INTERVAL_S)
-            try:
-                await defragment_if_sparse(self._gateway, self._settings.node_index)
-            except UnavailableError as error:
-                log.warning("etcd_defragmentation_failed", error=str(error))
-
-
-async def defragment_if_sparse(gateway: EtcdGateway, node_index: int) -> bool:
-    """Shrink the database file if it is mostly free pages. The member stalls meanwhile, so nodes take turns."""
-    status = await gateway.call_once("maintenance/status", {})
-    used_bytes = int(status["dbSizeInUse"])
-    free_bytes = int(status["dbSize"]) - used_bytes
-    if free_bytes < max(MIN_FREE_BYTES_TO_DEFRAGMENT, used_bytes):
-        return False
-    lock = ClusterLock(EtcdStore(gateway), node_index)
-    await lock.acquire()
-    await gateway.call_once("maintenance/defragment", {}, DEFRAGMENTATION_TIMEOUT_S)
-    await lock.release()
-    log.info("etcd_defragmented", used_bytes=used_bytes, freed_bytes=free_bytes)
-    return True

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Iterable
 from contextlib import asynccontextmanager
 from functools import cache
 from pathlib import Path
@@ -16,18 +16,23 @@ from pathlib import Path
 import structlog
 
 from coframe.concurrency.processes import build_parent_death_hook, stop_process
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import NodeSettings, format_url
+from coframe.node.settings import NodeSettings
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.nodes import format_url
 from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 
 HISTORY_RETENTION_S = 10  # Only a paged read and the start of a watch need earlier revisions.
 SNAPSHOT_ENTRY_COUNT = 5000  # Bounds the Raft log in memory.
 THREAD_COUNT = 2  # More threads add CPU time but no throughput; see journal/etcd-tuning.md.
 STOP_GRACE_PERIOD_S = 1.0  # Enough to transfer the leadership.
-# 3.3 has no learners, and 3.7 has renamed an option of build_arguments.
+# 3.3 has no learners, and 3.7 has renamed an option of build_member_options.
 SUPPORTED_VERSIONS = ("3.4", "3.5", "3.6")
-REMOVAL_MESSAGE = "permanently removed"
+STANDALONE_PEER_SOCKET_NAME = "peer.sock:0"
+STANDALONE_HEARTBEAT_INTERVAL_MS = 10
+
+Options = dict[str, object]
 
 log = structlog.get_logger()
 
@@ -64,54 +69,76 @@ def _build_environment() -> dict[str, str]:
     return environment | {"GOMAXPROCS": str(THREAD_COUNT)}
 
 
-def build_arguments(directory: NodeDirectory, settings: NodeSettings, is_new_cluster: bool) -> list[str]:
-    """Return etcd's options. etcd ignores ``is_new_cluster`` once it has a log."""
-    address = settings.address
-    listen_address = str(socket.getaddrinfo(settings.bind_host, None)[0][4][0])  # etcd binds only IP addresses.
+def _list_listen_addresses(bind_host: str) -> list[str]:
+    """etcd binds only IP addresses. For 0.0.0.0, Go accepts IPv6 too if the machine has it."""
+    return sorted({str(item[4][0]) for item in socket.getaddrinfo(bind_host, None)}) if bind_host else ["0.0.0.0"]
+
+
+def _build_common_options(directory: NodeDirectory, settings: NodeSettings, state_directory: Path) -> Options:
     # Relative to etcd's working directory. Only the owner can connect, because the umask is 077.
-    client_url = f"unix://{directory.etcd_socket_path.name}"
-    options: dict[str, object] = {
+    client_url = f"unix://{directory.etcd_member_socket_path.name}"
+    return {
         "name": f"node-{settings.node_index}",
-        "data-dir": directory.etcd_state_directory,
+        "data-dir": state_directory,
         "listen-client-urls": client_url,
         "advertise-client-urls": client_url,
-        "listen-peer-urls": format_url(listen_address, address.etcd_peer_port),
+        "pre-vote": "true",
+        "max-txn-ops": MAX_OPERATION_COUNT,
+        "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
+        "logger": "zap",
+        "log-level": "info" if settings.log_level == "debug" else "warn",
+    }
+
+
+def build_member_options(
+    directory: NodeDirectory, settings: NodeSettings, peer_urls: Iterable[str], new_cluster_token: str | None = None
+) -> Options:
+    """Return the options of a member of the cluster ``peer_urls``, which exists unless a token is given."""
+    address, options = settings.address, _build_common_options(directory, settings, directory.etcd_state_directory)
+    names = {url: f"peer-{index}" for index, url in enumerate(peer_urls)} | {address.etcd_peer_url: options["name"]}
+    listen_urls = [format_url(host, address.etcd_peer_port) for host in _list_listen_addresses(settings.bind_host)]
+    return options | {
+        "listen-peer-urls": ",".join(listen_urls),
         "initial-advertise-peer-urls": address.etcd_peer_url,
-        "initial-cluster": ",".join(f"node-{index}={node.etcd_peer_url}" for index, node in enumerate(settings.nodes)),
-        "initial-cluster-state": "new" if is_new_cluster else "existing",
+        "initial-cluster": ",".join(f"{name}={url}" for url, name in names.items()),
+        "initial-cluster-state": "new" if new_cluster_token else "existing",
+        # The token determines the cluster ID, and members refuse the messages of any other cluster.
+        "initial-cluster-token": new_cluster_token or "unused",
         "heartbeat-interval": settings.etcd.heartbeat_interval_ms,
         "election-timeout": settings.etcd.election_timeout_ms,
-        "pre-vote": "true",
         # The strict check refuses a learner while any voter is down. rejoin.py keeps the quorum intact instead.
         "strict-reconfig-check": "false",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": f"{HISTORY_RETENTION_S}s",
         "snapshot-count": SNAPSHOT_ENTRY_COUNT,
         "max-wals": 2,
-        "max-txn-ops": MAX_OPERATION_COUNT,
-        "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
         # Behind NAT or with several interfaces, a peer's source address is not the host in its certificate.
         "experimental-peer-skip-client-san-verification": "true",
-        "logger": "zap",
-        "log-level": "info" if settings.log_level == "debug" else "warn",
         "peer-cert-file": directory.node_key_pair_path,
         "peer-key-file": directory.node_key_pair_path,
         "peer-trusted-ca-file": directory.node_ca_path,
         "peer-client-cert-auth": "true",
     }
-    return [f"--{name}={value}" for name, value in options.items()]
+
+
+def build_standalone_options(directory: NodeDirectory, settings: NodeSettings, state_directory: Path) -> Options:
+    """Return the options of a member without peers. It has no TCP port and no certificate."""
+    return _build_common_options(directory, settings, state_directory) | {
+        "listen-peer-urls": f"unix://{STANDALONE_PEER_SOCKET_NAME}",
+        "heartbeat-interval": STANDALONE_HEARTBEAT_INTERVAL_MS,
+        "election-timeout": 5 * STANDALONE_HEARTBEAT_INTERVAL_MS,
+    }
 
 
 class EtcdExitError(CoframeError):
     def __init__(self, exit_code: int, last_lines: list[str]) -> None:
-        super().__init__(f"etcd exited with code {exit_code}: {' '.join(last_lines[-2:])[-1000:]}")
-        self.was_removed = any(REMOVAL_MESSAGE in line for line in last_lines)
+        super().__init__(f"etcd exited with code {exit_code}: {' '.join(last_lines)[-1000:]}")
 
 
 class EtcdProcess:
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self._process = process
-        self._last_lines: deque[str] = deque(maxlen=200)
+        self._last_lines: deque[str] = deque(maxlen=2)
         self._reader = asyncio.create_task(self._read_output())
 
     async def _read_output(self) -> None:
@@ -120,16 +147,20 @@ class EtcdProcess:
             self._last_lines.append(line.decode(errors="replace").strip())
             log.debug("etcd_output", line=self._last_lines[-1])
 
-    async def raise_on_exit(self) -> None:
+    async def run_while_alive(self, *awaitables: Awaitable[None]) -> None:
+        """Wait for the first of ``awaitables``. Raises ``EtcdExitError`` if etcd exits before that."""
+        await run_until_first(self._raise_on_exit(), *awaitables)
+
+    async def _raise_on_exit(self) -> None:
         await asyncio.shield(self._reader)
         raise EtcdExitError(await self._process.wait(), list(self._last_lines))
 
 
 @asynccontextmanager
-async def run_etcd(executable: str, arguments: list[str], working_directory: Path) -> AsyncIterator[EtcdProcess]:
+async def run_etcd(executable: str, options: Options, working_directory: Path) -> AsyncIterator[EtcdProcess]:
     process = await asyncio.create_subprocess_exec(
         Path(find_etcd_executable(executable)).absolute(),
-        *arguments,
+        *(f"--{name}={value}" for name, value in options.items()),
         cwd=working_directory,
         umask=0o077,
         env=_build_environment(),

@@ -1,76 +1,69 @@
-"""Replaces this node's etcd member with a new one that has no history: a learner first, then a voter.
+"""Changes the members of a running etcd cluster, one node at a time.
 
-The removal of the old member commits on a majority of the other nodes, after everything that the old member had
-acknowledged. Nothing depends on the old log from then on, whether it was current, rolled back or lost.
+A node that restarts replaces its member with one that has no history: a learner first, then a voter. The removal of the
+old member commits on a majority of the other nodes, so no vote or acknowledgement that its disk may have lost counts.
 """
 
 import asyncio
 from typing import NamedTuple
 
 from coframe.node.etcd.cluster_lock import ClusterLock
-from coframe.node.settings import NodeSettings
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.node.etcd.quorum import POLL_INTERVAL_S
+from coframe.protocol.errors import UnavailableError
+from coframe.protocol.nodes import NodeSet
+from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
-
-PROMOTION_POLL_INTERVAL_S = 0.05
 
 
 class EtcdMembership(NamedTuple):
     member_id: str
-    node_index: int
+    peer_url: str
     is_learner: bool
 
 
-async def list_members(gateway: EtcdGateway, settings: NodeSettings) -> list[EtcdMembership]:
-    node_indices = {address.etcd_peer_url: index for index, address in enumerate(settings.nodes)}
-    members = []
-    for member in (await gateway.call("cluster/member/list", {}))["members"]:
-        peer_url = member["peerURLs"][0]
-        if peer_url not in node_indices:
-            raise CoframeError(f"etcd has a member at {peer_url}, but node.toml lists only {sorted(node_indices)}")
-        members.append(EtcdMembership(member["ID"], node_indices[peer_url], member.get("isLearner", False)))
-    return members
+async def list_members(gateway: EtcdGateway) -> list[EtcdMembership]:
+    members = (await gateway.call("cluster/member/list", {}))["members"]
+    return [EtcdMembership(item["ID"], item["peerURLs"][0], item.get("isLearner", False)) for item in members]
 
 
-class Rejoin:
-    """The membership changes, made through another node's member while ``lock`` is held."""
+class MemberChanges:
+    """The caller acquires ``lock`` first."""
 
-    def __init__(self, gateway: EtcdGateway, settings: NodeSettings, lock: ClusterLock) -> None:
+    def __init__(self, gateway: EtcdGateway, node_index: int) -> None:
+        self.lock = ClusterLock(EtcdStore(gateway), node_index)
         self._gateway = gateway
-        self._settings = settings
-        self._lock = lock
 
-    async def _remove_member(self, member: EtcdMembership) -> None:
-        await self._lock.renew()
+    async def remove_member(self, member: EtcdMembership) -> None:
+        await self.lock.renew()
         await self._gateway.call_once("cluster/member/remove", {"ID": member.member_id})
 
-    async def _add_member(self, node_index: int, is_learner: bool) -> str:
-        await self._lock.renew()
-        request = {"peerURLs": [self._settings.nodes[node_index].etcd_peer_url], "isLearner": is_learner}
-        return str((await self._gateway.call_once("cluster/member/add", request))["member"]["ID"])
+    async def add_member(self, peer_url: str, is_learner: bool) -> EtcdMembership:
+        await self.lock.renew()
+        reply = await self._gateway.call_once("cluster/member/add", {"peerURLs": [peer_url], "isLearner": is_learner})
+        return EtcdMembership(reply["member"]["ID"], peer_url, is_learner)
 
-    async def remove_old_member(self) -> None:
-        """Leave exactly one voter for each other node. A quorum of those is still a majority of all nodes."""
-        own_index = self._settings.node_index
-        members = await list_members(self._gateway, self._settings)
-        voters = {member.node_index: member for member in members if not member.is_learner}
+    async def remove_old_members(self, own_url: str, node_set: NodeSet) -> None:
+        """Remove all learners, the member at ``own_url``, and the members at addresses that no node has any more.
+
+        Of ``2f + 1`` serving nodes, at least ``2f`` voters remain at every step, so a quorum is at least ``f + 1``.
+        """
+        members = await list_members(self._gateway)
         for member in members:
             if member.is_learner:
-                await self._remove_member(member)
-        # A node that failed while it rejoined gets a voter that never starts, and replaces it on its return.
-        for node_index in sorted(set(range(self._settings.node_count)) - voters.keys() - {own_index}):
-            await self._add_member(node_index, is_learner=False)
-        if own_index in voters:
-            await self._remove_member(voters[own_index])
+                await self.remove_member(member)
+        voters = {member.peer_url: member for member in members if not member.is_learner}
+        other_urls = [node.etcd_peer_url for node in node_set.nodes if node.etcd_peer_url != own_url]
+        for old_url in voters.keys() - other_urls:
+            if len(voters) < node_set.serving_count:
+                # A node that failed while it rejoined gets a voter that never starts, and replaces it on its return.
+                missing_url = next(url for url in other_urls if url not in voters)
+                voters[missing_url] = await self.add_member(missing_url, is_learner=False)
+            await self.remove_member(voters.pop(old_url))
 
-    async def add_learner(self) -> str:
-        return await self._add_member(self._settings.node_index, is_learner=True)
-
-    async def promote_learner(self, member_id: str) -> None:
+    async def promote_learner(self, learner: EtcdMembership) -> None:
         """Return once the learner is a voter. etcd refuses the promotion until the learner has caught up."""
-        voter = EtcdMembership(member_id, self._settings.node_index, is_learner=False)
-        while voter not in await list_members(self._gateway, self._settings):
+        while learner._replace(is_learner=False) not in await list_members(self._gateway):
             try:
-                await self._gateway.call_once("cluster/member/promote", {"ID": member_id})
+                await self._gateway.call_once("cluster/member/promote", {"ID": learner.member_id})
             except UnavailableError:
-                await asyncio.sleep(PROMOTION_POLL_INTERVAL_S)
+                await asyncio.sleep(POLL_INTERVAL_S)

@@ -1,7 +1,8 @@
 """The supervisor port: a member's status, and etcd calls on behalf of a node that rejoins. Always mutual TLS."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+import ssl
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 
 import aiohttp
@@ -13,6 +14,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.nodes import NodeAddress
 from coframe.storage.metadata.gateway import EtcdGateway
 
 STATUS_PATH = "/status"
@@ -45,19 +47,24 @@ async def serve_supervisor_api(
         await runner.cleanup()
 
 
-def open_status_session(directory: NodeDirectory) -> aiohttp.ClientSession:
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=directory.create_node_client_context()))
+def open_status_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
 
 
-async def fetch_statuses(session: aiohttp.ClientSession, settings: NodeSettings) -> list[MemberStatus | None]:
-    """Return every node's status, with None for a node that does not reply within ``STATUS_TIMEOUT_S``."""
+async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddress]) -> list[MemberStatus | Exception]:
+    """Return every node's status, or the error if it does not reply within ``STATUS_TIMEOUT_S``."""
 
-    async def fetch_status(node_index: int) -> MemberStatus | None:
-        url = settings.get_supervisor_url(node_index) + STATUS_PATH
+    async def fetch_reply(node: NodeAddress) -> MemberStatus | Exception:
         try:
-            async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(url) as response:
+            async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(node.supervisor_url + STATUS_PATH) as response:
                 return decode_message(await response.read(), MemberStatus)
-        except (aiohttp.ClientError, OSError, RefusalError):
-            return None
+        except (aiohttp.ClientError, OSError, RefusalError) as error:
+            return error
 
-    return list(await asyncio.gather(*map(fetch_status, range(settings.node_count))))
+    return list(await asyncio.gather(*map(fetch_reply, nodes)))
+
+
+async def fetch_statuses(directory: NodeDirectory, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:
+    """Ask once, with the certificate in ``directory``. The status of an unreachable node is None."""
+    async with open_status_session(directory.create_node_client_context()) as session:
+        return [reply if isinstance(reply, MemberStatus) else None for reply in await fetch_replies(session, nodes)]

@@ -1,24 +1,30 @@
-"""Reads the end of a stopped etcd member's Raft log. No API call gives it without starting the member.
+"""Reads and writes the Raft log of a stopped etcd member. No API call gives it without a quorum.
 
 A segment is a sequence of frames: a little-endian 64-bit length, a protobuf record and padding, then zeros.
 """
 
-from collections.abc import Iterator
-from functools import cache
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+import google_crc32c
+
+from coframe.node.etcd.protobuf import Fields, encode_fields
 from coframe.protocol.errors import IntegrityError
 
 # Record types, and field numbers of walpb.Record, raftpb.Entry, raftpb.HardState and walpb.Snapshot.
-ENTRY_RECORD, STATE_RECORD, SNAPSHOT_RECORD = 2, 3, 5
-RECORD_CRC = 2
-ENTRY_TERM, ENTRY_INDEX = 2, 3
+METADATA_RECORD, ENTRY_RECORD, STATE_RECORD, CRC_RECORD, SNAPSHOT_RECORD = range(1, 6)
+RECORD_TYPE, RECORD_CRC, RECORD_DATA = 1, 2, 3
+ENTRY_TYPE, ENTRY_TERM, ENTRY_INDEX, ENTRY_DATA = 1, 2, 3, 4
 STATE_COMMIT = 3
 SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
 
-ZERO_SECTOR = bytes(512)
-CASTAGNOLI_POLYNOMIAL = 0x82F63B78
+SECTOR_SIZE = 512
+WAL_PATH = Path("member", "wal")
+
+Record = tuple[int, bytes]
+"""A record's type and data."""
 
 
 class LogPosition(NamedTuple):
@@ -28,94 +34,96 @@ class LogPosition(NamedTuple):
     entry_index: int
 
 
-def _read_varint(data: bytes, offset: int) -> tuple[int, int]:
-    value = shift = 0
-    while data[offset] & 0x80:
-        value |= (data[offset] & 0x7F) << shift
-        offset, shift = offset + 1, shift + 7
-    return value | data[offset] << shift, offset + 1
+EMPTY_POSITION = LogPosition(0, 0)
 
 
-def _parse_message(data: bytes) -> tuple[dict[int, int], bytes]:
-    """Return the integer fields of a protobuf message, and its one bytes field."""
-    integers, content, offset = {}, b"", 0
-    while offset < len(data):
-        tag, offset = _read_varint(data, offset)
-        value, offset = _read_varint(data, offset)
-        if tag & 7 == 2:
-            content, offset = data[offset : offset + value], offset + value
-        else:
-            integers[tag >> 3] = value
-    return integers, content
+@dataclass
+class RaftLog:
+    """The newest snapshot's record, and the entries after it."""
+
+    snapshot_position: LogPosition = EMPTY_POSITION
+    snapshot: bytes = b""
+    entries: list[tuple[LogPosition, bytes]] = field(default_factory=list)
+
+    @property
+    def last_position(self) -> LogPosition:
+        return self.entries[-1][0] if self.entries else self.snapshot_position
 
 
-@cache
-def _build_crc_table() -> list[int]:
-    table = list(range(256))
-    for _ in range(8):
-        table = [value >> 1 ^ (CASTAGNOLI_POLYNOMIAL if value & 1 else 0) for value in table]
-    return table
-
-
-def _has_valid_crc(record: bytes, previous_record: bytes) -> bool:
+def _extend_crc(crc: int, data: bytes) -> int:
     """Each record's CRC-32C continues the previous one's."""
-    try:
-        fields, content = _parse_message(record)
-    except IndexError:
-        return False
-    table, crc = _build_crc_table(), _parse_message(previous_record)[0].get(RECORD_CRC, 0) ^ 0xFFFFFFFF
-    for byte in content:
-        crc = table[(crc ^ byte) & 0xFF] ^ crc >> 8
-    return crc ^ 0xFFFFFFFF == fields.get(RECORD_CRC)
+    return int(google_crc32c.extend(crc, data))
 
 
-def _read_records(segment: bytes) -> Iterator[bytes]:
-    """Yield the records up to a torn write, which etcd recognizes by a sector of zeros and a wrong CRC."""
-    offset, previous_record = 0, b""
-    zero_sector_offset = segment.find(ZERO_SECTOR)
+def _has_zero_sector(segment: bytes, start: int, end: int) -> bool:
+    sector_starts = range(start - start % SECTOR_SIZE, end, SECTOR_SIZE)
+    return not all(any(segment[max(start, offset) : min(end, offset + SECTOR_SIZE)]) for offset in sector_starts)
+
+
+def _read_records(segment: bytes) -> Iterator[Record]:
+    """Yield the records up to a torn write, which etcd recognizes by an invalid record with a sector of zeros."""
+    offset = crc = 0
     while length_field := int.from_bytes(segment[offset : offset + 8], "little"):
         start = offset + 8
         end = start + (length_field & (1 << 56) - 1)
         offset = end + (length_field >> 56 & 7)
-        record = segment[start:end]
         if offset > len(segment):
             return
-        if 0 <= zero_sector_offset < end:
-            if not _has_valid_crc(record, previous_record):
+        try:
+            record = Fields(segment[start:end])
+            record_type, data = record.get_integer(RECORD_TYPE), record.get_bytes(RECORD_DATA)
+            stored_crc = record.get_integer(RECORD_CRC)
+            crc = stored_crc if record_type == CRC_RECORD else _extend_crc(crc, data)
+            if crc != stored_crc:
+                raise IntegrityError(f"the record at offset {start} has CRC {crc}, expected {stored_crc}")
+        except IntegrityError:
+            if _has_zero_sector(segment, start, end):
                 return
-            zero_sector_offset = segment.find(ZERO_SECTOR, end)
-        yield record
-        previous_record = record
+            raise
+        yield record_type, data
+
+
+def encode_segment(records: Iterable[Record]) -> bytes:
+    segment, crc = bytearray(), 0
+    for record_type, data in ((CRC_RECORD, b""), *records):
+        crc = _extend_crc(crc, data)
+        record = encode_fields(record_type, crc, data)
+        padding = -len(record) % 8
+        segment += (len(record) | (padding and 0x80 | padding) << 56).to_bytes(8, "little") + record + bytes(padding)
+    return bytes(segment)
+
+
+def read_log(state_directory: Path) -> RaftLog:
+    """Return the log of the member in ``state_directory``, including the entries after its commit index."""
+    entries: list[tuple[LogPosition, bytes]] = []
+    snapshots, commit_index = {EMPTY_POSITION: b""}, 0
+    for path in sorted((state_directory / WAL_PATH).glob("*.wal")):
+        try:
+            last_state = b""
+            for record_type, data in _read_records(path.read_bytes()):
+                if record_type == ENTRY_RECORD:
+                    fields = Fields(data)
+                    position = LogPosition(fields.get_integer(ENTRY_TERM), fields.get_integer(ENTRY_INDEX))
+                    # A new leader's entry replaces the old one at its index, and all later ones.
+                    while entries and entries[-1][0].entry_index >= position.entry_index:
+                        entries.pop()
+                    entries.append((position, data))
+                elif record_type == SNAPSHOT_RECORD:
+                    fields = Fields(data)
+                    snapshots[LogPosition(fields.get_integer(SNAPSHOT_TERM), fields.get_integer(SNAPSHOT_INDEX))] = data
+                elif record_type == STATE_RECORD:
+                    last_state = data
+            commit_index = max(commit_index, Fields(last_state).get_integer(STATE_COMMIT))
+        except IntegrityError as error:
+            raise IntegrityError(f"{path} is not a valid etcd log segment: {error}") from error
+    # etcd ignores a snapshot until it has also recorded that the snapshot's index is committed.
+    start = max(position for position in snapshots if position.entry_index <= commit_index)
+    # A snapshot from the leader also supersedes later entries of earlier terms.
+    entries = [item for item in entries if item[0].entry_index > start.entry_index and item[0].term >= start.term]
+    return RaftLog(start, snapshots[start], entries)
 
 
 def read_log_position(state_directory: Path) -> LogPosition | None:
     """Return the last entry or received snapshot of the member in ``state_directory``, or None if it has no log."""
-    last_fields: dict[int, dict[int, int]] = {}
-    snapshots: list[LogPosition] = []
-    for path in sorted((state_directory / "member" / "wal").glob("*.wal"), reverse=True):
-        last_records: dict[int, bytes] = {}
-        try:
-            for record in _read_records(path.read_bytes()):
-                record_type = record[1]  # The first field, after its one-byte tag.
-                last_records[record_type] = record
-                if record_type == SNAPSHOT_RECORD:
-                    fields = _parse_content(record)
-                    snapshots.append(LogPosition(fields[SNAPSHOT_TERM], fields[SNAPSHOT_INDEX]))
-            for record_type in last_records.keys() & {ENTRY_RECORD, STATE_RECORD} - last_fields.keys():
-                last_fields[record_type] = _parse_content(last_records[record_type])
-            if ENTRY_RECORD in last_fields:
-                entry = last_fields[ENTRY_RECORD]
-                positions = [LogPosition(entry[ENTRY_TERM], entry[ENTRY_INDEX])]
-                break
-        except (IndexError, KeyError) as error:
-            raise IntegrityError(f"{path} is not a valid etcd log segment") from error
-    else:
-        positions = []
-    # etcd ignores a snapshot until it has also recorded that the snapshot's index is committed.
-    commit_index = last_fields.get(STATE_RECORD, {}).get(STATE_COMMIT, 0)
-    positions += [snapshot for snapshot in snapshots if 0 < snapshot.entry_index <= commit_index]
-    return max(positions, default=None)
-
-
-def _parse_content(record: bytes) -> dict[int, int]:
-    return _parse_message(_parse_message(record)[1])[0]
+    position = read_log(state_directory).last_position
+    return None if position == EMPTY_POSITION else position

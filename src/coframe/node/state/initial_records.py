@@ -1,5 +1,6 @@
-"""The metadata records of a restored pool, which the supervisor loads before any worker runs."""
+"""The records with which a new metadata store starts. The supervisor loads them before any worker uses it."""
 
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Literal
 
@@ -7,7 +8,8 @@ from coframe.protocol.encoding import Message
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import MetadataStore
 
-BATCH_SIZE = 1000
+MAX_BATCH_RECORD_COUNT = 1000
+MAX_BATCH_BYTES = 1 << 20
 
 
 class InitialRecords(Message, frozen=True):
@@ -16,13 +18,23 @@ class InitialRecords(Message, frozen=True):
     version: Literal[1] = 1
 
 
-async def import_records(store: MetadataStore, initial: InitialRecords) -> None:
-    """Return once the store is complete. Any number of nodes may call this at once, or again later."""
-    keys = sorted(initial.records, key=lambda key: key == initial.final_key)
-    while True:
-        with suppress(UnavailableError):
-            for start in range(0, len(keys), BATCH_SIZE):
-                puts = {key: initial.records[key].encode() for key in keys[start : start + BATCH_SIZE]}
-                if not await store.transact({initial.final_key: None}, puts):
-                    break
-            return
+def _split_batches(records: Mapping[str, bytes], final_key: str) -> Iterator[dict[str, bytes]]:
+    batch: dict[str, bytes] = {}
+    byte_count = 0
+    for key in sorted(records, key=lambda key: key == final_key):
+        if len(batch) == MAX_BATCH_RECORD_COUNT or (batch and byte_count + len(records[key]) > MAX_BATCH_BYTES):
+            yield batch
+            batch, byte_count = {}, 0
+        batch[key] = records[key]
+        byte_count += len(records[key])
+    yield batch
+
+
+async def import_records(store: MetadataStore, records: Mapping[str, bytes], final_key: str) -> None:
+    """Return once the store has ``final_key``, which is written last. Any number of nodes may call this."""
+    for batch in _split_batches(records, final_key):
+        while True:
+            with suppress(UnavailableError):
+                if not await store.transact({final_key: None}, batch):
+                    return
+                break

@@ -12,20 +12,22 @@ import structlog
 
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, stop_process
 from coframe.concurrency.tasks import run_until_first
-from coframe.node.etcd.member import EtcdMember
+from coframe.node.certificates import describe_certificate_warning
 from coframe.node.etcd.process import find_etcd_executable
+from coframe.node.etcd.replica import MetadataReplica
+from coframe.node.etcd.supervisor_api import open_status_session
+from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.runtime import open_metadata
-from coframe.node.settings import NodeSettings, load_settings
-from coframe.node.state.initial_records import InitialRecords, import_records
+from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.workers.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
 from coframe.protocol.errors import CoframeError
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, read_message_file
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
 
 WORKER_STOP_GRACE_PERIOD_S = 3.0
 MIN_RESTART_DELAY_S = 0.1
 MAX_RESTART_DELAY_S = 5.0
 STABLE_RUN_S = 10.0  # A worker that ran for this long restarts after the minimum delay.
+CERTIFICATE_CHECK_INTERVAL_S = 3600.0
 
 log = structlog.get_logger()
 
@@ -81,30 +83,53 @@ async def _supervise_worker(command: list[str], settings: NodeSettings, may_serv
         restart_delay_s = min(2 * restart_delay_s, MAX_RESTART_DELAY_S)
 
 
+async def _run_workers(state: SupervisorState, replica: MetadataReplica, commands: list[list[str]]) -> None:
+    """Run the workers that the node's role needs. All old workers have exited before a new one starts."""
+    settings = state.settings
+
+    def get_role() -> tuple[int, bool, bool]:
+        """Return the worker generation, whether the node serves, and whether it drains."""
+        node_set = state.node_set
+        is_draining = settings.address in node_set.draining_nodes
+        return node_set.worker_generation, is_listed(settings, node_set.serving_nodes), is_draining
+
+    async def wait_for_other_role(role: tuple[int, bool, bool]) -> None:
+        await state.changes.wait_until(lambda: get_role() != role)
+
+    async def release_workers(may_serve: asyncio.Event, is_serving: bool) -> None:
+        if is_serving:
+            await replica.wait_until_ready()
+            log.info("node_serving", api_url=settings.get_api_url(settings.node_index))
+        may_serve.set()
+        await asyncio.Event().wait()
+
+    draining_commands = [["coframe.node.workers.draining_worker", str(state.directory.path)]]
+    while True:
+        _, is_serving, is_draining = role = get_role()
+        may_serve = asyncio.Event()
+        role_commands = commands if is_serving else draining_commands if is_draining else []
+        workers = [_supervise_worker(command, settings, may_serve) for command in role_commands]
+        await run_until_first(wait_for_other_role(role), release_workers(may_serve, is_serving), *workers)
+
+
+async def _warn_about_certificates(directory: NodeDirectory) -> None:
+    while True:
+        if (warning := describe_certificate_warning(directory)) is not None:
+            log.warning("certificate_expiry", problem=warning)
+        await asyncio.sleep(CERTIFICATE_CHECK_INTERVAL_S)
+
+
 async def supervise_node(
     directory: NodeDirectory, settings: NodeSettings, worker_commands: list[list[str]], trust_disk: bool = False
 ) -> None:
     """Run until cancelled."""
-    member = EtcdMember(directory, settings, trust_disk) if settings.node_count > 1 else None
-    may_serve = asyncio.Event()
-
-    async def release_workers() -> None:
-        if member is not None:
-            await member.caught_up.wait()
-        if directory.initial_records_path.exists():
-            async with open_metadata(directory, settings) as store:
-                await import_records(store, read_message_file(directory.initial_records_path, InitialRecords))
-        # In this order: a first start may be repeated with an empty store, and then needs the records again.
-        for path in (directory.first_start_path, directory.initial_records_path):
-            if path.exists():
-                path.unlink()
-                await asyncio.to_thread(fsync_directory, directory.path)
-        log.info("node_serving", api_url=settings.get_api_url(settings.node_index))
-        may_serve.set()
-        await asyncio.Event().wait()
-
-    workers = [_supervise_worker(command, settings, may_serve) for command in worker_commands]
-    await run_until_first(*([member.run()] if member else []), release_workers(), *workers)
+    ssl_context = directory.create_node_client_context()
+    async with open_status_session(ssl_context) as session:
+        state = SupervisorState(directory, settings, ssl_context, session)
+        replica = MetadataReplica(state, trust_disk)
+        await run_until_first(
+            replica.run(), _run_workers(state, replica, worker_commands), _warn_about_certificates(directory)
+        )
 
 
 def run_node(node_directory: Path, trust_disk: bool = False) -> None:
@@ -114,9 +139,6 @@ def run_node(node_directory: Path, trust_disk: bool = False) -> None:
     configure_process(settings.log_level, node=str(settings.node_index), process="supervisor")
     if settings.node_count > 1:
         find_etcd_executable(settings.etcd.executable)
-    elif not directory.database_path.exists():
-        # An empty database would reissue revision numbers.
-        raise CoframeError(f"{directory.database_path} is missing; run `coframe pool restore` with a backup")
     worker_commands = list_worker_commands(directory, settings)
     with lock_node_directory(directory):
         create_directory(directory.data_directory, PRIVATE_DIRECTORY_MODE)

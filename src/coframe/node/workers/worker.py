@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import os
+import resource
 import signal
 import sys
+import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from pathlib import Path
@@ -14,11 +16,16 @@ import structlog
 import uvloop
 
 from coframe.concurrency.processes import raise_open_file_limit
+from coframe.concurrency.tasks import run_until_first
+from coframe.node.node_directory import reload_key_pairs
 from coframe.protocol.errors import CoframeError
 
 LOG_LEVEL_VARIABLE = "COFRAME_LOG_LEVEL"
 WORKER_NODE_VARIABLE = "COFRAME_WORKER_NODE"
 """The supervisor sets both variables for its workers."""
+MONITOR_INTERVAL_S = 1.0
+DESCRIPTOR_WARNING_FRACTION = 0.9
+DESCRIPTOR_WARNING_INTERVAL_S = 60.0
 
 Main = Callable[[], Coroutine[Any, Any, None]]
 
@@ -58,9 +65,32 @@ def configure_process(log_level: str, **log_fields: object) -> None:
     raise_open_file_limit()
 
 
+def _check_file_descriptors() -> bool:
+    """Log and return whether few descriptors are left. Without any, libuv closes new connections silently."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    try:
+        os.close(used_count := os.open(os.devnull, os.O_RDONLY))  # Linux returns the lowest free descriptor.
+    except OSError:
+        used_count = limit
+    if used_count >= DESCRIPTOR_WARNING_FRACTION * limit:
+        advice = "raise LimitNOFILE in the systemd unit, or the hard limit of `ulimit -n`"
+        structlog.get_logger().error("file_descriptors_exhausted", used_count=used_count, limit=limit, advice=advice)
+        return True
+    return False
+
+
+async def _monitor_process() -> None:
+    next_warning_at = 0.0
+    while True:
+        await asyncio.sleep(MONITOR_INTERVAL_S)
+        if time.monotonic() >= next_warning_at and _check_file_descriptors():
+            next_warning_at = time.monotonic() + DESCRIPTOR_WARNING_INTERVAL_S
+        await reload_key_pairs()
+
+
 async def run_until_signal(main: Main) -> None:
     """Run ``main``, and cancel it on the first SIGTERM or SIGINT."""
-    task = asyncio.create_task(main())
+    task = asyncio.create_task(run_until_first(main(), _monitor_process()))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
     with suppress(asyncio.CancelledError):

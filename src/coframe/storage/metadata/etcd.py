@@ -5,7 +5,7 @@ from base64 import b64decode
 from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
 from itertools import groupby
-from typing import Any
+from typing import Any, NamedTuple
 
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway, Reply
@@ -35,6 +35,17 @@ def _decode_event(event: Reply) -> tuple[str, bytes | None]:
     return key, None if event.get("type") == "DELETE" else value
 
 
+class _Snapshot(NamedTuple):
+    cluster_id: str
+    revision: int
+    records: dict[str, bytes]
+
+    def check_cluster(self, reply: Reply) -> None:
+        """A recovery founds a new cluster, in which ``revision`` means something else."""
+        if (cluster_id := reply["header"]["cluster_id"]) != self.cluster_id:
+            raise UnavailableError(f"the reply is from etcd cluster {cluster_id}, expected {self.cluster_id}")
+
+
 class EtcdStore(MetadataStore):
     def __init__(self, gateway: EtcdGateway) -> None:
         self._gateway = gateway
@@ -44,18 +55,18 @@ class EtcdStore(MetadataStore):
         return _decode_record(records[0])[1] if records else None
 
     async def _read_range(self, key_range: KeyRange) -> dict[str, bytes]:
-        return (await self._read_snapshot(key_range))[1]
+        return (await self._read_snapshot(key_range)).records
 
-    async def _read_snapshot(self, key_range: KeyRange) -> tuple[int, dict[str, bytes]]:
-        """Return an etcd revision and the records at that revision."""
-        request = _build_range(key_range) | {"limit": PAGE_SIZE}
-        records: dict[str, bytes] = {}
+    async def _read_snapshot(self, key_range: KeyRange) -> _Snapshot:
+        request, snapshot = _build_range(key_range) | {"limit": PAGE_SIZE}, None
         while True:
             reply = await self._gateway.call("kv/range", request)
-            revision = request.setdefault("revision", int(reply["header"]["revision"]))
-            records.update(map(_decode_record, reply.get("kvs", ())))
+            snapshot = snapshot or _Snapshot(reply["header"]["cluster_id"], int(reply["header"]["revision"]), {})
+            snapshot.check_cluster(reply)
+            snapshot.records.update(map(_decode_record, reply.get("kvs", ())))
             if not reply.get("more"):
-                return revision, records
+                return snapshot
+            request["revision"] = snapshot.revision
             request["key"] = b64decode(reply["kvs"][-1]["key"]) + b"\0"
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
@@ -74,13 +85,14 @@ class EtcdStore(MetadataStore):
         key_range = compute_prefix_range(prefix)
         while True:
             with suppress(UnavailableError):
-                revision, records = await self._read_snapshot(key_range)
-                yield True, {**records}
-                request = {"create_request": _build_range(key_range) | {"start_revision": revision + 1}}
+                snapshot = await self._read_snapshot(key_range)
+                yield True, {**snapshot.records}
+                request = {"create_request": _build_range(key_range) | {"start_revision": snapshot.revision + 1}}
                 async with aclosing(self._gateway.stream("watch", request)) as results:
                     async for result in results:
                         if result.get("canceled"):  # The start revision was compacted.
                             break
+                        snapshot.check_cluster(result)
                         for _, events in groupby(result.get("events", ()), lambda event: event["kv"]["mod_revision"]):
                             yield False, dict(map(_decode_event, events))
             await asyncio.sleep(WATCH_RECONNECT_DELAY_S)

@@ -3,8 +3,9 @@
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Collection, Mapping
 from dataclasses import dataclass
+from types import MappingProxyType
 
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 
 MAX_OPERATION_COUNT = 4096
 MAX_TRANSACTION_BYTES = 4 << 20
@@ -44,6 +45,9 @@ class Transaction:
 class MetadataStore(ABC):
     """Every operation is linearizable. ``UnavailableError`` means that its outcome is unknown."""
 
+    fence: Mapping[str, bytes | None] = MappingProxyType({})
+    """Values that every transaction also expects. Once one has changed, transactions raise ``UnavailableError``."""
+
     @abstractmethod
     async def get(self, key: str) -> bytes | None:
         """Return the value of ``key``, or None if it is absent."""
@@ -82,7 +86,12 @@ class MetadataStore(ABC):
         A slow request is sent again, and any copy may commit, even after this call has returned. False can therefore
         mean that another copy committed, and ``expected`` must make a late copy harmless.
         """
-        return await self._commit_transaction(Transaction(expected, puts, delete_prefixes, delete_keys))
+        if await self._commit_transaction(Transaction({**expected, **self.fence}, puts, delete_prefixes, delete_keys)):
+            return True
+        for key, value in self.fence.items():
+            if (actual := await self.get(key)) != value:
+                raise UnavailableError(f"this process is being replaced: {key} is {actual!r}, expected {value!r}")
+        return False
 
 
 def compute_prefix_range(prefix: str) -> KeyRange:

@@ -1,0 +1,38 @@
+"""The validity of a node's certificates."""
+
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+
+from coframe.node.node_directory import NodeDirectory
+
+EXPIRY_WARNING_PERIOD = timedelta(days=30)
+RENEWAL_ADVICE = "run `coframe pool rotate-certificates`, and copy each node's keys/ to it"
+
+
+def describe_invalid_certificate(paths: Iterable[Path], period: timedelta = timedelta()) -> str | None:
+    """Name a certificate in ``paths`` that is invalid now, or else one that expires within ``period``."""
+    now, expiries = datetime.now(UTC), []
+    for path in paths:
+        try:
+            certificates = x509.load_pem_x509_certificates(path.read_bytes())
+        except (OSError, ValueError) as error:
+            return f"cannot read a certificate from {path}: {error}"
+        # During a rotation, the file of trusted authorities has the old and the new one.
+        certificate = max(certificates, key=lambda item: item.not_valid_after_utc)
+        if certificate.not_valid_before_utc > now:
+            return f"the certificate in {path} is not valid before {certificate.not_valid_before_utc:%F %R} UTC"
+        expiries.append((certificate.not_valid_after_utc, path))
+    expiry, path = min(expiries)
+    if expiry > now + period:
+        return None
+    return f"the certificate in {path} {'expires' if expiry > now else 'expired'} on {expiry:%F %R} UTC"
+
+
+def describe_certificate_warning(directory: NodeDirectory) -> str | None:
+    """Return what the operator must do about the node's certificates within ``EXPIRY_WARNING_PERIOD``, if anything."""
+    paths = (directory.api_key_pair_path, directory.node_key_pair_path, directory.node_ca_path)
+    problem = describe_invalid_certificate(paths, EXPIRY_WARNING_PERIOD)
+    return problem and f"{problem}; {RENEWAL_ADVICE}"

@@ -1,0 +1,87 @@
+"""Turns one member's log into the records that result from all of its entries, committed or not.
+
+etcd does the work, on a copy whose log ends with membership changes that leave one new member. ``--force-new-cluster``
+cannot: it drops the entries after the stored commit index, and 3.4.16 panics on a log that has added a learner.
+"""
+
+import asyncio
+import secrets
+import shutil
+from contextlib import aclosing
+from pathlib import Path
+
+import msgspec
+
+from coframe.node.etcd import write_ahead_log as wal
+from coframe.node.etcd.process import build_standalone_options, run_etcd
+from coframe.node.etcd.protobuf import Fields, encode_fields, iterate_fields
+from coframe.node.etcd.quorum import wait_for_quorum
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import NodeSettings
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE
+from coframe.storage.metadata.etcd import EtcdStore
+from coframe.storage.metadata.gateway import EtcdGateway
+
+SNAPSHOT_PATH = Path("member", "snap")
+# Values of raftpb.EntryType and raftpb.ConfChangeType, and a field number of raftpb.ConfChange.
+MEMBERSHIP_ENTRY = 1
+ADD_MEMBER, REMOVE_MEMBER = 0, 1
+CHANGE_MEMBER_ID = 3
+# snappb.Snapshot.data, raftpb.Snapshot.metadata and raftpb.SnapshotMetadata.conf_state; then voters and learners.
+CONFIGURATION_FIELD_PATH = (2, 2, 1)
+MEMBER_ID_FIELDS = (1, 2)
+
+
+def _list_member_ids(state_directory: Path, log: wal.RaftLog) -> set[int]:
+    """Return every ID that the log mentions. etcd ignores the removal of one that is not a member."""
+    member_ids = set()
+    if log.snapshot_position != wal.EMPTY_POSITION:
+        data = (state_directory / SNAPSHOT_PATH / "{:016x}-{:016x}.snap".format(*log.snapshot_position)).read_bytes()
+        for number in CONFIGURATION_FIELD_PATH:
+            data = Fields(data).get_bytes(number)
+        member_ids = {int(value) for number, value in iterate_fields(data) if number in MEMBER_ID_FIELDS}
+    for _, data in log.entries:
+        if (entry := Fields(data)).get_integer(wal.ENTRY_TYPE) == MEMBERSHIP_ENTRY:
+            member_ids.add(Fields(entry.get_bytes(wal.ENTRY_DATA)).get_integer(CHANGE_MEMBER_ID))
+    return member_ids
+
+
+def write_standalone_copy(state_directory: Path, output_directory: Path) -> None:
+    log = wal.read_log(state_directory)
+    # A new ID, because the log may contain the removal of the member that wrote it.
+    member_id, cluster_id = secrets.randbits(63), secrets.randbits(63)
+    member = msgspec.json.encode({"id": member_id, "peerURLs": ["unix://standalone:0"]})
+    changes = [encode_fields(0, ADD_MEMBER, member_id, member)]
+    changes += [encode_fields(0, REMOVE_MEMBER, old_id) for old_id in _list_member_ids(state_directory, log)]
+    term, last_index = log.last_position
+    records = [
+        (wal.METADATA_RECORD, encode_fields(member_id, cluster_id)),
+        (wal.SNAPSHOT_RECORD, log.snapshot),
+        *((wal.ENTRY_RECORD, data) for _, data in log.entries),
+        *(
+            (wal.ENTRY_RECORD, encode_fields(MEMBERSHIP_ENTRY, term, index, change))
+            for index, change in enumerate(changes, last_index + 1)
+        ),
+        (wal.STATE_RECORD, encode_fields(term, 0, last_index + len(changes))),
+    ]
+    output_directory.mkdir(PRIVATE_DIRECTORY_MODE)
+    shutil.copytree(state_directory / SNAPSHOT_PATH, output_directory / SNAPSHOT_PATH)
+    (output_directory / wal.WAL_PATH).mkdir()
+    (output_directory / wal.WAL_PATH / f"{0:016x}-{0:016x}.wal").write_bytes(wal.encode_segment(records))
+
+
+async def extract_records(directory: NodeDirectory, settings: NodeSettings, state_directory: Path) -> dict[str, bytes]:
+    """Return the records. ``state_directory`` is only read."""
+    copy_directory = directory.etcd_directory / "extraction"
+    shutil.rmtree(copy_directory, ignore_errors=True)
+    try:
+        await asyncio.to_thread(write_standalone_copy, state_directory, copy_directory)
+        options = build_standalone_options(directory, settings, copy_directory)
+        async with (
+            run_etcd(settings.etcd.executable, options, copy_directory) as process,
+            aclosing(EtcdGateway.connect_socket(copy_directory / directory.etcd_member_socket_path.name)) as gateway,
+        ):
+            await process.run_while_alive(wait_for_quorum(gateway))
+            return await EtcdStore(gateway).get_prefix("")
+    finally:
+        shutil.rmtree(copy_directory, ignore_errors=True)

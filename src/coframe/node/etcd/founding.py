@@ -1,0 +1,65 @@
+"""Starts the etcd cluster of a new epoch: at a pool's first start, after a lost quorum, and in place of SQLite.
+
+No worker reaches the cluster until every founder has durably marked its log as complete. So the old logs decide any
+recovery before the first new write, and the new logs decide any after it.
+"""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple, NoReturn
+
+from coframe.node.etcd.guard import Statuses
+from coframe.node.etcd.log_store import EPOCH_KEY, SUPERVISOR_PREFIX, LogStore
+from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, wait_for_quorum
+from coframe.node.etcd.steps import FoundingStep
+from coframe.node.state.initial_records import import_records
+from coframe.protocol.errors import UnavailableError
+from coframe.storage.crash_points import reach_crash_point
+from coframe.storage.metadata import MAX_STALL_S
+from coframe.storage.metadata.etcd import EtcdStore
+from coframe.storage.metadata.gateway import EtcdGateway
+
+BARRIER_KEY = f"{SUPERVISOR_PREFIX}barrier"
+FOUNDER_PREFIX = f"{SUPERVISOR_PREFIX}founders/"
+
+
+class Founding(NamedTuple):
+    epoch: int
+    run_ids: tuple[str, ...]  # By node. A run takes part in at most one founding.
+    records: Mapping[str, bytes] | None = None  # None on all founders but the one that imports them.
+
+
+async def complete_founding(gateway: EtcdGateway, logs: LogStore, founding: Founding, node_index: int) -> None:
+    """Return once the cluster may serve."""
+    store = EtcdStore(gateway)
+    try:
+        async with asyncio.timeout(MAX_STALL_S):
+            await wait_for_quorum(gateway)
+    except TimeoutError:
+        message = f"the new members formed no quorum in {MAX_STALL_S:g} s; check that each etcd_peer_port is reachable"
+        raise UnavailableError(message) from None
+    if founding.records is not None:
+        await import_records(store, {**founding.records, EPOCH_KEY: b"%d" % founding.epoch}, EPOCH_KEY)
+    while await store.get(EPOCH_KEY) is None:
+        await asyncio.sleep(POLL_INTERVAL_S)
+    reach_crash_point(FoundingStep.AFTER_RECORDS_IMPORTED)
+    # A follower may apply a batch of entries while it fsyncs them, but it takes the next batch only afterward.
+    await store.transact({}, {BARRIER_KEY: b""})
+    await asyncio.to_thread(logs.complete_log, founding.epoch)
+    reach_crash_point(FoundingStep.AFTER_LOG_COMPLETED)
+    await store.transact({}, {f"{FOUNDER_PREFIX}{node_index}": b""})
+    reach_crash_point(FoundingStep.AFTER_FOUNDER_ACKNOWLEDGED)
+    while len(await store.get_prefix(FOUNDER_PREFIX)) < sum(map(bool, founding.run_ids)):
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def raise_on_lost_founder(founding: Founding, fetch_statuses: Callable[[], Awaitable[Statuses]]) -> NoReturn:
+    seen_at = dict.fromkeys(range(len(founding.run_ids)), time.monotonic())
+    while True:
+        await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+        for index, (run_id, status) in enumerate(zip(founding.run_ids, await fetch_statuses(), strict=False)):
+            if not run_id or (status is not None and status.run_id == run_id):
+                seen_at[index] = time.monotonic()
+            elif status is not None or time.monotonic() - seen_at[index] > MAX_STALL_S:
+                raise UnavailableError(f"node {index} has left the founding of epoch {founding.epoch}")

@@ -1,0 +1,25 @@
+"""Probes whether an etcd member is part of a working cluster."""
+
+import asyncio
+
+from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata.gateway import EtcdGateway
+
+POLL_INTERVAL_S = 0.05
+IDLE_POLL_INTERVAL_S = 0.5
+PROBE_TIMEOUT_S = 1.0
+
+
+async def probe_member(gateway: EtcdGateway) -> tuple[bool, bool]:
+    """Return whether a linearizable read succeeds, which etcd refuses on a learner, and whether the member leads."""
+    try:
+        await gateway.call_once("kv/range", {"key": b"probe"}, PROBE_TIMEOUT_S)
+        reply = await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S)
+    except UnavailableError:
+        return False, False
+    return True, reply.get("leader") == reply["header"]["member_id"]
+
+
+async def wait_for_quorum(gateway: EtcdGateway) -> None:
+    while not (await probe_member(gateway))[0]:
+        await asyncio.sleep(POLL_INTERVAL_S)

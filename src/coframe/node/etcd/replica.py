@@ -1,0 +1,129 @@
+"""A node's replica of the metadata: SQLite while it is the pool's only node, and otherwise an etcd member."""
+
+import asyncio
+from contextlib import aclosing
+from typing import Literal
+
+import structlog
+
+from coframe.concurrency.tasks import run_until_first
+from coframe.node.etcd.guard import MemberStatus
+from coframe.node.etcd.log_store import LogStore
+from coframe.node.etcd.member import EtcdMember, read_successor_records
+from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S
+from coframe.node.etcd.resizing import Resizer
+from coframe.node.etcd.supervisor_api import serve_supervisor_api
+from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.runtime import open_metadata
+from coframe.node.settings import is_listed
+from coframe.node.state.initial_records import InitialRecords, import_records
+from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set
+from coframe.protocol.errors import CoframeError
+from coframe.storage.files import fsync_directory, read_message_file
+from coframe.storage.metadata import MetadataStore
+from coframe.storage.metadata.gateway import EtcdGateway
+
+Backend = Literal["sqlite", "etcd"]
+
+log = structlog.get_logger()
+
+
+class MetadataReplica:
+    def __init__(self, state: SupervisorState, trust_disk: bool) -> None:
+        self._state = state
+        self._directory = state.directory
+        self._trust_disk = trust_disk
+        self._ready_backend: Backend | None = None
+
+    def _get_backend(self) -> Backend | None:
+        """Return None if the pool has not yet added this node, or has removed it."""
+        nodes = self._state.node_set.nodes
+        if not is_listed(self._state.settings, nodes):
+            return None
+        return "sqlite" if len(nodes) == 1 else "etcd"
+
+    async def wait_until_ready(self) -> None:
+        """Return once the workers of the current node set may use the store."""
+        await self._state.changes.wait_until(lambda: self._ready_backend and self._ready_backend == self._get_backend())
+
+    async def run(self) -> None:
+        async with aclosing(EtcdGateway.connect_socket(self._directory.etcd_member_socket_path)) as gateway:
+            await run_until_first(self._serve_supervisors(gateway), self._run_backends(gateway))
+
+    async def _serve_supervisors(self, gateway: EtcdGateway) -> None:
+        state = self._state
+        await state.changes.wait_until(lambda: state.node_set.generation or len(state.node_set.nodes) > 1)
+        async with serve_supervisor_api(self._directory, state.settings, gateway, state.build_status):
+            await asyncio.Event().wait()
+
+    async def _run_backends(self, gateway: EtcdGateway) -> None:
+        async def wait_for_other_backend(backend: Backend | None) -> None:
+            await self._state.changes.wait_until(lambda: self._get_backend() != backend)
+
+        while True:
+            backend, self._ready_backend = self._get_backend(), None
+            self._state.member = MemberStatus("joining", "")
+            if backend == "etcd":
+                work = self._run_etcd(gateway)
+            else:
+                work = self._run_sqlite() if backend == "sqlite" else self._follow_other_nodes()
+            await run_until_first(work, wait_for_other_backend(backend))
+            self._trust_disk = False
+
+    async def _follow_other_nodes(self) -> None:
+        state, previous_advice = self._state, None
+        while True:
+            if is_listed(state.settings, state.node_set.target):
+                advice = "the pool is about to add this node"
+            else:
+                advice = "the pool has removed this node; stop it, and erase its keys"
+            if previous_advice != (previous_advice := state.describe_certificate_problem() or advice):
+                log.warning("node_not_in_pool", advice=previous_advice)
+            await state.poll_nodes()
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+
+    async def _run_sqlite(self) -> None:
+        logs, path = LogStore(self._directory, self._state.settings), self._directory.database_path
+        if (best_log := await logs.find_best_log()) is None:
+            # An empty database would reissue revision numbers.
+            raise CoframeError(f"{path} is missing; run `coframe pool restore` with a backup")
+        if best_log.path != path:
+            await logs.write_database(await read_successor_records(self._state, logs, best_log), best_log.epoch + 1)
+        logs.delete_etcd_logs()
+        self._state.member = MemberStatus("running", "", has_quorum=True, is_leader=True)
+        await self._serve_store(None)
+
+    async def _run_etcd(self, gateway: EtcdGateway) -> None:
+        caught_up = asyncio.Event()
+
+        async def serve_when_caught_up() -> None:
+            await caught_up.wait()
+            await self._serve_store(gateway)
+
+        member = EtcdMember(self._state, gateway, caught_up.set, self._trust_disk)
+        await run_until_first(member.run(), serve_when_caught_up())
+
+    async def _serve_store(self, gateway: EtcdGateway | None) -> None:
+        async with open_metadata(self._directory) as store:
+            await self._finish_first_start(store)
+            await run_until_first(self._follow_node_set(store), Resizer(self._state, store, gateway).run())
+
+    async def _finish_first_start(self, store: MetadataStore) -> None:
+        directory = self._directory
+        if directory.initial_records_path.exists():
+            initial = read_message_file(directory.initial_records_path, InitialRecords)
+            records = {key: value.encode() for key, value in initial.records.items()}
+            await import_records(store, records, initial.final_key)
+        # In this order: a first start may be repeated with an empty store, and then needs the records again.
+        for path in (directory.first_start_path, directory.initial_records_path):
+            if path.exists():
+                path.unlink()
+                await asyncio.to_thread(fsync_directory, directory.path)
+
+    async def _follow_node_set(self, store: MetadataStore) -> None:
+        backend = self._get_backend()
+        async with aclosing(store.watch(NODE_SET_KEY)) as events:
+            async for _, records in events:
+                self._state.adopt_node_set(decode_node_set(records))
+                self._ready_backend = backend
+                self._state.changes.notify()

@@ -1,0 +1,161 @@
+"""Moves the pool's nodes toward the administrator's target, one conditional write at a time.
+
+Growing: the new nodes join etcd, and then serve. Shrinking: the last nodes stop serving, and leave once the others hold
+every blob. Either way the smaller size's guarantee holds at every step.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import structlog
+from msgspec.structs import replace
+
+from coframe.node.etcd.guard import Statuses
+from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
+from coframe.node.etcd.rejoin import MemberChanges, list_members
+from coframe.node.etcd.steps import ResizingStep
+from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.state.ledger import STATE_KEY, RoundState
+from coframe.node.state.node_set import swap_node_set
+from coframe.protocol.encoding import decode_message
+from coframe.protocol.errors import UnavailableError
+from coframe.protocol.nodes import NodeSet
+from coframe.storage.crash_points import reach_crash_point
+from coframe.storage.metadata import MetadataStore
+from coframe.storage.metadata.gateway import EtcdGateway
+
+log = structlog.get_logger()
+
+
+class Step(NamedTuple):
+    description: str
+    node_set: NodeSet | None = None  # The next generation; None while the step waits for something.
+
+
+def list_unrepaired_nodes(node_set: NodeSet, statuses: Statuses) -> list[int]:
+    """Return the serving nodes that do not report that every blob survives a minority of the serving nodes."""
+    return [
+        index
+        for index, status in enumerate(statuses[: node_set.serving_count])
+        if status is None or status.repaired_generation != node_set.worker_generation
+    ]
+
+
+def plan_step(node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, is_repaired: bool) -> Step:
+    """Return the next step of a node set that is not stable. The statuses are those of ``nodes`` and ``target``."""
+    nodes, target, generation = node_set.nodes, node_set.target, node_set.generation + 1
+    restarted = replace(node_set, generation=generation, worker_generation=generation)
+
+    def list_unready(indices: Iterable[int]) -> list[int]:
+        return [index for index in indices if not ((status := statuses[index]) and status.has_quorum)]
+
+    for index in node_set.list_replaced_indices():
+        if target_statuses[index] is None:
+            return Step(f"waiting for node {index} to start at {target[index].host}")
+        # The replacement of a running node gives up a disk, which only a pool with all its redundancy can afford.
+        if statuses[index] is not None and (list_unready(range(node_set.serving_count)) or not is_repaired):
+            return Step(f"waiting for all nodes to be ready and repaired before node {index} gives up its disk")
+        moved = replace(restarted, nodes=(*nodes[:index], target[index], *nodes[index + 1 :]))
+        return Step(f"node {index} moves to {target[index].host} when the round ends", moved)
+    if unready := list_unready(range(min(len(nodes), len(target)))):
+        return Step(f"waiting for nodes {unready} to be members of the metadata quorum")
+    if len(target) > len(nodes):
+        if absent := [index for index in range(len(nodes), len(target)) if target_statuses[index] is None]:
+            return Step(f"waiting for nodes {absent} to start")
+        # A single node's workers must stop writing to SQLite before its records move to etcd.
+        joining = replace(restarted if len(nodes) == 1 else node_set, generation=generation, nodes=target)
+        return Step("the new nodes are about to join the metadata quorum", joining)
+    if node_set.serving_count != len(target):
+        return Step(f"{len(target)} nodes serve when the round ends", replace(restarted, serving_count=len(target)))
+    if not is_repaired:
+        return Step(f"recoding the blobs for {len(target)} nodes; keep the other nodes running")
+    return Step("the removed nodes leave when the round ends", replace(restarted, nodes=target))
+
+
+async def _wait_for_round_end(store: MetadataStore) -> None:
+    """Return when no round is in progress, or one has only just opened. A restart of the workers then costs least."""
+    first_round_number = None
+    while (value := await store.get(STATE_KEY)) is not None:
+        state = decode_message(value, RoundState)
+        if state.phase == "ended" or first_round_number not in (None, state.round_number):
+            return
+        first_round_number = state.round_number
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+class Resizer:
+    """``gateway`` is None on a node that uses SQLite."""
+
+    def __init__(self, state: SupervisorState, store: MetadataStore, gateway: EtcdGateway | None) -> None:
+        self._state = state
+        self._store = store
+        self._gateway = gateway
+        self._description: str | None = None
+
+    def _has_work(self) -> bool:
+        # Every step needs node 0, except for the replacement of a node.
+        node_set = self._state.node_set
+        return not node_set.is_stable and (
+            self._state.settings.node_index == 0 or bool(node_set.list_replaced_indices())
+        )
+
+    async def run(self) -> None:
+        while True:
+            await self._state.changes.wait_until(self._has_work)
+            try:
+                await self._attempt_step(self._state.node_set)
+            except UnavailableError as error:
+                log.warning("resizing_delayed", error=str(error))
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+
+    async def _plan_step(self, node_set: NodeSet, was_repaired: bool) -> tuple[Step, Statuses]:
+        statuses, target_statuses = await asyncio.gather(
+            self._state.fetch_statuses(node_set.nodes), self._state.fetch_statuses(node_set.target)
+        )
+        is_repaired = was_repaired or not list_unrepaired_nodes(node_set, statuses)
+        step = plan_step(node_set, statuses, target_statuses, is_repaired)
+        if step.description != self._description:
+            log.info("resizing", step=step.description)
+        self._description = step.description
+        return step, statuses
+
+    async def _attempt_step(self, node_set: NodeSet) -> None:
+        step, statuses = await self._plan_step(node_set, was_repaired=False)
+        if step.node_set is not None and step.node_set.worker_generation != node_set.worker_generation:
+            await _wait_for_round_end(self._store)
+            # Repair has not yet examined the round that has just ended, but only these workers have written since.
+            step, statuses = await self._plan_step(node_set, not list_unrepaired_nodes(node_set, statuses))
+        if step.node_set is None:
+            return
+        if self._gateway is None:
+            await self._commit_step(node_set, step.node_set)
+            return
+        changes = MemberChanges(self._gateway, self._state.settings.node_index)
+        await changes.lock.acquire()
+        try:
+            if not node_set.list_replaced_indices():
+                await self._prepare_members(self._gateway, changes, node_set, step.node_set, statuses)
+            await self._commit_step(node_set, step.node_set)
+        finally:
+            if not (task := asyncio.current_task()) or not task.cancelling():
+                await changes.lock.release()
+
+    async def _prepare_members(
+        self, gateway: EtcdGateway, changes: MemberChanges, previous: NodeSet, node_set: NodeSet, statuses: Statuses
+    ) -> None:
+        """Check that every serving node of ``node_set`` is a voter, and remove the members of the nodes that leave."""
+        members = {member.peer_url: member for member in await list_members(gateway)}
+        for index, node in enumerate(node_set.serving_nodes):
+            if node.etcd_peer_url not in members or members[node.etcd_peer_url].is_learner:
+                raise UnavailableError(f"node {index} is rejoining")
+        leaving_indices = range(len(node_set.nodes), len(previous.nodes))
+        # Stopped members go first: without a running one, the rest might have no quorum.
+        for index in sorted(leaving_indices, key=lambda index: bool((item := statuses[index]) and item.has_quorum)):
+            if (member := members.get(previous.nodes[index].etcd_peer_url)) is not None:
+                await changes.remove_member(member)
+                reach_crash_point(ResizingStep.AFTER_DRAINING_MEMBER_REMOVED)
+
+    async def _commit_step(self, previous: NodeSet, node_set: NodeSet) -> None:
+        reach_crash_point(ResizingStep.BEFORE_NODE_SET_COMMITTED)
+        await swap_node_set(self._store, previous, node_set)

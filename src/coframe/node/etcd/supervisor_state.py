@@ -1,0 +1,99 @@
+"""What a supervisor knows of the pool's nodes, and what it tells the other supervisors."""
+
+import ssl
+from collections.abc import Sequence
+
+import aiohttp
+import structlog
+from msgspec.structs import replace
+
+from coframe.concurrency.tasks import Notifier
+from coframe.node.certificates import RENEWAL_ADVICE, describe_invalid_certificate
+from coframe.node.etcd.guard import MemberStatus
+from coframe.node.etcd.steps import ResizingStep
+from coframe.node.etcd.supervisor_api import fetch_replies
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
+from coframe.protocol.nodes import NodeAddress, NodeSet
+from coframe.storage.blobs.status import read_maintenance_status
+from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.crash_points import reach_crash_point
+
+log = structlog.get_logger()
+
+
+class SupervisorState:
+    """``settings`` gives the node's own index and address, and ``node_set`` those of the other nodes."""
+
+    def __init__(
+        self,
+        directory: NodeDirectory,
+        settings: NodeSettings,
+        ssl_context: ssl.SSLContext,
+        session: aiohttp.ClientSession,
+    ) -> None:
+        self.directory = directory
+        self.settings = settings
+        self.ssl_context = ssl_context
+        self.node_set = read_node_set(directory.path)
+        self.member = MemberStatus("joining", "")
+        self.changes = Notifier()
+        self._session = session
+        self._started_at_ms = get_unix_time_ms()
+        self._peer_certificate_problem: str | None = None
+
+    def adopt_node_set(self, node_set: NodeSet | None) -> bool:
+        """Durably switch to ``node_set`` if it is newer, and return whether it is."""
+        if node_set is None or node_set.generation <= self.node_set.generation:
+            return False
+        reach_crash_point(ResizingStep.BEFORE_NODE_SET_SAVED)
+        save_node_set(self.directory.path, node_set)
+        reach_crash_point(ResizingStep.AFTER_NODE_SET_SAVED)
+        log.info(
+            "node_set_changed",
+            generation=node_set.generation,
+            node_count=len(node_set.nodes),
+            serving_count=node_set.serving_count,
+            target_count=len(node_set.target),
+        )
+        self.node_set = node_set
+        self.changes.notify()
+        return True
+
+    def build_status(self) -> MemberStatus:
+        if self.node_set.generation == 0:
+            return self.member
+        status = replace(self.member, node_set=self.node_set)
+        maintenance = read_maintenance_status(self.directory.blobs_directory)
+        # A report from before this start may describe another disk.
+        if maintenance and maintenance.is_repair_complete and maintenance.checked_at_ms >= self._started_at_ms:
+            return replace(status, repaired_generation=maintenance.node_generation)
+        return status
+
+    async def fetch_statuses(self, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:
+        """Return the statuses of ``nodes``, and adopt the newest node set among them."""
+        statuses: list[MemberStatus | None] = []
+        replies, self._peer_certificate_problem = await fetch_replies(self._session, nodes), None
+        for index, reply in enumerate(replies):
+            if isinstance(reply, aiohttp.ClientConnectorCertificateError):
+                self._peer_certificate_problem = f"node {index}'s certificate is invalid: {reply.certificate_error}"
+            elif isinstance(reply, MemberStatus):
+                self.adopt_node_set(reply.node_set or None)
+            statuses.append(reply if isinstance(reply, MemberStatus) else None)
+        if is_listed(self.settings, tuple(nodes)):
+            statuses[self.settings.node_index] = self.build_status()
+        return statuses
+
+    async def poll_nodes(self) -> list[MemberStatus | None]:
+        """Return the statuses of the nodes that ``node_set`` has when the call returns."""
+        while True:
+            nodes = self.node_set.nodes
+            statuses = await self.fetch_statuses(nodes)
+            if nodes == self.node_set.nodes:
+                return statuses
+
+    def describe_certificate_problem(self) -> str | None:
+        """Return why a certificate kept the last poll from reaching a node, if one did."""
+        own_paths = (self.directory.node_key_pair_path, self.directory.node_ca_path)
+        problem = describe_invalid_certificate(own_paths) or self._peer_certificate_problem
+        return problem and f"{problem}; {RENEWAL_ADVICE}; `--trust-disk` does not help"

@@ -1,0 +1,36 @@
+"""The node set in the metadata store."""
+
+from collections.abc import Mapping
+
+from coframe.protocol.encoding import decode_message, encode_message
+from coframe.protocol.nodes import NodeSet
+from coframe.storage.metadata import MetadataStore
+
+NODE_SET_KEY = "nodes/set"
+WORKER_GENERATION_KEY = "nodes/worker_generation"  # In decimal. Every transaction of a worker compares it.
+
+
+def build_node_set_records(node_set: NodeSet) -> dict[str, bytes]:
+    """A record is absent while its generation is 0."""
+    records = {NODE_SET_KEY: encode_message(node_set)} if node_set.generation else {}
+    return records | ({WORKER_GENERATION_KEY: b"%d" % node_set.worker_generation} if node_set.worker_generation else {})
+
+
+def decode_node_set(records: Mapping[str, bytes | None]) -> NodeSet | None:
+    value = records.get(NODE_SET_KEY)
+    return None if value is None else decode_message(value, NodeSet)
+
+
+async def fetch_node_set(store: MetadataStore) -> NodeSet | None:
+    """Return None in generation 0."""
+    return decode_node_set({NODE_SET_KEY: await store.get(NODE_SET_KEY)})
+
+
+async def swap_node_set(store: MetadataStore, previous: NodeSet, node_set: NodeSet) -> bool:
+    expected = {NODE_SET_KEY: build_node_set_records(previous).get(NODE_SET_KEY)}
+    return await store.transact(expected, build_node_set_records(node_set)) or await fetch_node_set(store) == node_set
+
+
+def fence_worker(store: MetadataStore, node_set: NodeSet) -> None:
+    """Make ``store`` refuse transactions once the workers of ``node_set`` are to be replaced."""
+    store.fence = {WORKER_GENERATION_KEY: build_node_set_records(node_set).get(WORKER_GENERATION_KEY)}

@@ -1,0 +1,109 @@
+"""The addresses of a pool's nodes, and the record through which they change."""
+
+from typing import Annotated, Literal, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from coframe.protocol.encoding import Count, Message, PositiveCount
+from coframe.protocol.errors import Reason, RefusalError
+
+NODE_COUNTS = (1, 3, 5, 7)
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+def format_url(host: str, port: int, tls: bool = True) -> str:
+    return f"{'https' if tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
+
+
+class NodeAddress(Message, frozen=True):
+    host: str
+    api_port: Port  # The only port that sites use.
+    peer_port: Port  # Blob replication.
+    control_port: Port  # Heartbeats and partial sums.
+    supervisor_port: Port  # Rejoin and recovery of etcd members.
+    etcd_peer_port: Port
+
+    @property
+    def etcd_peer_url(self) -> str:
+        return format_url(self.host, self.etcd_peer_port)
+
+    @property
+    def supervisor_url(self) -> str:
+        return format_url(self.host, self.supervisor_port)
+
+    @property
+    def internal_ports(self) -> tuple[int, ...]:
+        return self.peer_port, self.control_port, self.supervisor_port, self.etcd_peer_port
+
+
+class NodeSet(Message, frozen=True):
+    """The pool's nodes. A node's identity is its index. The supervisors move ``nodes`` toward ``target`` in steps."""
+
+    generation: Count  # Increases with every change of this record.
+    nodes: tuple[NodeAddress, ...]  # Every node that may hold metadata or blobs.
+    serving_count: PositiveCount  # The first nodes serve sites. The others are joining or draining.
+    target: tuple[NodeAddress, ...]  # What the administrator has requested.
+    worker_generation: Count  # The last generation that restarted the workers.
+    version: Literal[1] = 1
+
+    def __post_init__(self) -> None:
+        for count in (len(self.nodes), self.serving_count, len(self.target)):
+            if count not in NODE_COUNTS:
+                raise ValueError(f"the node count is {count}, expected one of {NODE_COUNTS}")
+        if self.serving_count > len(self.nodes):
+            raise ValueError(f"serving_count is {self.serving_count}, expected at most {len(self.nodes)}")
+
+    @classmethod
+    def build_initial(cls, nodes: tuple[NodeAddress, ...]) -> Self:
+        """Return generation 0, which is never stored."""
+        return cls(0, nodes, len(nodes), nodes, 0)
+
+    @property
+    def serving_nodes(self) -> tuple[NodeAddress, ...]:
+        return self.nodes[: self.serving_count]
+
+    @property
+    def draining_nodes(self) -> tuple[NodeAddress, ...]:
+        """The nodes whose blobs are only read, until the serving nodes no longer need them."""
+        return self.nodes[self.serving_count :] if len(self.target) <= self.serving_count else ()
+
+    @property
+    def voter_count(self) -> int:
+        """The first nodes may join the running etcd cluster."""
+        return len(self.nodes) - len(self.draining_nodes)
+
+    @property
+    def is_stable(self) -> bool:
+        return self.serving_nodes == self.nodes == self.target
+
+    def list_api_urls(self, tls: bool) -> tuple[str, ...]:
+        return tuple(format_url(node.host, node.api_port, tls) for node in self.serving_nodes)
+
+    def list_replaced_indices(self) -> list[int]:
+        """Return the nodes that ``target`` gives another address."""
+        return [index for index, (old, new) in enumerate(zip(self.nodes, self.target, strict=False)) if old != new]
+
+    def request_target(self, target: tuple[NodeAddress, ...]) -> "NodeSet":
+        """Return the next generation. Raises ``RefusalError`` if no safe steps lead to ``target``."""
+        if len(target) not in NODE_COUNTS:
+            message = f"the pool would have {len(target)} nodes, expected one of {NODE_COUNTS}"
+            raise RefusalError(Reason.MALFORMED_REQUEST, message)
+        owners: dict[tuple[str, int], tuple[int, NodeAddress]] = {}
+        for index, address in (*enumerate(self.nodes), *enumerate(target)):
+            for port in (address.api_port, *address.internal_ports):
+                if (owner := owners.setdefault((address.host, port), (index, address))) != (index, address):
+                    message = f"node {index} would use port {port} of {address.host}, which node {owner[0]} has"
+                    raise RefusalError(Reason.MALFORMED_REQUEST, message)
+        if self.serving_count < len(self.nodes) and len(target) not in (len(self.target), self.serving_count):
+            message = f"the change to {len(self.target)} nodes must finish before one to {len(target)} nodes"
+            raise RefusalError(Reason.CONFLICT, message)
+        requested = replace(self, generation=self.generation + 1, target=target)
+        replaced_indices = requested.list_replaced_indices()
+        if len(replaced_indices) > 1:
+            message = f"nodes {replaced_indices} would change their addresses, expected one at a time"
+            raise RefusalError(Reason.CONFLICT, message)
+        if replaced_indices == [0] and self.serving_count == 1:
+            raise RefusalError(Reason.CONFLICT, "the only serving node cannot change its address; add two nodes first")
+        return requested
