@@ -117,10 +117,11 @@ def run_random_faults(
     seed_count: int = 21,
     faults_per_seed: int = 25,
     redundancy: Redundancy = Redundancy.CODED,
+    slowdowns: bool = True,
 ) -> None:
     """Inject random, overlapping faults while sites pause, resubmit and forge."""
     seeds = range(first_seed, first_seed + seed_count)
-    workloads = {f"random-{seed}": draw_fault_workload(seed, faults_per_seed, redundancy) for seed in seeds}
+    workloads = {f"random-{seed}": draw_fault_workload(seed, faults_per_seed, redundancy, slowdowns) for seed in seeds}
     run_and_tabulate(workloads, output_directory, job_count)
 
 

@@ -127,6 +127,8 @@ async def test_fuzzed_parameters_and_bodies_always_get_a_reason_code(tmp_path):
             for _ in range(700):
                 route = generator.choice(ROUTES)
                 path = "/".join(generator.choice(values) if "{" in part else part for part in route.path.split("/"))
+                if path == "/v1/admin/rounds/1/abort":
+                    continue  # A valid request, which would end the round.
                 name = generator.choice(["after", "offset", "start", "limit", "previous"])
                 client = generator.choice(sites) if Role.SITE in route.roles else pool.administrator
                 target = f"{path}?{name}={generator.choice(values)}"

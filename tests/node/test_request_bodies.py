@@ -12,8 +12,7 @@ from aiohttp import web
 
 from coframe.admin.pki import create_authority, issue_certificate
 from coframe.node.api import bodies
-from coframe.node.api.bodies import RequestBody, close_bypassed_connection
-from coframe.node.transfers import InterruptedTransferError
+from coframe.node.api.bodies import InterruptedTransferError, RequestBody, close_bypassed_connection
 
 DATA = random.Random(0).randbytes(bodies.MIN_DIRECT_SIZE + 12_345)
 

@@ -1,16 +1,21 @@
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from coframe.node.rounds.opener import compute_opening_delay_ms
-from coframe.node.rounds.publisher import assign_participants
-from coframe.node.rounds.timer import FAILOVER_GRACE_S, MAX_PEER_STALL_S, RoundTimer
+from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state.ledger import Slot
+from coframe.node.timing import FAILOVER_S
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.round_budget import compute_round_budget, describe_shortening, fit_round_policy
 from coframe.protocol.rounds import Commitment, Verdict
 from coframe.protocol.signatures import SigningKey
 
-POLICY = RoundPolicy(quorum=1, deadline_ms=100_000, extension_ms=50_000, challenge_timeout_ms=20_000)
+POLICY = RoundPolicy(1, interval_ms=420_000, deadline_ms=100_000, extension_ms=50_000, challenge_timeout_ms=20_000)
+LATEST_CLOSE_S, AUDIT_CUTOFF_S = 270, 390
 ANSWER = describe_blob(BlobKind.SUBMISSION, 1, b"answer")
 
 
@@ -19,101 +24,196 @@ def create_slot(participant, **fields):
     return Slot(SigningKey(bytes(32)).sign_message(commitment), **fields)
 
 
-SLOTS = {"accepted": create_slot("accepted", node_index=0, verdict=Verdict(None)), "slow": create_slot("slow")}
+PINNED = create_slot("slow")
+SAVED = replace(PINNED, node_index=0)
+
+policies = st.builds(
+    RoundPolicy,
+    quorum=st.integers(1, 3),
+    interval_ms=st.just(0) | st.integers(1000, 3_600_000),
+    deadline_ms=st.integers(1, 3_600_000),
+    extension_ms=st.integers(0, 600_000),
+    challenge_timeout_ms=st.integers(100, 600_000),
+)
+fractions = st.floats(0, 1)
+FAULTS = {
+    "disturbance": lambda timer, now, _: timer.record_disturbance(now),
+    "loss": lambda timer, now, _: timer.record_node_loss(0, now),
+    "stall": lambda timer, now, size: timer.record_stall(size * now, now),
+    "transfer": lambda timer, now, size: timer.record_transfers(0, {"slow": int(size * 1e7)}, now),
+}
+fault_lists = st.lists(st.tuples(fractions, st.sampled_from(sorted(FAULTS)), fractions), max_size=40)
+seeded = settings(derandomize=True, deadline=None, max_examples=300)
+
+
+def apply_faults(timer, faults, start, end):
+    """Record those of ``faults`` that happen from ``start`` until before ``end``."""
+    for fraction, name, size in sorted(faults):
+        if start <= (now := fraction * timer.budget.total_ms / 1000) < end:
+            FAULTS[name](timer, now, size)
+
+
+def list_reasons(timer, now):
+    return [refusal.reason for _, refusal in timer.list_timed_out(now)]
+
+
+def is_overdue(timer, now):
+    return now >= timer.get_closing_time(now)
 
 
 @pytest.fixture
 def timer():
-    timer = RoundTimer(POLICY, opened_at=0)
-    timer.record_progress("slow", 80)
+    timer = RoundTimer(POLICY)
+    timer.record_slot(create_slot("accepted", node_index=0, verdict=Verdict(None)), 10)
+    timer.record_slot(PINNED, 80)
     return timer
 
 
+@seeded
+@given(policies)
+def test_budget_fills_the_interval_and_lengthens_no_setting(policy):
+    budget = compute_round_budget(policy)
+    assert policy.interval_ms in (0, budget.total_ms)
+    assert 0 < budget.deadline_ms <= policy.deadline_ms
+    assert 0 <= budget.extension_ms <= policy.extension_ms
+    assert 0 < budget.challenge_timeout_ms <= policy.challenge_timeout_ms
+    assert budget.allowance_ms >= budget.publication_ms > 0
+    assert compute_round_budget(fit_round_policy(policy)) == budget
+
+
+def test_defaults_fit_and_those_of_release_0_1_are_shortened_to_them():
+    assert describe_shortening(RoundPolicy(10)) is None
+    released = RoundPolicy(10, deadline_ms=720_000, extension_ms=120_000)
+    assert fit_round_policy(released) == RoundPolicy(10)
+    assert "deadline_s = 600 instead of 720" in describe_shortening(released)
+
+
+@seeded
+@given(policies, fault_lists, fractions)
+def test_no_site_and_no_fault_pushes_a_round_past_its_budget(policy, faults, saved_fraction):
+    timer = RoundTimer(policy)
+    latest_close, cutoff = timer.budget.latest_close_ms / 1000, timer.budget.audit_cutoff_ms / 1000
+    saved_at = saved_fraction * latest_close
+    timer.record_slot(PINNED, 0)
+    apply_faults(timer, faults, 0, saved_at)
+    timer.record_transfers(1, {"slow": 10**9}, saved_at)
+    assert timer.budget.deadline_ms / 1000 <= timer.get_closing_time(saved_at) <= latest_close
+    timer.record_slot(SAVED, saved_at)
+    apply_faults(timer, faults, saved_at, cutoff)
+    timer.record_transfers(1, {"slow": 10**9}, cutoff)
+    assert [slot for slot, _ in timer.list_timed_out(cutoff)] == [SAVED]
+
+
+@seeded
+@given(policies, fault_lists, fractions, st.lists(st.floats(0, 0.999), min_size=3, max_size=3))
+def test_site_that_answers_within_the_stated_timeout_is_never_refused(policy, faults, saved_fraction, delays):
+    timer = RoundTimer(policy)
+    now = saved_fraction * timer.budget.latest_close_ms / 1000
+    apply_faults(timer, faults, 0, now)
+    for answer_count, delay in enumerate(delays):
+        timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), now)
+        released_at, now = now, now + delay * timer.budget.challenge_timeout_ms / 1000
+        apply_faults(timer, faults, released_at, now)
+        assert timer.list_timed_out(now) == []
+
+
+@seeded
+@given(policies, fractions, st.lists(fractions, max_size=EXCHANGE_COUNT - 1), st.booleans())
+def test_without_a_fault_every_abandoned_audit_counts(policy, saved_fraction, answer_fractions, is_trickling):
+    timer = RoundTimer(policy)
+    saved_at, cutoff = saved_fraction * timer.budget.latest_close_ms / 1000, timer.budget.audit_cutoff_ms / 1000
+    for answer_count, fraction in enumerate([0, *sorted(answer_fractions)]):
+        timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), saved_at + fraction * (cutoff - saved_at))
+    if is_trickling:
+        timer.record_transfers(0, {"slow": 0}, cutoff)
+    assert list_reasons(timer, cutoff) == [Reason.AUDIT_TIMEOUT]
+
+
+@seeded
+@given(policies, fractions, st.floats(0, 0.99))
+def test_running_out_of_the_allowance_is_no_offense(policy, saved_fraction, delay):
+    timer = RoundTimer(policy)
+    saved_at, cutoff = saved_fraction * timer.budget.latest_close_ms / 1000, timer.budget.audit_cutoff_ms / 1000
+    timer.record_slot(SAVED, saved_at)
+    waited_ms = 1000 * (cutoff - saved_at) - delay * timer.budget.challenge_timeout_ms
+    timer.record_transfers(0, {"slow": round(waited_ms)}, cutoff)
+    assert list_reasons(timer, cutoff) == [Reason.ROUND_TIMEOUT]
+
+
 def test_round_closes_at_the_deadline_although_a_site_is_offline(timer):
-    assert not timer.is_overdue(SLOTS, 99.9)
-    assert timer.is_overdue(SLOTS, 100)
+    assert not is_overdue(timer, 99.9)
+    assert is_overdue(timer, 100)
 
 
-def test_round_below_quorum_gets_the_bounded_extension(timer):
-    slots = {"slow": SLOTS["slow"]}
-    assert not timer.is_overdue(slots, 149.9)
-    assert timer.is_overdue(slots, 150)
+def test_round_below_quorum_gets_the_bounded_extension():
+    assert RoundTimer(POLICY).get_closing_time(149) == 150
 
 
-def test_outage_moves_the_deadline(timer):
-    timer.record_outage(30, now=60)
-    assert not timer.is_overdue(SLOTS, 129.9)
-    assert timer.is_overdue(SLOTS, 130)
-
-
-@pytest.mark.parametrize(("stall_s", "expected_deadline"), [(15, 115), (1000, 100 + MAX_PEER_STALL_S)])
-def test_stalled_peer_moves_the_deadline_up_to_a_limit(timer, stall_s, expected_deadline):
-    for _ in range(stall_s):
-        timer.record_peer_stall(1)
-    assert not timer.is_overdue(SLOTS, expected_deadline - 0.1)
-    assert timer.is_overdue(SLOTS, expected_deadline)
+@pytest.mark.parametrize(("stall_s", "expected"), [(15, 115), (1000, LATEST_CLOSE_S)])
+def test_stalled_peer_moves_the_deadline_up_to_a_limit(timer, stall_s, expected):
+    timer.record_stall(stall_s, 90)
+    assert not is_overdue(timer, expected - 0.1)
+    assert is_overdue(timer, expected)
 
 
 @pytest.mark.parametrize(("delay_ms", "expected"), [(0, True), (9_000, True), (11_000, False)])
 def test_upload_gets_back_only_the_time_that_it_waited_for_the_coordinator(timer, delay_ms, expected):
-    timer.record_transfers({"slow": delay_ms}, 110)
-    assert timer.is_overdue(SLOTS, 110) == expected
-
-
-@pytest.mark.parametrize(("failing_nodes", "expected_deadline"), [([2], 100), ([0, 2], 130)])
-def test_storage_failures_move_the_deadline_only_on_a_majority(timer, failing_nodes, expected_deadline):
-    for now in range(50, 80):
-        for node_index in failing_nodes:
-            timer.record_storage_failure(node_index, now)
-        timer.check_storage(2, 1, now)
-    timer.check_storage(2, 1, 95)
-    assert not timer.is_overdue(SLOTS, expected_deadline - 0.1)
-    assert timer.is_overdue(SLOTS, expected_deadline)
+    timer.record_transfers(0, {"slow": delay_ms}, 110)
+    assert is_overdue(timer, 110) == expected
 
 
 def test_upload_that_has_stopped_holds_nothing(timer):
-    timer.record_transfers({"slow": 60_000}, 100)
-    assert timer.is_overdue(SLOTS, 102)
+    timer.record_transfers(0, {"slow": 20_000}, 100)
+    assert is_overdue(timer, 102)
 
 
 def test_upload_that_a_fault_interrupted_can_start_again(timer):
-    timer.record_fault(98)
-    assert not timer.is_overdue(SLOTS, 98 + FAILOVER_GRACE_S - 0.1)
-    for now, expected in [(117, False), (118 + FAILOVER_GRACE_S, True)]:
-        timer.record_transfers({"slow": 0}, now)
-        assert timer.is_overdue(SLOTS, now) == expected
+    for now in (80, 98):
+        timer.record_transfers(0, {"slow": 0}, now)
+    timer.record_node_loss(0, 98)
+    assert not is_overdue(timer, 98 + FAILOVER_S - 0.1)
+    for now, expected in [(117 + FAILOVER_S, False), (119 + FAILOVER_S, True)]:
+        timer.record_transfers(1, {"slow": 0}, now)
+        assert is_overdue(timer, now) == expected
 
 
-def test_challenge_times_out_from_its_release_and_again_after_a_fault(timer):
-    slot = create_slot("slow", node_index=0, answers=(ANSWER,))
-    assert timer.list_timed_out([slot], 99.9) == []
-    assert timer.list_timed_out([slot], 100) == [slot]
-    timer.record_fault(95)
-    assert timer.list_timed_out([slot], 114.9) == []
-    assert timer.list_timed_out([slot], 115) == [slot]
+def test_challenge_times_out_from_its_release_and_later_after_a_fault(timer):
+    timer.record_slot(SAVED, 80)
+    assert (list_reasons(timer, 99.9), list_reasons(timer, 100)) == ([], [Reason.AUDIT_TIMEOUT])
+    timer.record_node_loss(1, 99)
+    assert (list_reasons(timer, 99.9 + FAILOVER_S), list_reasons(timer, 100 + FAILOVER_S)) == (
+        [],
+        [Reason.AUDIT_TIMEOUT],
+    )
+
+
+def test_flapping_node_does_not_restart_the_timer_of_a_silent_site(timer):
+    timer.record_slot(SAVED, 80)
+    for now in range(80, 140):
+        if now % 12 < 3:
+            timer.record_node_loss(1, now)
+    assert list_reasons(timer, 140) == [Reason.AUDIT_TIMEOUT]
+
+
+def test_time_that_this_node_missed_does_not_count_against_a_site(timer):
+    timer.record_slot(SAVED, 80)
+    timer.record_disturbance(80)
+    timer.record_gap(100, 180)
+    assert (list_reasons(timer, 199.9), list_reasons(timer, 200)) == ([], [Reason.AUDIT_TIMEOUT])
 
 
 def test_answer_in_transfer_gets_a_second_timeout_and_no_more(timer):
-    slot = create_slot("slow", node_index=0)
-    for now, expected in [(119.9, []), (120, [slot])]:
-        timer.record_transfers({"slow": 0}, now)
-        assert timer.list_timed_out([slot], now) == expected
+    timer.record_slot(SAVED, 80)
+    for now, expected in [(119.9, []), (120, [Reason.AUDIT_TIMEOUT])]:
+        timer.record_transfers(0, {"slow": 0}, now)
+        assert list_reasons(timer, now) == expected
 
 
-def test_delta_that_waits_for_the_coordinator_never_times_out(timer):
-    assert timer.list_timed_out([replace(SLOTS["slow"], node_index=0, answers=(ANSWER,) * 3)], 1e9) == []
+def test_delta_that_waits_for_its_evaluation_never_times_out(timer):
+    timer.record_slot(replace(SAVED, answers=(ANSWER,) * EXCHANGE_COUNT), 80)
+    assert timer.list_timed_out(10 * AUDIT_CUTOFF_S) == []
 
 
-@pytest.mark.parametrize(("now_ms", "expected"), [(1300, 600), (1900, 0), (3000, 700), (-500_000, 600)])
-def test_missed_openings_are_dropped(now_ms, expected):
-    assert compute_opening_delay_ms(900, 1000, now_ms) == expected
-
-
-def test_plan_keeps_existing_sums_and_spreads_lost_deltas():
-    plan = assign_participants(list("abcdef"), {0: ["a", "b", "refused"], 2: ["b", "c", "d"]})
-    assert plan == [["a", "e"], ["b", "c", "d", "f"]]
-
-
-def test_returning_node_keeps_its_deltas_so_that_the_others_share_the_subtractions():
-    plan = assign_participants(list("abcd"), {0: ["a", "b"], 1: ["a", "c"], 2: ["b", "d"]})
-    assert plan == [["a", "b"], ["c"], ["d"]]
+@pytest.mark.parametrize(("age_s", "expected"), [(300, 120), (420, 0), (421, 0), (5000, 0)])
+def test_late_round_delays_the_next_opening_only_by_its_lateness(age_s, expected):
+    assert compute_opening_delay_s(POLICY, age_s) == expected

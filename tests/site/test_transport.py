@@ -15,9 +15,9 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
 from coframe.protocol.signatures import SigningKey
-from coframe.site.connection import MAX_IDLE_S
 from coframe.site.credentials import Credentials
-from coframe.site.link import Link
+from coframe.site.http_session import TCP_NOTSENT_LOWAT
+from coframe.site.link import MAX_UNSENT_BYTES, Link
 from coframe.site.transport import ClientOptions, PoolClient
 from tests.site.mock_pool import wait_until
 
@@ -141,7 +141,8 @@ async def test_request_is_sent_again_after_all_nodes_lose_power(nodes, client, c
 
     for node in nodes:
         node.on_point = lose_power
-    async with asyncio.timeout(MAX_IDLE_S / 2):
+    client.connection.idle_timeout_s = 120
+    async with asyncio.timeout(60):
         assert (await client.send_commitment(commitment)).upload_offset == 0
     await asyncio.gather(*outages)
 
@@ -257,5 +258,5 @@ async def test_capped_upload_limits_the_unsent_bytes_in_the_kernel(credentials, 
         session = client.connection.get_session()
         await client.get_head()
         ((protocol, _),) = itertools.chain(*session.connector._conns.values())
-        limit = protocol.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT)
-    assert limit == (0 if uplink_mbit_s is None else 500_000)
+        limit = protocol.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT)
+    assert limit == (MAX_UNSENT_BYTES if uplink_mbit_s is None else 500_000)

@@ -15,9 +15,9 @@ from tests.system.workloads import build_workload
 DEFECT_DIRECTORY = Path(__file__).parent / "defects"
 
 
-def run_with_defect(defect: str, behavior: Behavior, quorum: int, directory: Path) -> Summary:
+def run_with_defect(defect: str, behavior: Behavior, quorum: int, directory: Path, node_count: int = 1) -> Summary:
     groups = (Group(behavior=behavior, count=1),)
-    workload = build_workload(2, 1, groups, node_count=1, quorum=quorum, challenge_timeout_s=15)
+    workload = build_workload(2, 1, groups, node_count=node_count, quorum=quorum, challenge_timeout_s=15)
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(DEFECT_DIRECTORY), prepend=os.pathsep)
         patch.setenv("COFRAME_TEST_DEFECT", defect)
@@ -49,3 +49,10 @@ def test_replay_reports_a_revision_that_is_no_function_of_its_commitments(tmp_pa
     summary = run_with_defect("combine_with_other_weights", Behavior.HONEST, 1, tmp_path)
     assert summary.replay_matches is False
     assert [item.promise for item in summary.violations] == ["determinism"]
+
+
+def test_delta_whose_evaluation_always_raises_does_not_block_its_round(tmp_path: Path) -> None:
+    summary = run_with_defect("raise_in_one_evaluation", Behavior.HONEST, 1, tmp_path, node_count=3)
+    [item] = summary.rounds
+    assert (item.outcome, item.refusals, summary.replay_matches) == ("published", {"evaluation_failed": 1}, True)
+    assert [violation.promise for violation in summary.violations] == ["inclusion"]

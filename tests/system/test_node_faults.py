@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from coframe.testbed.campaigns import draw_fault_workload
-from coframe.testbed.workload import Action, Fault, Trigger
+from coframe.testbed.workload import RATE_LIMIT_ACTIONS, Action, Fault, Trigger
 from tests.system.workloads import build_workload, run_workload
 
 SITE_COUNT = 3
@@ -32,7 +32,14 @@ def test_killed_nodes_lose_no_delta_and_publish_one_revision(tmp_path: Path) -> 
 
 def test_other_faults_during_audits_lose_no_delta(tmp_path: Path) -> None:
     faults = [
-        Fault(round=number, trigger=Trigger.UPLOAD_FRACTION, value=1.0, action=action, duration_s=2)
+        Fault(
+            round=number,
+            trigger=Trigger.UPLOAD_FRACTION,
+            value=1.0,
+            action=action,
+            duration_s=2,
+            rate_mb_s=0.1 if action in RATE_LIMIT_ACTIONS else None,
+        )
         for number, action in enumerate((action for action in Action if action is not Action.KILL), 1)
     ]
     check_every_round_publishes(faults, tmp_path)

@@ -1,103 +1,119 @@
 """Measures how long each upload in progress has waited for the coordinator, so that a site gets that time back."""
 
 import asyncio
+import statistics
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from coframe.concurrency.tasks import Notifier, start_task
+from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
-from coframe.storage.blobs import BodyReader
 
 TRANSFER_PATH = "/transfers"
-SAMPLE_INTERVAL_S = 0.1
-SAMPLES_PER_REPORT = 3
-REPORT_TIMEOUT_S = 1.0
-IDLE_TIMEOUT_S = 2.0  # A transfer whose site has sent nothing for this long is not in progress.
+MIN_EXCESS_COUNT = 4
 
 
 class TransferReport(Message, frozen=True):
     node_index: Count
+    worker_index: Count
     delays_ms: dict[str, Count]  # By participant, for the transfers in progress.
+    waiter_count: Count  # The sites that wait for an upload permit.
     has_failed: bool  # Since the previous report, the node could not store what a site sent.
 
 
-class InterruptedTransferError(UnavailableError):
-    """A transfer ended for a reason that is not a fault of the coordinator."""
-
-
 @dataclass(eq=False)
-class Transfer:
+class _Transfer:
     participant: str
-    delay_s: float = 0.0
-    reading_since: float | None = None  # None while the coordinator, and not the site, owes the next step.
-
-    async def observe_read(self, read_body: BodyReader, buffer: memoryview, timeout_s: float) -> int:
-        self.reading_since = self.reading_since or time.monotonic()
-        try:
-            byte_count = await read_body(buffer, timeout_s)
-        except EOFError:
-            self.reading_since = None
-            raise
-        if byte_count:
-            self.reading_since = None
-        return byte_count
+    started_at: float  # Earlier by the delay of the same upload's earlier requests.
+    initial_lag_s: float
+    body: RequestBody | None
 
 
-@dataclass
 class TransferMonitor:
     """Runs in each API worker, and reports to the controllers of all nodes."""
 
-    control: ControlClient
-    settings: NodeSettings
-    _has_failed: bool = False
-    _transfers: set[Transfer] = field(default_factory=set)
-    _changes: Notifier = field(default_factory=Notifier)
+    def __init__(self, control: ControlClient, settings: NodeSettings, worker_index: int) -> None:
+        self._control = control
+        self._settings = settings
+        self._worker_index = worker_index
+        self._has_failed = False
+        self._lag_s = 0.0  # By which this process's timers were late, because it was saturated or paused.
+        self._transfers: set[_Transfer] = set()
+        self._upload_delays: dict[str, tuple[int, float]] = {}  # The round, and the delay of its ended requests.
+        self._changes = Notifier()
 
     @contextmanager
-    def track_transfer(self, participant: str) -> Iterator[Transfer]:
-        transfer = Transfer(participant)
+    def track_transfer(
+        self, participant: str, body: RequestBody | None = None, upload_round: int | None = None
+    ) -> Iterator[None]:
+        """The delays of the requests with the same ``upload_round`` add up."""
+        earlier_round, earlier_s = self._upload_delays.get(participant, (0, 0.0))
+        started_at = time.monotonic() - (earlier_s if earlier_round == upload_round else 0.0)
+        transfer = _Transfer(participant, started_at, self._lag_s, body)
         self._transfers.add(transfer)
         self._changes.notify()
         try:
-            yield transfer
+            yield
         except RefusalError as error:
             is_fault = error.reason in (Reason.STORAGE_FULL, Reason.UNAVAILABLE)
             self._has_failed |= is_fault and not isinstance(error, InterruptedTransferError)
             raise
         finally:
             self._transfers.discard(transfer)
+            if upload_round is not None:
+                self._upload_delays[participant] = upload_round, self._measure_delay(transfer, time.monotonic())
 
-    async def run(self) -> None:
+    async def run(self, count_waiters: Callable[[], int]) -> None:
         while True:
             await self._changes.wait_until(lambda: self._transfers or self._has_failed)
-            for _ in range(SAMPLES_PER_REPORT):
-                started_at = time.monotonic()
-                await asyncio.sleep(SAMPLE_INTERVAL_S)
-                elapsed_s = time.monotonic() - started_at
-                # A late timer means that this process was saturated or paused, which delayed every transfer.
-                for transfer in self._transfers:
-                    is_reading = transfer.reading_since is not None
-                    transfer.delay_s += max(0.0, elapsed_s - SAMPLE_INTERVAL_S) if is_reading else elapsed_s
-            report = TransferReport(self.settings.node_index, self._collect_delays(), self._has_failed)
+            started_at = time.monotonic()
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            self._lag_s += max(0.0, time.monotonic() - started_at - HEARTBEAT_INTERVAL_S)
+            report = TransferReport(
+                self._settings.node_index, self._worker_index, self._collect_delays(), count_waiters(), self._has_failed
+            )
             self._has_failed = False
-            if report.delays_ms or report.has_failed:
-                for node_index in range(self.settings.node_count):
-                    start_task(self._send_report(node_index, report))
+            for node_index in range(self._settings.node_count):
+                start_task(self._send_report(node_index, report))
+
+    def _measure_delay(self, transfer: _Transfer, now: float) -> float:
+        sender_s = transfer.body.get_wait_time(now) if transfer.body else 0.0
+        return now - transfer.started_at - max(0.0, sender_s - (self._lag_s - transfer.initial_lag_s))
 
     def _collect_delays(self) -> dict[str, int]:
         delays_ms: dict[str, int] = {}
+        now = time.monotonic()
         for transfer in self._transfers:
-            if transfer.reading_since is None or time.monotonic() - transfer.reading_since < IDLE_TIMEOUT_S:
-                delay_ms = round(1000 * transfer.delay_s)
+            if transfer.body is None or transfer.body.idle_s < FAILURE_TIMEOUT_S:
+                delay_ms = round(1000 * self._measure_delay(transfer, now))
                 delays_ms[transfer.participant] = max(delay_ms, delays_ms.get(transfer.participant, 0))
         return delays_ms
 
     async def _send_report(self, node_index: int, report: TransferReport) -> None:
         with suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(REPORT_TIMEOUT_S), self.control.open_reply(node_index, TRANSFER_PATH, report):
+            async with asyncio.timeout(REPORT_LIFETIME_S), self._control.open_reply(node_index, TRANSFER_PATH, report):
                 pass
+
+
+class UploadQueues:
+    """The core worker's copy of how many sites wait for each node."""
+
+    def __init__(self) -> None:
+        self._counts: dict[tuple[int, int], tuple[float, int]] = {}  # By node and worker, with the report's time.
+
+    def record_report(self, report: TransferReport, now: float) -> None:
+        self._counts[report.node_index, report.worker_index] = now, report.waiter_count
+
+    def is_backlogged(self, node_index: int, working_nodes: Collection[int], now: float) -> bool:
+        totals = dict.fromkeys((node_index, *working_nodes), 0)
+        for (index, _), (reported_at, count) in self._counts.items():
+            if index in totals and now - reported_at <= FAILURE_TIMEOUT_S:
+                totals[index] += count
+        own_count = totals.pop(node_index)
+        return bool(totals) and own_count > 1.5 * statistics.median_high(totals.values()) + MIN_EXCESS_COUNT

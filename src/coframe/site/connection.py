@@ -4,7 +4,7 @@ import asyncio
 import random
 import re
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -12,6 +12,7 @@ import aiohttp
 import structlog
 from yarl import URL
 
+from coframe.protocol.api import SubmissionStatus
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
@@ -21,8 +22,11 @@ from coframe.site.http_session import NETWORK_ERRORS, create_session
 from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES, Link
 from coframe.site.node_monitor import GRACE_PERIOD_S, NodeMonitor
 
-IDLE_BEFORE_PROBE_S = 0.5
-MAX_IDLE_S = 120.0  # Bounds the wait on a lost connection to a node whose probes succeed.
+PROBE_INTERVAL_S = 0.5
+# A request to a ready node is sent again on a new connection after this long without a byte. Each retry doubles it.
+MAX_IDLE_S = 10.0
+MIN_IDLE_S = 2.0
+ATTEMPTS_PER_CHALLENGE = 4  # The idle timeout is at most the challenge timeout divided by this.
 MAX_UPLOAD_EXTRA_TIMEOUT_S = 3.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
@@ -66,6 +70,7 @@ class ClientOptions:
     link: Link = field(default_factory=Link)
     observer: Callable[[Exchange], None] | None = None  # Called when each request ends, in any way.
     monitor: NodeMonitor | None = None  # A shared monitor, which its creator closes.
+    middlewares: Sequence[aiohttp.ClientMiddlewareType] = ()
 
 
 @dataclass(frozen=True)
@@ -86,11 +91,13 @@ class Attempt:
 
     def __init__(self, connection: "Connection", node_index: int) -> None:
         self.node_index = node_index
+        self.node_url = connection.node_urls[node_index]
         self._connection = connection
         self._link = connection.options.link
         self._active_at = time.monotonic()
         self._local_wait_count = 0
         self.upload_duration_s = 0.0  # What a failover would have to repeat.
+        self.long_poll_s = 0.0  # For how long the current request asks the node to wait.
         self._hook_error: Exception | None = None
 
     def get_idle_duration(self) -> float:
@@ -124,7 +131,6 @@ class Attempt:
         headers = {"Authorization": build_authorization(credentials.key, claim)}
         if request.range_start:
             headers["Range"] = f"bytes={request.range_start}-"
-        await self._wait_locally(self._link.wait_for_propagation())
         data: bytes | AsyncIterator[memoryview] | None
         if len(body) > MAX_INLINE_BODY_BYTES or (body and request.before_chunk is not None):
             headers["Content-Length"] = str(len(body))
@@ -132,11 +138,15 @@ class Attempt:
         else:
             data = bytes(body) or None
             exchange.sent_bytes, exchange.sent_at = len(body), time.monotonic()
-        url = URL(credentials.identity.node_urls[self.node_index] + request.target, encoded=True)
-        session = self._connection.get_session()
-        async with session.request(request.method, url, data=data, headers=headers, allow_redirects=False) as response:
-            exchange.status = response.status
-            await self._wait_locally(self._link.wait_for_propagation())
+        url = URL(self.node_url + request.target, encoded=True)
+        wait_ms = url.query.get("wait_ms", "")
+        self.long_poll_s, self._active_at = int(wait_ms) / 1000 if wait_ms.isdecimal() else 0.0, time.monotonic()
+        session, middlewares = self._connection.get_session(), self._connection.options.middlewares
+        async with session.request(
+            request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares
+        ) as response:
+            exchange.status, self._active_at = response.status, time.monotonic()
+            self._connection.monitor.record_advice(response.headers)
             await self._read_reply(request, response, exchange)
 
     async def _generate_chunks(
@@ -192,6 +202,9 @@ class Attempt:
             raise UnavailableError(f"unexpected reply with HTTP status {response.status}: {error.message}") from error
         if isinstance(exchange.reply, Refusal):
             raise RefusalError(exchange.reply.reason, exchange.reply.message)
+        if isinstance(exchange.reply, SubmissionStatus) and exchange.reply.challenge is not None:
+            share_s = exchange.reply.challenge.timeout_ms / 1000 / ATTEMPTS_PER_CHALLENGE
+            self._connection.idle_timeout_s = min(max(share_s, MIN_IDLE_S), MAX_IDLE_S)
 
     async def _read_chunks(
         self, response: aiohttp.ClientResponse, receive_chunk: Callable[[bytes], None], exchange: Exchange
@@ -213,6 +226,14 @@ class Attempt:
             self._active_at = time.monotonic()
 
 
+class _StallError(UnavailableError):
+    """An attempt was abandoned because its node stopped responding."""
+
+
+class _IdleConnectionError(_StallError):
+    """The node is ready, but a firewall or a proxy may have dropped the connection without closing it."""
+
+
 class Connection:
     """Runs operations on one node at a time, and stays on that node until it fails."""
 
@@ -223,7 +244,9 @@ class Connection:
         self._session: aiohttp.ClientSession | None = None
         self._node_order: list[int] = []
         self._warned_at = float("-inf")
-        self.node_index = 0
+        self.node_urls = tuple(credentials.identity.node_urls)
+        self.node_index = self._rank = 0
+        self.idle_timeout_s = MAX_IDLE_S
         self.select_node(int(credentials.key.public_key[:8], 16))
 
     async def close(self) -> None:
@@ -239,9 +262,16 @@ class Connection:
             )
         return self._session
 
+    def set_node_urls(self, urls: Sequence[str]) -> None:
+        """Use another list of nodes from the next attempt on."""
+        if tuple(urls) != self.node_urls:
+            self.node_urls = tuple(urls)
+            self.monitor.set_node_urls(urls)
+            self.select_node(self._rank)
+
     def select_node(self, rank: int) -> None:
         """Move to the first usable node for ``rank``. Consecutive ranks spread evenly, also after a node fails."""
-        node_count = len(self.credentials.identity.node_urls)
+        self._rank, node_count = rank, len(self.node_urls)
         cycle, first = divmod(rank, node_count)
         others = [(first + 1 + (cycle + step) % (node_count - 1)) % node_count for step in range(node_count - 1)]
         self._node_order = [first, *others]
@@ -255,23 +285,31 @@ class Connection:
             self.node_index = self._find_usable_node(candidates)
 
     def _find_usable_node(self, candidates: list[int]) -> int:
-        return next((index for index in candidates if not self.monitor.is_suspected(index)), candidates[0])
+        return min(candidates, key=lambda index: (self.monitor.is_suspected(index), self.monitor.is_avoided(index)))
+
+    def _should_avoid_node(self, node_index: int) -> bool:
+        """A site that can reach no better node stays, and so does a client that never fails over."""
+        monitor = self.monitor
+        if self.options.retry_timeout_s == 0 or not monitor.is_avoided(node_index):
+            return False
+        return any(not monitor.is_suspected(index) and not monitor.is_avoided(index) for index in self._node_order)
 
     async def run_operation(self, operation: Callable[[Attempt], Awaitable[T]]) -> T:
         """Retry ``operation``, which must be idempotent, until it returns or fails for a permanent reason."""
-        errors: dict[int, RefusalError] = {}
+        errors: dict[str, RefusalError] = {}
         failure_count = node_failure_count = stall_count = 0
         first_failure_at: float | None = None
         while True:
+            if self._should_avoid_node(self.node_index):
+                self.leave_node(self.node_index)
             attempt = Attempt(self, self.node_index)
-            # Each stall doubles the grace period, so that an operation completes on a cluster that is only slow.
-            grace_period_s = GRACE_PERIOD_S * 2 ** min(stall_count, 4)
             try:
-                return await self._supervise_attempt(attempt, operation, grace_period_s)
+                # Each stall doubles the timeouts, so that an operation completes on a cluster that is only slow.
+                return await self._supervise_attempt(attempt, operation, 2 ** min(stall_count, 4))
             except RefusalError as error:
                 if not error.reason.is_retryable:
                     raise
-                errors[attempt.node_index] = failure = error
+                errors[attempt.node_url] = failure = error
             first_failure_at = first_failure_at or time.monotonic()
             self._check_retry_timeout(time.monotonic() - first_failure_at, failure, errors)
             failure_count += 1
@@ -284,10 +322,10 @@ class Connection:
                 backoff_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 1.5 ** min(failure_count - 2, 16))
                 await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
 
-    def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[int, RefusalError]) -> None:
+    def _check_retry_timeout(self, duration_s: float, failure: RefusalError, errors: dict[str, RefusalError]) -> None:
         """Raise once ``duration_s`` reaches the retry timeout. Without a timeout, log the causes periodically."""
-        timeout_s, urls = self.options.retry_timeout_s, self.credentials.identity.node_urls
-        causes = "; ".join(f"{urls[index]}: {error.message}" for index, error in sorted(errors.items()))
+        timeout_s = self.options.retry_timeout_s
+        causes = "; ".join(f"{url}: {error.message}" for url, error in sorted(errors.items()))
         if timeout_s is None:
             if duration_s >= FIRST_WARNING_DELAY_S and time.monotonic() - self._warned_at >= WARNING_INTERVAL_S:
                 self._warned_at = time.monotonic()
@@ -302,6 +340,8 @@ class Connection:
         """A node that may be ready gets a second attempt: an upload resumes only on the node that has its bytes."""
         if failure.reason in (Reason.OFFSET_MISMATCH, Reason.RATE_LIMITED):
             return node_failure_count >= 8
+        if isinstance(failure, _IdleConnectionError):
+            return node_failure_count >= 2
         if isinstance(failure.__cause__, aiohttp.ClientConnectorError):
             self.monitor.suspect_node(node_index)
             return True
@@ -311,35 +351,36 @@ class Connection:
         return failure.__cause__ is None and await self.monitor.detect_failure(node_index)
 
     async def _supervise_attempt(
-        self, attempt: Attempt, operation: Callable[[Attempt], Awaitable[T]], grace_period_s: float
+        self, attempt: Attempt, operation: Callable[[Attempt], Awaitable[T]], timeout_factor: int
     ) -> T:
         work = asyncio.ensure_future(operation(attempt))
-        watchdog = asyncio.create_task(self._wait_for_stall(attempt, grace_period_s))
+        watchdog = asyncio.create_task(self._wait_for_stall(attempt, timeout_factor))
         try:
             await asyncio.wait([work, watchdog], return_when=asyncio.FIRST_COMPLETED)
             if work.done():
                 return work.result()
-            watchdog.result()
-            raise _StallError(f"the node made no progress for {attempt.get_idle_duration():.1f} s")
+            raise watchdog.result()
         finally:
             watchdog.cancel()
             if work.cancel():
                 await asyncio.gather(work, return_exceptions=True)
 
-    async def _wait_for_stall(self, attempt: Attempt, grace_period_s: float) -> None:
-        while (idle_s := attempt.get_idle_duration()) < MAX_IDLE_S:
-            if idle_s < IDLE_BEFORE_PROBE_S:
-                await asyncio.sleep(IDLE_BEFORE_PROBE_S - idle_s + 0.01)
-                continue
+    async def _wait_for_stall(self, attempt: Attempt, timeout_factor: int) -> _StallError:
+        grace_period_s, node_index = GRACE_PERIOD_S * timeout_factor, attempt.node_index
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            idle_s = attempt.get_idle_duration()
+            if idle_s >= attempt.long_poll_s + self.idle_timeout_s * timeout_factor:
+                return _IdleConnectionError(f"the connection carried no byte for {idle_s:.1f} s")
+            # A transfer that advances is probed too: the reply says whether the node is slow.
             extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)
-            has_failed = await self.monitor.detect_failure(attempt.node_index, grace_period_s, extra_timeout_s)
-            if has_failed and attempt.get_idle_duration() >= idle_s:
-                return
+            started_at = time.monotonic()
+            has_failed = await self.monitor.detect_failure(node_index, grace_period_s, extra_timeout_s)
+            if self._should_avoid_node(node_index):
+                return _StallError("the pool reports that the node is slow or lost")
+            idle_s = attempt.get_idle_duration()
+            if idle_s < max(PROBE_INTERVAL_S, time.monotonic() - started_at):
+                continue
             # A machine that lost power closed no connection, so the reply to this attempt would never arrive.
-            if self.monitor.has_recovered(attempt.node_index, time.monotonic() - attempt.get_idle_duration()):
-                return
-            await asyncio.sleep(IDLE_BEFORE_PROBE_S)
-
-
-class _StallError(UnavailableError):
-    """An attempt was abandoned because its node stopped responding."""
+            if has_failed or self.monitor.has_recovered(node_index, time.monotonic() - idle_s):
+                return _StallError(f"the node made no progress for {idle_s:.1f} s")

@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+from contextlib import suppress
 from functools import cache, partial
 
 import aiohttp
@@ -12,6 +13,7 @@ from coframe.storage.congestion import replace_bbr
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
 READ_BUFFER_BYTES = 1 << 20
 TCP_KEEPALIVE_INTERVAL_S = 5
+TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
 
 
 @cache
@@ -29,7 +31,8 @@ def _create_socket(max_unsent_bytes: int | None, address: aiohttp.AddrInfoType) 
     for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
         connection.setsockopt(socket.IPPROTO_TCP, option, TCP_KEEPALIVE_INTERVAL_S)
     if max_unsent_bytes is not None:
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, max_unsent_bytes)
+        with suppress(OSError):  # The option only speeds up a failover.
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_bytes)
     replace_bbr(connection)
     return connection
 

@@ -1,4 +1,4 @@
-"""Rate limits and added latency for one client. They implement the bandwidth cap and simulated links."""
+"""A client's bandwidth caps."""
 
 import asyncio
 import time
@@ -10,7 +10,7 @@ CHUNK_DURATION_S = 0.05
 BURST_DURATION_S = 0.05
 UNSENT_DURATION_S = 0.5
 MIN_UNSENT_BYTES = 1 << 16
-MAX_UNSENT_BYTES = 16 << 20
+MAX_UNSENT_BYTES = 1 << 19  # A failover sends these again.
 
 
 class RateLimiter:
@@ -35,20 +35,11 @@ class RateLimiter:
 
 
 class Link:
-    """A rate of None sets no limit. Half of ``round_trip_ms`` delays each request, and half each reply."""
+    """A rate of None sets no limit."""
 
-    def __init__(
-        self, uplink_mbit_s: float | None = None, downlink_mbit_s: float | None = None, round_trip_ms: float = 0
-    ) -> None:
+    def __init__(self, uplink_mbit_s: float | None = None, downlink_mbit_s: float | None = None) -> None:
         self.uplink = RateLimiter(uplink_mbit_s)
         self.downlink = RateLimiter(downlink_mbit_s)
-        self._one_way_delay_s = round_trip_ms / 2000
         # A capped upload would otherwise fill the send buffer for many seconds before it notices a dead node.
-        self.max_unsent_bytes: int | None = None
-        if uplink_mbit_s is not None:
-            byte_count = int(uplink_mbit_s * 1e6 / 8 * UNSENT_DURATION_S)
-            self.max_unsent_bytes = min(max(byte_count, MIN_UNSENT_BYTES), MAX_UNSENT_BYTES)
-
-    async def wait_for_propagation(self) -> None:
-        if self._one_way_delay_s:
-            await asyncio.sleep(self._one_way_delay_s)
+        byte_count = MAX_UNSENT_BYTES if uplink_mbit_s is None else int(uplink_mbit_s * 1e6 / 8 * UNSENT_DURATION_S)
+        self.max_unsent_bytes = min(max(byte_count, MIN_UNSENT_BYTES), MAX_UNSENT_BYTES)

@@ -3,11 +3,13 @@
 import asyncio
 import math
 import time
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import aiohttp
 
 from coframe.protocol.members import PoolIdentity
+from coframe.protocol.routing import AVOID_NODES_HEADER, parse_node_indices
 from coframe.site.http_session import NETWORK_ERRORS, create_session
 
 PROBE_TARGET = "/ready"
@@ -16,10 +18,13 @@ PROBE_TIMEOUT_S = 10.0
 RECOVERY_PROBE_DELAY_S = 1.0
 GRACE_PERIOD_S = 0.6
 LATENCY_FACTOR = 4
+ADVICE_LIFETIME_S = 2.0
 
 
 @dataclass
 class _NodeState:
+    url: str
+    avoided_until: float = -math.inf
     probe: asyncio.Task[bool] | None = None
     probe_ended_at: float = 0.0
     next_probe: asyncio.TimerHandle | None = None
@@ -35,7 +40,15 @@ class NodeMonitor:
         self._identity = identity
         self._proxy = proxy
         self._session: aiohttp.ClientSession | None = None
-        self._nodes = [_NodeState() for _ in identity.node_urls]
+        self._nodes = [_NodeState(url) for url in identity.node_urls]
+        self._node_count = len(self._nodes)
+
+    def set_node_urls(self, urls: Sequence[str]) -> None:
+        """The state of a removed node stays, for the requests that are still on it."""
+        self._nodes += map(_NodeState, urls[len(self._nodes) :])
+        self._node_count = len(urls)
+        for node, url in zip(self._nodes, urls, strict=False):
+            node.url = url
 
     async def close(self) -> None:
         for node in self._nodes:
@@ -51,6 +64,15 @@ class NodeMonitor:
     def is_suspected(self, node_index: int) -> bool:
         """Return whether the node's last probe failed. Such a node is probed in the background until it is ready."""
         return self._nodes[node_index].is_suspected
+
+    def is_avoided(self, node_index: int) -> bool:
+        """Return whether the pool has just named the node as slow or lost."""
+        return time.monotonic() < self._nodes[node_index].avoided_until
+
+    def record_advice(self, reply_headers: Mapping[str, str]) -> None:
+        for node_index in parse_node_indices(reply_headers.get(AVOID_NODES_HEADER, "")):
+            if node_index < self._node_count:
+                self._nodes[node_index].avoided_until = time.monotonic() + ADVICE_LIFETIME_S
 
     def suspect_node(self, node_index: int) -> None:
         node = self._nodes[node_index]
@@ -80,14 +102,19 @@ class NodeMonitor:
         if probe.done() and probe.result():
             return False
         started_at = time.monotonic()
-        if not await self._wait_for_other_node(node_index, probe):
+        if (ready_index := await self._wait_for_other_node(node_index, probe)) is None:
             return False
         latency_s = time.monotonic() - started_at
         if probe.done() and not probe.result():
             # After an election, the nodes do not all become ready at the same instant.
             await asyncio.sleep(min(grace_period_s, 1.1 * PROBE_REUSE_S))
             probe = self._start_probe(node_index)
-        await asyncio.wait([probe], timeout=grace_period_s + extra_timeout_s + LATENCY_FACTOR * latency_s)
+        deadline = time.monotonic() + grace_period_s + extra_timeout_s + LATENCY_FACTOR * latency_s
+        while not probe.done() and (remaining_s := deadline - time.monotonic()) > 0:
+            if self.is_avoided(node_index):
+                return True
+            self._start_probe(ready_index)  # Its reply says when the pool has given up on the node.
+            await asyncio.wait([probe], timeout=min(remaining_s, PROBE_REUSE_S / 2))
         if probe.done() and probe.result():
             return False
         if not probe.done() and time.monotonic() - self._nodes[node_index].progress_at < GRACE_PERIOD_S:
@@ -95,17 +122,17 @@ class NodeMonitor:
         self.suspect_node(node_index)
         return True
 
-    async def _wait_for_other_node(self, node_index: int, own_probe: asyncio.Task[bool]) -> bool:
-        """Return True once another node is ready; False if none is, or if ``own_probe`` succeeds first."""
-        pending = {self._start_probe(index) for index in range(len(self._nodes)) if index != node_index}
-        pending.add(own_probe)
+    async def _wait_for_other_node(self, node_index: int, own_probe: asyncio.Task[bool]) -> int | None:
+        """Return the first other node that is ready; None if none is, or if ``own_probe`` succeeds first."""
+        indices = {self._start_probe(index): index for index in range(self._node_count) if index != node_index}
+        pending = {own_probe, *indices}
         while pending - {own_probe}:
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             if own_probe in done and own_probe.result():
-                return False
-            if any(probe.result() for probe in done):
-                return True
-        return False
+                return None
+            if ready := [indices[probe] for probe in done if probe.result()]:
+                return ready[0]
+        return None
 
     def _start_probe(self, node_index: int) -> asyncio.Task[bool]:
         """Return the running probe, a very recent one, or a new one."""
@@ -117,13 +144,15 @@ class NodeMonitor:
     async def _send_probe(self, node_index: int) -> bool:
         if self._session is None:
             self._session = create_session(self._identity, self._proxy)
-        node, url = self._nodes[node_index], self._identity.node_urls[node_index] + PROBE_TARGET
+        node = self._nodes[node_index]
+        url = node.url + PROBE_TARGET
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(url, allow_redirects=False) as response:
                 is_ready = response.status == 200
+                self.record_advice(response.headers)
         except NETWORK_ERRORS:
             is_ready, node.unreachable_at = False, time.monotonic()
         node.probe_ended_at, node.is_suspected = time.monotonic(), False
-        if not is_ready:
+        if not is_ready and node_index < self._node_count:
             self.suspect_node(node_index)
         return is_ready

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import shutil
+import time
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -14,6 +16,7 @@ from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.rounds import Commitment
 from coframe.site.client import PreparedSubmission, SiteClient
+from coframe.site.connection import INITIAL_CHUNK_BYTES, Attempt, Request
 from coframe.site.follower import Round
 from coframe.site.transport import PoolClient
 from coframe.testbed.contributors import CopyingContributor
@@ -21,6 +24,7 @@ from coframe.testbed.population import SiteProfile, create_generator
 from coframe.testbed.workload import Behavior
 
 DEFAULT_PAUSE_S = 2.0
+DEFAULT_MARGIN_S = 1.0
 DEFAULT_STORM_CONCURRENCY = 8
 STORM_REQUEST_COUNT = 25
 
@@ -188,6 +192,40 @@ class SilentSite(SimulatedSite):
         await self._upload_payload(submission)
 
 
+class SlowSite(SimulatedSite):
+    """Finishes its upload, and each answer, ``strength`` seconds before the limit that the pool has stated."""
+
+    async def deliver_submission(self, submission: PreparedSubmission) -> None:
+        pool, round_number = self.client.pool, submission.commitment.message.round_number
+        current = await pool.get_round()
+        if current.record is not None and current.record.message.round_number == round_number:
+            await asyncio.sleep(self._get_spare_time(current.remaining_ms, len(submission.payload)))
+        status = await self._upload_payload(submission)
+        while status.challenge is not None:
+            status = await self._send_slow_answer(submission, status.challenge)
+
+    async def _send_slow_answer(self, submission: PreparedSubmission, challenge: Challenge) -> SubmissionStatus:
+        received_at = time.monotonic()
+        answer = await asyncio.to_thread(submission.compute_answer, challenge)
+        spare_s = self._get_spare_time(challenge.timeout_ms, len(answer))
+
+        async def delay_chunk(offset: int) -> None:
+            fraction = min(1.0, (offset + INITIAL_CHUNK_BYTES) / len(answer))
+            await asyncio.sleep(received_at + fraction * spare_s - time.monotonic())
+
+        target = f"/v1/rounds/{submission.commitment.message.round_number}/answers/{challenge.exchange_index}"
+        request = Request("PUT", target, SubmissionStatus, body=answer, before_chunk=delay_chunk)
+        status: SubmissionStatus = await self.client.pool.connection.run_operation(
+            partial(Attempt.send_request, request=request)
+        )
+        return status
+
+    def _get_spare_time(self, limit_ms: int, byte_count: int) -> float:
+        rate_mbit_s = self.profile.uplink_mbit_s
+        transfer_s = 2 * self.profile.round_trip_ms / 1000 + (8 * byte_count / 1e6 / rate_mbit_s if rate_mbit_s else 0)
+        return limit_ms / 1000 - transfer_s - self._get_strength(DEFAULT_MARGIN_S)
+
+
 class CopyingSite(SimulatedSite):
     """Signs another site's payload and trace root as its own, and answers the audit from a copy of that trace."""
 
@@ -218,6 +256,7 @@ _SITE_TYPES: dict[Behavior, type[SimulatedSite]] = {
     Behavior.STALE_PARENT: StaleSite,
     Behavior.RETRY_STORM: RetryingSite,
     Behavior.SILENT_AFTER_CHALLENGE: SilentSite,
+    Behavior.SLOW_ANSWERS: SlowSite,
     Behavior.COPIED_DELTA: CopyingSite,
 }
 

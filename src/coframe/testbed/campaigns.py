@@ -7,6 +7,7 @@ from coframe.storage.blobs import Redundancy
 from coframe.storage.crash_points import CrashPoint
 from coframe.testbed.population import create_generator
 from coframe.testbed.workload import (
+    RATE_LIMIT_ACTIONS,
     Action,
     Behavior,
     Distribution,
@@ -24,6 +25,7 @@ NodeCount = Literal[3, 5, 7]
 LOCAL_STEPS = 50
 NODE_OPTIONS = {"api_worker_count": 1, "evaluator_thread_count": 2}
 ACTION_WEIGHTS = {Action.KILL: 4, Action.PAUSE: 2, Action.PARTITION: 2}  # Every other action has weight 1.
+SLOWDOWN_ACTIONS = RATE_LIMIT_ACTIONS | {Action.FLAP}
 RANDOM_SITE_COUNT = 10
 
 
@@ -44,15 +46,20 @@ def build_crash_point_workload(node_count: NodeCount, action: Action, target: Li
     )
 
 
-def draw_fault_workload(seed: int, fault_count: int, redundancy: Redundancy = Redundancy.CODED) -> Workload:
+def draw_fault_workload(
+    seed: int, fault_count: int, redundancy: Redundancy = Redundancy.CODED, has_slowdowns: bool = False
+) -> Workload:
     """Return one to three faults a round, which may overlap, among sites that also misbehave."""
     generator = create_generator(seed, "fault workload")
+    actions = [action for action in Action if has_slowdowns or action not in SLOWDOWN_ACTIONS]
     faults: list[Fault] = []
     round_number = 0
     while len(faults) < fault_count:
         round_number += 1
         count = min(generator.choice((1, 1, 2, 3)), fault_count - len(faults))
-        faults += [_draw_fault(generator, round_number, may_use_crash_point=index == 0) for index in range(count)]
+        faults += [
+            _draw_fault(generator, actions, round_number, may_use_crash_point=index == 0) for index in range(count)
+        ]
     behaviors = [Behavior.ROTATED_FRAME, Behavior.STRAGGLER, Behavior.STRAGGLER, Behavior.DUPLICATE]
     behaviors += [Behavior.RETRY_STORM, generator.choice((Behavior.COPIED_DELTA, Behavior.SHEARED_FRAME))]
     # A stale site keeps each round open until its deadline, so those runs close rounds on the timer.
@@ -85,8 +92,8 @@ def draw_fault_workload(seed: int, fault_count: int, redundancy: Redundancy = Re
     )
 
 
-def _draw_fault(generator: random.Random, round_number: int, may_use_crash_point: bool) -> Fault:
-    [action] = generator.choices(list(Action), [ACTION_WEIGHTS.get(action, 1) for action in Action])
+def _draw_fault(generator: random.Random, actions: list[Action], round_number: int, may_use_crash_point: bool) -> Fault:
+    [action] = generator.choices(actions, [ACTION_WEIGHTS.get(action, 1) for action in actions])
     targets = ["leader", "follower", "etcd_leader", "any"] * 2 + ["all"] * (action in ACTION_WEIGHTS)
     values: dict[Trigger, float | str] = {
         Trigger.UPLOAD_FRACTION: round(generator.random(), 2),
@@ -97,5 +104,14 @@ def _draw_fault(generator: random.Random, round_number: int, may_use_crash_point
     value = values[trigger]
     if may_use_crash_point and action is not Action.RESTORE_OLD_DISK and generator.random() < 0.5:
         trigger, value, target = Trigger.CRASH_POINT, generator.choice(list(CrashPoint)).value, "any"
-    duration_s = round(generator.uniform(0, 5), 1)
-    return Fault(round=round_number, trigger=trigger, value=value, action=action, target=target, duration_s=duration_s)
+    duration_s = round(generator.uniform(0, 20 if action in SLOWDOWN_ACTIONS else 5), 1)
+    rate_mb_s = generator.choice((0.1, 1, 10)) if action in RATE_LIMIT_ACTIONS else None
+    return Fault(
+        round=round_number,
+        trigger=trigger,
+        value=value,
+        action=action,
+        target=target,
+        duration_s=duration_s,
+        rate_mb_s=rate_mb_s,
+    )

@@ -11,6 +11,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.round_budget import compute_round_budget
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Revision,
@@ -30,6 +31,7 @@ BUNDLE_DIRECTORY_NAME = "bundle"
 TIMING_TOLERANCE_S = 1.0  # Covers transit, and the difference between the nodes' estimates of a deadline.
 CLOCK_ERROR_S = 0.05  # Between the client processes.
 CANARY_SITES_PER_ROUND = 8
+TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
 FORGERY_REASONS = (Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH, Reason.INVALID_FRAME, Reason.OUT_OF_RANGE)
 
 
@@ -229,7 +231,7 @@ def _check_disclosure(observations: Observations, report: RoundReport, state: Fi
 def _check_inclusion(observed: RoundObservations, ended: EndedRound, profiles: dict[str, SiteProfile]) -> Iterator[str]:
     """An honest site that meets every deadline is neither left out nor treated as a forger."""
     submissions = _get_submissions(ended.report)
-    timeout_s = ended.config.rounds.challenge_timeout_ms / 1000
+    timeout_s = compute_round_budget(ended.config.rounds).challenge_timeout_ms / 1000
     for name, site in observed.sites.items():
         if name not in profiles or profiles[name].behavior not in HONEST_BEHAVIORS:
             continue
@@ -239,8 +241,8 @@ def _check_inclusion(observed: RoundObservations, ended: EndedRound, profiles: d
             if time_s < observed.deadline_s - TIMING_TOLERANCE_S:
                 yield f"{name} submitted {observed.deadline_s - time_s:.1f} s before the deadline, but was left out"
         elif (refusal := submission.verdict.refusal) is not None:
-            is_timely = refusal.reason is Reason.AUDIT_TIMEOUT and _has_answered_in_time(site, submission, timeout_s)
-            if is_timely or refusal.reason in FORGERY_REASONS:
+            is_timely = refusal.reason in TIMEOUT_REASONS and _has_answered_in_time(site, submission, timeout_s)
+            if is_timely or refusal.reason in (*FORGERY_REASONS, Reason.EVALUATION_FAILED):
                 yield f"the honest site {name} was refused with {refusal.reason}: {refusal.message}"
 
 

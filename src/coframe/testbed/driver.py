@@ -15,6 +15,7 @@ from coframe.model.data import Episodes
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.round_budget import compute_round_budget
 from coframe.protocol.rounds import RoundReport, RoundResult
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.site.credentials import Credentials
@@ -64,6 +65,9 @@ class Simulation:
         self.client = PoolClient(credentials, ClientOptions(retry_timeout_s=None, observer=self._observer))
         self._injector = None if pool is None else FaultInjector(workload, pool, self.barrier, self._recorder, tasks)
         self._history_file = history_file
+        self._tasks = tasks
+        self._schedule: asyncio.Task[None] | None = None
+        self._scheduled_results: asyncio.Queue[tuple[RoundResult, float]] = asyncio.Queue()
         self._cache = PoolCache()
         self._held_out_episodes: Episodes | None = None
 
@@ -88,16 +92,16 @@ class Simulation:
         await self._supervise_stage("sites", [Stage.CREATED], self._wait_for_sites(Stage.CREATED))
 
     async def run_round(self) -> RoundSummary:
-        """Open the next round, and return once every site holds its revision."""
+        """Open the next round, or with ``interval_s`` await it. Return once every site holds its revision."""
         number = len(self.summaries) + 1
-        if self._injector is not None:
+        if self.workload.pool.build_round_policy().interval_ms:
+            self._schedule = self._schedule or self._tasks.create_task(self._follow_schedule())
+        elif self._injector is not None:
             if self.workload.run.await_recovery:
                 await self._injector.wait_for_recovery()
             await self._injector.schedule_round(number)
-        cpu_time_before = 0.0 if self.pool is None else self.pool.monitor.get_cpu_time()
         counters = [stage.format_key(number) for stage in (Stage.PREPARED, Stage.ANSWERED, Stage.HELD)]
-        result = await self._supervise_stage(f"round {number}", counters, self._drive_round(number))
-        cpu_time_after = 0.0 if self.pool is None else self.pool.monitor.get_cpu_time()
+        result, cpu_time_s = await self._supervise_stage(f"round {number}", counters, self._complete_round(number))
         self.flush_history()
 
         report = await self.client.download_message(result.report, RoundReport)
@@ -105,7 +109,7 @@ class Simulation:
         summary = summarize_round(self.observations, result, report, len(roster.public_keys))
         if self.pool is not None:
             self.pool.ended_reports.append(report)
-            summary.coordinator_cpu_s = round(cpu_time_after - cpu_time_before, 2)
+            summary.coordinator_cpu_s = round(cpu_time_s, 2)
             summary.coordinator_rss_bytes = self.pool.monitor.rss_bytes
             summary.coordinator_open_file_count = self.pool.monitor.count_open_files()
             summary.metadata_bytes = self.pool.measure_metadata_bytes()
@@ -124,7 +128,9 @@ class Simulation:
             await self._injector.wait_for_recovery()
         self.flush_history()
 
-    def cancel_faults(self) -> None:
+    def cancel_tasks(self) -> None:
+        if self._schedule is not None:
+            self._schedule.cancel()
         if self._injector is not None:
             self._injector.cancel_faults()
 
@@ -146,10 +152,38 @@ class Simulation:
         self._history_file.flush()
         self.observations.add_events(decode_events(lines))
 
-    async def _drive_round(self, number: int) -> RoundResult:
-        pool_round = self.observations.start.first_round + number - 1
+    async def _complete_round(self, number: int) -> tuple[RoundResult, float]:
+        """Return the round's result and the nodes' CPU time."""
+        if self._schedule is not None:
+            await self._wait_for_sites(Stage.FINISHED.format_key(number))
+            return await self._scheduled_results.get()
+        initial_cpu_time_s = self._get_cpu_time()
+        result = await self._drive_round(number, last_number=number)
+        await self._wait_for_sites(Stage.FINISHED.format_key(number))
+        return result, self._get_cpu_time() - initial_cpu_time_s
+
+    async def _follow_schedule(self) -> None:
+        """The nodes open the rounds. A round's CPU time counts from the previous round's end to its own."""
+        round_count = self.workload.run.round_count
+        for number in range(1, round_count + 1):
+            initial_cpu_time_s = self._get_cpu_time()
+            if self._injector is not None:
+                await self._injector.schedule_round(number)
+            result = await self._drive_round(number, last_number=round_count if number == 1 else None)
+            self._scheduled_results.put_nowait((result, self._get_cpu_time() - initial_cpu_time_s))
+
+    def _get_cpu_time(self) -> float:
+        return 0.0 if self.pool is None else self.pool.monitor.get_cpu_time()
+
+    async def _drive_round(self, number: int, last_number: int | None) -> RoundResult:
+        """Let the rounds up to ``last_number`` open, and follow round ``number`` to its result."""
+        round_offset = self.observations.start.first_round - 1
+        pool_round = round_offset + number
         self.barrier.set_value(Stage.OPENED.format_key(number), 1)
-        await self.client.put_settings(replace(await self.client.get_settings(), last_round=pool_round))
+        if last_number is not None:
+            await self.client.put_settings(
+                replace(await self.client.get_settings(), last_round=round_offset + last_number)
+            )
         while True:
             record = (await self.client.get_round(pool_round - 1, MAX_WAIT_MS)).record
             if record is not None and record.message.round_number >= pool_round:
@@ -171,7 +205,7 @@ class Simulation:
         """Await ``work`` and report its progress. Raises ``CoframeError`` if no site advances for too long."""
         policy, site_count = self.workload.pool.build_round_policy(), self.workload.run.participant_count
         timeout_s = STALL_TIMEOUT_S + sum(fault.duration_s for fault in self.workload.fault)
-        timeout_s += (policy.deadline_ms + policy.extension_ms + policy.challenge_timeout_ms) / 1000
+        timeout_s += compute_round_budget(policy).total_ms / 1000
         task = asyncio.create_task(work)
         totals, changed_at = None, time.monotonic()
         try:

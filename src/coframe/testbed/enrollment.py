@@ -1,5 +1,6 @@
 """Prepares a running pool for a workload."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.protocol.api import MAX_WAIT_MS
@@ -29,8 +30,11 @@ async def enroll_workload(client: PoolClient, workload: Workload) -> int:
             f"the pool's node count, model and local steps are {actual}, but the workload has {expected}"
         )
 
-    if (policy := workload.pool.build_round_policy()) != config.rounds:
-        settings = replace(settings, config=await client.put_config(replace(config, rounds=policy)))
+    changed = replace(config, rounds=workload.pool.build_round_policy())
+    if workload.pool.delta_encoding is not UNSET:
+        changed = replace(changed, recipe=replace(config.recipe, delta_encoding=workload.pool.delta_encoding))
+    if changed != config:
+        settings = replace(settings, config=await client.put_config(changed))
     last_round = -1
     # A round can open between reading the newest round and limiting the schedule to it.
     while last_round != (last_round := await _get_newest_round(client)):

@@ -16,7 +16,7 @@ from coframe.node.settings import NodeAddress, NodeOptions
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateConfig
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.protocol.rounds import RoundReport
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.storage.blobs import get_submission_directory
@@ -53,7 +53,7 @@ def create_workload_pool(
     convert_config(spec.gates, GateConfig, "pool.gates")
     definition = create_pool_definition(
         MODEL_PRESETS[spec.preset],
-        Recipe(local_steps=spec.local_steps),
+        spec.build_recipe(),
         spec.build_round_policy(),
         spec.genesis_seed,
         progress=lambda stage, completed, total: on_progress(StageProgress(stage.lower(), completed, total)),

@@ -66,6 +66,7 @@ class SiteRound:
 class RoundObservations:
     record_hashes: set[str] = field(default_factory=set)
     results: set[Signed[RoundResult]] = field(default_factory=set)
+    opened_s: float = math.inf  # When any client first received the record.
     deadline_s: float = math.inf
     released_s: float | None = None
     ended_s: float = math.inf  # When any client first received the result.
@@ -134,6 +135,7 @@ class Observations:
         if isinstance(reply, RoundStatus) and reply.record is not None:
             observed = self.rounds[reply.record.message.round_number]
             observed.record_hashes.add(hash_message(reply.record.message))
+            observed.opened_s = min(observed.opened_s, event.time_s)
             if reply.phase == "open" and reply.remaining_ms > 0:
                 observed.deadline_s = min(observed.deadline_s, event.time_s + reply.remaining_ms / 1000)
         elif isinstance(reply, Signed):

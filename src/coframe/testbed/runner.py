@@ -108,7 +108,7 @@ async def open_simulation(
                 _start_shard(workload, options, credentials_directory, host, port)
             )
             await stack.enter_async_context(tasks)
-            stack.callback(simulation.cancel_faults)
+            stack.callback(simulation.cancel_tasks)
             stack.callback(tasks.create_task(workers.wait_for_exit()).cancel)
             if pool is None:
                 async with PoolClient(credentials, ClientOptions(START_TIMEOUT_S)) as client:
@@ -137,6 +137,7 @@ async def finish_simulation(simulation: Simulation, options: SimulationOptions) 
     node_peak_rss_bytes = None if pool is None else list(pool.monitor.node_peak_rss_bytes)
     reports = [ended.report for ended in simulation.ended_rounds]
     saved_count = sum(len(report.submissions) for report in reports)
+    payload_total = sum(item.commitment.message.payload_size for report in reports for item in report.submissions)
     stored_bytes = None if pool is None else pool.measure_submission_bytes() // max(1, saved_count)
 
     async with PoolClient(simulation.client.credentials, ClientOptions(READ_TIMEOUT_S)) as client:
@@ -165,6 +166,7 @@ async def finish_simulation(simulation: Simulation, options: SimulationOptions) 
         replay_matches=replay_matches,
         replay_mode=replay_mode,
         delta_bytes=4 * get_parameter_count(MODEL_PRESETS[simulation.workload.pool.preset]),
+        payload_bytes=payload_total // max(1, saved_count),
         uploaded_bytes_per_delta=compute_uploaded_bytes_per_delta(observations),
         stored_bytes_per_delta=stored_bytes,
         coordinator_peak_rss_bytes=peak_rss_bytes,

@@ -23,6 +23,7 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.site.client import PreparedSubmission, SiteClient, SiteOptions
 from coframe.site.credentials import Credentials, load_credentials
+from coframe.site.follower import Round
 from coframe.site.link import Link
 from coframe.site.node_monitor import NodeMonitor
 from coframe.site.pool_cache import PoolCache
@@ -36,6 +37,21 @@ from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage, WorkerSpec
 from coframe.testbed.workload import Trigger, draw_quantity
 
 
+def create_latency_middleware(round_trip_ms: float) -> aiohttp.ClientMiddlewareType:
+    """Half of ``round_trip_ms`` delays each request, and half each reply."""
+
+    async def delay_exchange(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
+        await asyncio.sleep(round_trip_ms / 2000)
+        response = await send(request)
+        with contextlib.ExitStack() as on_cancellation:
+            on_cancellation.callback(response.close)
+            await asyncio.sleep(round_trip_ms / 2000)
+            on_cancellation.pop_all()
+        return response
+
+    return delay_exchange
+
+
 class SiteRound:
     """One site's progress through one round."""
 
@@ -44,6 +60,7 @@ class SiteRound:
         self.submission: PreparedSubmission | None = None
         self.outcome: RoundOutcome | None = None
         self.is_prepared = asyncio.Event()
+        self.is_finished = asyncio.Event()
         self._barrier = barrier
         self._number = number
         self._upload_units = 0
@@ -62,14 +79,18 @@ class SiteWorker:
         self._recorder = recorder
         self._first_round = first_round
         self._sites: dict[int, SimulatedSite] = {}
+        self._newest_rounds: dict[int, Round] = {}  # By site index.
 
     async def run_rounds(self, administrator: Credentials) -> None:
         async with contextlib.AsyncExitStack() as stack:
             await self._create_sites(administrator, stack)
             # Collections of the long-lived objects would pause the event loop on the timed path.
             gc.freeze()
-            for number in range(1, self._workload.run.round_count + 1):
-                await self._run_round(number)
+            if self._workload.pool.build_round_policy().interval_ms:
+                await self._follow_schedule()
+            else:
+                for number in range(1, self._workload.run.round_count + 1):
+                    await self._run_round(number)
 
     async def _create_sites(self, administrator: Credentials, stack: contextlib.AsyncExitStack) -> None:
         cache, monitor, executor = PoolCache(), NodeMonitor(administrator.identity), ThreadPoolExecutor(1)
@@ -78,9 +99,11 @@ class SiteWorker:
             config = await cache.get_config(pool, (await pool.get_settings()).config)
             assets = await cache.get_assets(pool, config.assets)
         for profile in self._spec.sites:
-            link = Link(profile.uplink_mbit_s, profile.downlink_mbit_s, profile.round_trip_ms)
+            link = Link(profile.uplink_mbit_s, profile.downlink_mbit_s)
+            middlewares = [create_latency_middleware(profile.round_trip_ms)] if profile.round_trip_ms else []
             observer = self._recorder.create_observer(profile.name)
-            options = SiteOptions(ClientOptions(None, link=link, observer=observer, monitor=monitor), cache, executor)
+            client_options = ClientOptions(None, link=link, observer=observer, monitor=monitor, middlewares=middlewares)
+            options = SiteOptions(client_options, cache, executor)
             client = await asyncio.to_thread(self._create_client, profile, administrator, assets, options)
             self._sites[profile.index] = create_site(profile, await stack.enter_async_context(client))
             self._barrier.add(Stage.CREATED)
@@ -105,8 +128,31 @@ class SiteWorker:
         # Cleaning up and encoding the history would take CPU time from the sites that still download.
         await self._barrier.wait_for_total(Stage.HELD.format_key(number), self._workload.run.participant_count)
         await asyncio.gather(*(self._finish_round(number, item) for item in site_rounds.values()))
+        await self._report_round(number)
+
+    async def _follow_schedule(self) -> None:
+        """Each site goes from round to round by itself, so a slow one can miss a round."""
+        rounds = {
+            number: {index: SiteRound(site, self._barrier, number) for index, site in self._sites.items()}
+            for number in range(1, self._workload.run.round_count + 1)
+        }
+
+        async def run_site(index: int) -> None:
+            for number, site_rounds in rounds.items():
+                await self._run_site_round(number, site_rounds[index], site_rounds)
+                await self._finish_round(number, site_rounds[index])
+                site_rounds[index].is_finished.set()
+
+        async def report_rounds() -> None:
+            for number, site_rounds in rounds.items():
+                await asyncio.gather(*(item.is_finished.wait() for item in site_rounds.values()))
+                await self._report_round(number)
+
+        await asyncio.gather(report_rounds(), *map(run_site, self._sites))
+
+    async def _report_round(self, number: int) -> None:
         await self._barrier.send_history(number, self._recorder.drain_lines())
-        self._barrier.add(Stage.FINISHED.format_key(number), len(site_rounds))
+        self._barrier.add(Stage.FINISHED.format_key(number), len(self._sites))
 
     async def _run_site_round(self, number: int, item: SiteRound, site_rounds: dict[int, SiteRound]) -> None:
         site, client, profile = item.site, item.site.client, item.site.profile
@@ -115,11 +161,13 @@ class SiteWorker:
         site.on_upload_progress = item.report_upload_fraction if Trigger.UPLOAD_FRACTION in triggers else None
         await self._barrier.wait_for_total(Stage.OPENED.format_key(number), 1)
         with self._record_failure(profile, pool_round):
-            while (current := await client.wait_for_round()).record.round_number < pool_round:
-                pass
+            current = self._newest_rounds.get(profile.index)
+            while current is None or current.record.round_number < pool_round:
+                current = self._newest_rounds[profile.index] = await client.wait_for_round()
             if profile.original_index is not None:
                 await site_rounds[profile.original_index].is_prepared.wait()
-            item.submission = await site.prepare_submission(current)
+            if current.record.round_number == pool_round:
+                item.submission = await site.prepare_submission(current)
         item.is_prepared.set()
         self._barrier.add(Stage.PREPARED.format_key(number))
         if item.submission is not None:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.rounds import RoundReport, RoundResult
@@ -37,6 +38,7 @@ class RoundSummary(msgspec.Struct, kw_only=True):
     refusals: dict[str, int]
     held_out_ratio: float | None = None
     held_out_ratio_5_step: float | None = None
+    opened_s: float | UnsetType = UNSET  # Absent, like payload_bytes, in a file of release 0.1.0.
     overhead_s: float
     publish_s: float
     burst_s: float
@@ -68,6 +70,7 @@ class Summary(msgspec.Struct, kw_only=True):
     replay_matches: bool | None  # None if replay was turned off.
     replay_mode: str
     delta_bytes: int
+    payload_bytes: int | UnsetType = UNSET
     uploaded_bytes_per_delta: int
     stored_bytes_per_delta: int | None
     coordinator_peak_rss_bytes: int | None
@@ -117,6 +120,7 @@ def summarize_round(
         saved_count=len(report.submissions),
         accepted_count=len(report.submissions) - refusals.total(),
         refusals=dict(refusals),
+        opened_s=get_duration(0, min(observed.opened_s, started_s)),
         overhead_s=get_duration(closed_s, most_held_s),
         publish_s=get_duration(max([closed_s, *verdict_times]), ended_s),
         burst_s=get_duration(started_s, ended_s),

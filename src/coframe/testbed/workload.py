@@ -7,10 +7,12 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.config_files import load_config, suggest_nearest
 from coframe.protocol.encoding import Count, PositiveCount
-from coframe.protocol.model_config import MAX_LOCAL_STEPS
+from coframe.protocol.model_config import MAX_LOCAL_STEPS, DeltaEncoding, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.storage.crash_points import CrashPoint
 
@@ -151,19 +153,23 @@ class PoolSpec(Table, frozen=True, kw_only=True):
     deadline_s: PositiveSeconds = 120.0
     extension_s: Seconds | None = None  # Default: deadline_s, at most 30.
     challenge_timeout_s: PositiveSeconds | None = None  # Default: deadline_s, from 15 to 60.
-    interval_s: Seconds = 0.0  # 0 opens a round once every site holds the revision.
-    delta_encoding: Literal["compact", "exact"] = "compact"
+    interval_s: Seconds | UnsetType = UNSET  # Default: 0, which opens a round once every site holds the revision.
+    delta_encoding: DeltaEncoding | UnsetType = UNSET  # Default: that of a new pool.
     tls: bool = True
     genesis_seed: Count = 1
     node: dict[str, Any] = {}  # Node settings that replace the defaults.
     gates: dict[str, Any] = {}  # Fields of GateConfig that replace the calibrated values.
+
+    def build_recipe(self) -> Recipe:
+        recipe = Recipe(local_steps=self.local_steps)
+        return recipe if self.delta_encoding is UNSET else replace(recipe, delta_encoding=self.delta_encoding)
 
     def build_round_policy(self) -> RoundPolicy:
         extension_s = min(self.deadline_s, 30) if self.extension_s is None else self.extension_s
         challenge_timeout_s = self.challenge_timeout_s or min(max(self.deadline_s, 15), 60)
         return RoundPolicy(
             quorum=self.quorum,
-            interval_ms=0,
+            interval_ms=0 if self.interval_s is UNSET else round(self.interval_s * 1000),
             deadline_ms=round(self.deadline_s * 1000),
             extension_ms=round(extension_s * 1000),
             challenge_timeout_ms=round(challenge_timeout_s * 1000),

@@ -62,6 +62,17 @@ def fail_every_audit() -> None:
     wrap_attribute(context, "verify_transcript", refuse_transcript)
 
 
+def raise_in_one_evaluation() -> None:
+    from coframe.aggregation.context import RoundContext
+
+    def evaluate_or_raise(original: Any, context: RoundContext, commitment: Any, *arguments: Any) -> Any:
+        if commitment.participant.endswith("0000"):
+            raise ZeroDivisionError
+        return original(context, commitment, *arguments)
+
+    wrap_attribute(RoundContext, "evaluate_submission", evaluate_or_raise)
+
+
 def count_deltas_twice_for_quorum() -> None:
     from coframe.node.rounds import publisher
 

@@ -1,4 +1,4 @@
-"""``coframe pool revert``, ``pause`` and ``resume``. Each takes effect when the next round opens."""
+"""``coframe pool revert``, ``pause`` and ``resume``, which take effect when the next round opens, and ``abort``."""
 
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -10,6 +10,8 @@ from coframe.cli.client import check_revision_number, run_with_client
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.rounds import RoundResult
+from coframe.protocol.signatures import Signed
 from coframe.site.transport import PoolClient
 
 UPDATE_ATTEMPT_COUNT = 3
@@ -45,6 +47,22 @@ def resume_pool(credentials: Path) -> None:
     click.echo("Resumed.")
 
 
+def abort_round(credentials: Path) -> None:
+    async def request_abort(client: PoolClient) -> RoundResult:
+        status = await client.get_round()
+        if status.record is None or status.phase == "ended":
+            raise CoframeError("no round is in progress")
+        target = f"/v1/admin/rounds/{status.record.message.round_number}/abort"
+        return (await client.request("POST", target, Signed[RoundResult])).message
+
+    result = run_with_client(credentials, request_abort)
+    if result.skip is None or result.skip.reason is not Reason.ROUND_ABORTED:
+        raise CoframeError(
+            f"round {result.round_number} ended by itself first; the head is revision {result.head_revision}"
+        )
+    click.echo(f"Aborted round {result.round_number}. The head is still revision {result.head_revision}.")
+
+
 def update_settings(credentials: Path, change: Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]]) -> None:
     """Store the result of ``change``, which runs again if the settings changed in the meantime.
 
@@ -54,8 +72,7 @@ def update_settings(credentials: Path, change: Callable[[PoolClient, PoolSetting
     async def compare_and_swap(client: PoolClient) -> None:
         for remaining_count in reversed(range(UPDATE_ATTEMPT_COUNT)):
             previous = await client.get_settings()
-            if (settings := await change(client, previous)) == previous:
-                return
+            settings = await change(client, previous)
             try:
                 await client.request(
                     "PUT", f"/v1/admin/settings?previous={hash_message(previous)}", PoolSettings, settings

@@ -4,32 +4,49 @@ Every step is idempotent, works on any node and is decided by a conditional writ
 """
 
 import asyncio
-from collections import Counter
+import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
 
 from coframe.aggregation.payload import get_payload_size
 from coframe.audit.sizes import get_answer_size_limit
+from coframe.node.api.bodies import InterruptedTransferError, RequestBody
+from coframe.node.api.permits import PermitQueue
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.transfers import InterruptedTransferError
+from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.rounds import Commitment, Receipt, Verdict, derive_challenge_seed
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.round_budget import compute_round_budget
+from coframe.protocol.rounds import Commitment, Receipt, Refusal, RefusedAttempt, Verdict, derive_challenge_seed
 from coframe.protocol.signatures import Signed, verify_message
-from coframe.storage.blobs import BodyReader
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times the payload's size from one site in one round.
-ANSWER_LOCK_TIMEOUT_S = 5.0
+# A node that is cut off cannot record a body, so it sends the site elsewhere without waiting.
+MAX_CONTACT_AGE_S = 2 * FAILURE_TIMEOUT_S
+MAX_ATTEMPT_WRITE_COUNT = 4  # By one API worker, for one site in one round.
+MAX_ATTEMPT_MESSAGE_LENGTH = 300
+
+
+@dataclass
+class _SiteState:
+    """What one API worker remembers of one site during one round."""
+
+    slot: Slot | None = None  # As this worker last wrote it. It saves the next request a read.
+    uploaded_bytes: int = 0
+    answer_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    answer_request_count: int = 0
+    recorded_attempts: set[tuple[int, Reason]] = field(default_factory=set)
 
 
 class Admission:
@@ -38,9 +55,28 @@ class Admission:
         self._ledger = ledger
         self._view = view
         self._records = records
-        self._uploaded_round = 0
-        self._uploaded_bytes: Counter[str] = Counter()
-        self._answer_locks: dict[str, asyncio.Lock] = {}
+        self.upload_permits = PermitQueue()
+        self._answer_permits = PermitQueue()  # Separate, so that no audit waits behind a burst of uploads.
+        self._sites_round = 0
+        self._sites: dict[str, _SiteState] = {}
+
+    @asynccontextmanager
+    async def record_refusal(self, participant: str, round_number: int) -> AsyncIterator[None]:
+        """Keep a final refusal for the next report, so that the administrator can see why a site is missing."""
+        try:
+            yield
+        except RefusalError as error:
+            state, recorded = self._view.state, self._get_site(participant).recorded_attempts
+            is_final = not error.reason.is_retryable and error.reason is not Reason.CONFLICTING_COMMITMENT
+            is_new = (round_number, error.reason) not in recorded and len(recorded) < MAX_ATTEMPT_WRITE_COUNT
+            if is_final and is_new and 1 <= round_number <= state.round_number:
+                recorded.add((round_number, error.reason))
+                refusal = Refusal(error.reason, error.message[:MAX_ATTEMPT_MESSAGE_LENGTH])
+                attempt = RefusedAttempt(participant, refusal, round_number)
+                with suppress(UnavailableError):
+                    while not await self._ledger.record_attempt(state, attempt):
+                        state = await self._ledger.get_state()
+            raise
 
     async def pin_commitment(self, signed: Signed[Commitment]) -> SubmissionStatus:
         commitment = signed.message
@@ -50,7 +86,9 @@ class Admission:
             await self._validate_commitment(state, signed)
             if state.phase == "open" and await self._ledger.swap_slot(None, Slot(signed), state):
                 reach_crash_point(CrashPoint.AFTER_COMMITMENT_PINNED)
-                return await self._build_status(state, Slot(signed))
+                self._get_site(participant).slot = Slot(signed)
+                await self.upload_permits.reserve_permit(participant, commitment.payload_size)
+                return SubmissionStatus(hash_message(commitment), 0, None, None, None)
         state, slot = await self._find_slot(round_number, participant)
         if slot is not None and slot.commitment.message != commitment:
             raise RefusalError(
@@ -60,26 +98,33 @@ class Admission:
             )
         if slot is None or not (slot.is_saved or _is_open(state, round_number)):
             raise _build_late_error(state, round_number)
+        if not slot.is_saved:
+            await self.upload_permits.reserve_permit(participant, commitment.payload_size)
         return await self._build_status(state, slot)
 
     async def save_payload(
-        self, participant: str, round_number: int, offset: int, size: int | None, read_body: BodyReader
+        self, participant: str, round_number: int, offset: int, size: int | None, body: RequestBody
     ) -> SubmissionStatus:
         """Store the payload from ``offset``. ``size`` is the request's length, if it declares one."""
-        state, slot = await self._require_slot(round_number, participant)
+        state, slot = await self._recall_slot(round_number, participant, progress=0)
         if not slot.is_saved and _is_open(state, round_number):
             payload = slot.commitment.message.payload
             if offset + (size or 0) > payload.size:
                 message = f"offset {offset} plus {size or 0} bytes exceeds the committed payload size {payload.size}"
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
             upload_id = hash_message(slot.commitment.message)
-            read_payload = partial(self._read_payload, slot.commitment.message, read_body)
-            await self._runtime.blobs.receive_upload(upload_id, payload, offset, read_payload)
+            body.after_read = partial(self._check_upload, slot.commitment.message, body)
+            await self.upload_permits.acquire_permit(participant, payload.size, is_first=True)
+            try:
+                await self._runtime.blobs.receive_upload(upload_id, payload, offset, body.read_into)
+            finally:
+                self.upload_permits.release_permit(participant)
             reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
             # The receipt must not precede this transaction, nor the transaction the durable copies.
             saved = replace(slot, node_index=self._runtime.settings.node_index)
             if await self._ledger.swap_slot(slot, saved, state):
                 reach_crash_point(CrashPoint.AFTER_SLOT_SAVED)
+                self._get_site(participant).slot = saved
                 return await self._build_status(state, saved)
             state, slot = await self._require_slot(round_number, participant)
         if not slot.is_saved:
@@ -93,11 +138,16 @@ class Admission:
         exchange_index: int,
         digest: str,
         require_size: Callable[[int], int],
-        read_body: BodyReader,
+        body: RequestBody,
     ) -> SubmissionStatus:
         """Record the answer whose hash is ``digest``. ``require_size`` takes a limit, and returns the size."""
-        async with self._lock_answers(participant):
-            state, slot = await self._require_slot(round_number, participant)
+        site = self._get_site(participant)
+        site.answer_request_count += 1
+        body.after_read = partial(self._check_answer, participant, site.answer_request_count, body)
+        # One answer at a time bounds the orphaned blobs that a site can cause.
+        async with site.answer_lock:
+            body.after_read(0)
+            state, slot = await self._recall_slot(round_number, participant, progress=1 + exchange_index)
             if exchange_index >= EXCHANGE_COUNT or not slot.is_saved or exchange_index > len(slot.answers):
                 message = (
                     f"challenge {exchange_index} has not been released: the payload is "
@@ -109,7 +159,7 @@ class Admission:
                 config = await self._records.get_config(state.require_record().config)
                 size = require_size(get_answer_size_limit(config.model, config.recipe, config.audit, exchange_index))
                 answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
-                await self._store_answer(answer, read_body)
+                await self._store_answer(participant, answer, body)
                 reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
                 # The next seed depends on this answer, so it is released only after the answer is recorded.
                 answered = replace(slot, answers=(*slot.answers, answer))
@@ -120,7 +170,7 @@ class Admission:
                     answered = replace(slot, answers=(*slot.answers, answer))
                 else:
                     reach_crash_point(CrashPoint.AFTER_ANSWER_RECORDED)
-                    slot = answered
+                    site.slot = slot = answered
         if exchange_index < len(slot.answers) and slot.answers[exchange_index].digest != digest:
             recorded = slot.answers[exchange_index].digest
             message = f"answer {exchange_index} has hash {digest}, but {recorded} is already recorded"
@@ -136,7 +186,9 @@ class Admission:
         commitment_hash = hash_message(commitment)
         receipt = Receipt(commitment.round_number, commitment.participant, commitment_hash)
         signed_receipt = self._runtime.signing_key.sign_message(receipt)
-        return SubmissionStatus(commitment_hash, commitment.payload_size, signed_receipt, challenge, verdict)
+        return SubmissionStatus(
+            commitment_hash, commitment.payload_size, signed_receipt, challenge, verdict and verdict.without_sketch()
+        )
 
     async def _build_status(self, state: RoundState, slot: Slot) -> SubmissionStatus:
         commitment = slot.commitment.message
@@ -147,7 +199,9 @@ class Admission:
         if slot.is_pending and len(slot.answers) < EXCHANGE_COUNT and state.secret is not None:
             config = await self._records.get_config(state.require_record().config)
             seed = derive_challenge_seed(state.secret, commitment, slot.answers)
-            challenge = Challenge(len(slot.answers), seed.hex(), config.rounds.challenge_timeout_ms)
+            challenge = Challenge(
+                len(slot.answers), seed.hex(), compute_round_budget(config.rounds).challenge_timeout_ms
+            )
         return self.build_saved_status(commitment, slot.verdict, challenge)
 
     async def _get_state(self, round_number: int) -> RoundState:
@@ -181,6 +235,25 @@ class Admission:
             raise RefusalError(Reason.NOT_FOUND, f"{participant!r} has pinned no commitment in round {round_number}")
         raise _build_late_error(state, round_number)
 
+    async def _recall_slot(self, round_number: int, participant: str, progress: int) -> tuple[RoundState, Slot]:
+        """Like ``_require_slot``, but the slot may be stale if it has ``progress``. A conditional write must follow."""
+        site, state = self._get_site(participant), self._view.state
+        slot, site.slot = site.slot, None
+        is_usable = slot is not None and (slot.commitment.message.round_number, slot.progress) == (
+            round_number,
+            progress,
+        )
+        if slot is not None and is_usable and progress <= EXCHANGE_COUNT and _is_open(state, round_number):
+            return state, slot
+        return await self._require_slot(round_number, participant)
+
+    def _get_site(self, participant: str) -> _SiteState:
+        if self._sites_round != self._view.state.round_number:
+            self._sites_round, self._sites = self._view.state.round_number, {}
+        if participant not in self._sites:
+            self._sites[participant] = _SiteState()
+        return self._sites[participant]
+
     async def _validate_commitment(self, state: RoundState, signed: Signed[Commitment]) -> None:
         commitment, record = signed.message, state.require_record()
         participant, round_number = commitment.participant, record.round_number
@@ -213,45 +286,37 @@ class Admission:
             reason = Reason.REQUEST_TOO_LARGE if commitment.payload_size > expected_size else Reason.MALFORMED_REQUEST
             raise RefusalError(reason, f"payload_size is {commitment.payload_size}, expected {expected_size}")
 
-    async def _read_payload(
-        self, commitment: Commitment, read_body: BodyReader, buffer: memoryview, timeout_s: float
-    ) -> int:
-        byte_count = await read_body(buffer, timeout_s)
+    def _check_upload(self, commitment: Commitment, body: RequestBody, byte_count: int) -> None:
+        participant, limit = commitment.participant, UPLOAD_LIMIT_FACTOR * commitment.payload_size
+        self._view.require_contact(MAX_CONTACT_AGE_S)
         if not _is_open(self._view.state, commitment.round_number):
             # Another stream may have saved the same payload, which the caller's retry will find.
             raise InterruptedTransferError(f"round {commitment.round_number} closed during the upload")
-        if self._uploaded_round < commitment.round_number:
-            self._uploaded_round, self._uploaded_bytes = commitment.round_number, Counter()
-        participant, limit = commitment.participant, UPLOAD_LIMIT_FACTOR * commitment.payload_size
-        self._uploaded_bytes[participant] += byte_count
-        if (total := self._uploaded_bytes[participant]) > limit:
-            raise RefusalError(Reason.UPLOAD_LIMIT, f"{participant!r} sent {total} bytes; the limit is {limit}")
-        return byte_count
+        site = self._get_site(participant)
+        site.uploaded_bytes += byte_count
+        if site.uploaded_bytes > limit:
+            message = f"{participant!r} sent {site.uploaded_bytes} bytes; the limit is {limit}"
+            raise RefusalError(Reason.UPLOAD_LIMIT, message)
+        self.upload_permits.check_sender(participant, body.received_size, body.get_wait_time(time.monotonic()))
 
-    @asynccontextmanager
-    async def _lock_answers(self, participant: str) -> AsyncIterator[None]:
-        """One answer at a time bounds the orphaned blobs that a site can cause."""
-        lock = self._answer_locks.setdefault(participant, asyncio.Lock())
-        try:
-            # The wait extends the challenge's timeout, although the site itself decides how long it lasts.
-            async with asyncio.timeout(ANSWER_LOCK_TIMEOUT_S):
-                await lock.acquire()
-        except TimeoutError:
-            message = f"another answer of {participant!r} is still in progress after {ANSWER_LOCK_TIMEOUT_S:g} s"
-            raise RefusalError(Reason.NODE_BUSY, message) from None
-        try:
-            yield
-        finally:
-            lock.release()
+    def _check_answer(self, participant: str, request_number: int, body: RequestBody, _byte_count: int) -> None:
+        self._view.require_contact(MAX_CONTACT_AGE_S)
+        # A site that gave up on a stalled connection must not wait for the node to give up too.
+        if request_number != self._get_site(participant).answer_request_count:
+            raise InterruptedTransferError(f"a newer answer of {participant!r} has replaced this one")
+        self._answer_permits.check_sender(participant, body.received_size, body.get_wait_time(time.monotonic()))
 
-    async def _store_answer(self, answer: BlobRef, read_body: BodyReader) -> None:
+    async def _store_answer(self, participant: str, answer: BlobRef, body: RequestBody) -> None:
+        await self._answer_permits.acquire_permit(participant, answer.size)
         try:
-            await self._runtime.blobs.receive_answer(answer, read_body)
+            await self._runtime.blobs.receive_answer(answer, body.read_into)
         except RefusalError as error:
             if error.reason is Reason.PAYLOAD_HASH_MISMATCH:
                 message = f"the body is not the one that the Authorization header signs: {error.message}"
                 raise RefusalError(Reason.UNAUTHENTICATED, message) from error
             raise
+        finally:
+            self._answer_permits.release_permit(participant)
 
 
 def _is_open(state: RoundState, round_number: int) -> bool:

@@ -2,17 +2,22 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Self
 
 from aiohttp import web
 
-from coframe.node.transfers import InterruptedTransferError
+from coframe.protocol.errors import UnavailableError
 
 BODY_IDLE_TIMEOUT_S = 30.0
 MIN_DIRECT_SIZE = 16 << 20  # A smaller body does not repay the new connection that its sender then needs.
 SCRATCH_SIZE = 64 << 10
 IS_PARSER_BYPASSED = web.RequestKey("is_parser_bypassed", bool)
+
+
+class InterruptedTransferError(UnavailableError):
+    """A transfer ended for a reason that is not a fault of the coordinator."""
 
 
 async def close_bypassed_connection(request: web.Request, response: web.StreamResponse) -> None:
@@ -26,11 +31,15 @@ class RequestBody(asyncio.BufferedProtocol):
     """A context manager. A large body of known length bypasses aiohttp, which would copy it twice in small pieces."""
 
     def __init__(self, request: web.Request) -> None:
+        self.after_read: Callable[[int], None] | None = None  # Gets each read's byte count, and may raise.
+        self.received_size = 0
+        self.idle_s = 0.0  # Spent in reads since the last byte.
+        self._wait_s = 0.0  # Spent in reads that have ended.
+        self._reading_since: float | None = None
         self._request = request
         self._pending = memoryview(b"")  # Received, but not yet read.
         self._missing_size = request.content_length or 0  # Not yet received, if the length is known.
         self._may_bypass = self._missing_size >= MIN_DIRECT_SIZE
-        self._idle_s = 0.0
         self._transport: asyncio.Transport | None = None  # Set while this is its protocol.
         self._target = memoryview(b"")  # The unfilled end of the caller's buffer.
         self._scratch = memoryview(b"")
@@ -48,9 +57,13 @@ class RequestBody(asyncio.BufferedProtocol):
             if not self._missing_size:
                 self._request.content.feed_eof()
 
+    def get_wait_time(self, now: float) -> float:
+        """Return for how long the node has waited for the sender."""
+        return self._wait_s + (0.0 if self._reading_since is None else now - self._reading_since)
+
     async def read_into(self, buffer: memoryview, timeout_s: float) -> int:
         """A ``BodyReader``."""
-        self._target, started_at = buffer, time.monotonic()
+        self._target, self._reading_since = buffer, time.monotonic()
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(timeout_s):
@@ -60,9 +73,14 @@ class RequestBody(asyncio.BufferedProtocol):
                 raise
         finally:
             byte_count, self._target = len(buffer) - len(self._target), memoryview(b"")
-        self._idle_s = 0.0 if byte_count else self._idle_s + time.monotonic() - started_at
-        if self._idle_s >= BODY_IDLE_TIMEOUT_S:
+            duration_s, self._reading_since = time.monotonic() - self._reading_since, None
+            self._wait_s += duration_s
+        self.received_size += byte_count
+        self.idle_s = 0.0 if byte_count else self.idle_s + duration_s
+        if self.idle_s >= BODY_IDLE_TIMEOUT_S:
             raise InterruptedTransferError(f"the request body was idle for {BODY_IDLE_TIMEOUT_S:g} s")
+        if self.after_read is not None:
+            self.after_read(byte_count)
         return byte_count
 
     async def _fill_target(self) -> None:

@@ -1,24 +1,22 @@
 """One authenticated request, with bounded reads of its parameters and body."""
 
 import re
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
 from aiohttp import web
 
+from coframe.node.api.admission import MAX_CONTACT_AGE_S
 from coframe.node.api.bodies import RequestBody
 from coframe.node.api.context import ApiContext
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.encoding import decode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
-from coframe.storage.blobs import BodyReader
 from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.ingest import READ_INTERVAL_S
 
-MAX_CONTACT_AGE_S = 4.0  # A node that is cut off cannot record a body, so it sends the site elsewhere without waiting.
 MAX_MESSAGE_SIZE = 16 << 10
 _COUNT_PATTERN = re.compile(r"[0-9]{1,15}")
 
@@ -62,22 +60,13 @@ class Call:
             raise RefusalError(reason, f"Content-Length is {size}; it is required, and the limit is {size_limit}")
         return size
 
-    @contextmanager
-    def open_body(self) -> Iterator[BodyReader]:
-        async def read_body(buffer: memoryview, timeout_s: float) -> int:
-            byte_count = await body.read_into(buffer, timeout_s)
-            self.context.view.require_contact(MAX_CONTACT_AGE_S)
-            return byte_count
-
-        with RequestBody(self.request) as body:
-            yield read_body
-
     async def read_body(self, size_limit: int) -> memoryview:
         expected_hash = self.require_body_hash()
         body = missing = allocate_buffer(self.require_body_size(size_limit))
-        with self.open_body() as read_body:
+        with RequestBody(self.request) as source:
             while missing:
-                missing = missing[await read_body(missing, READ_INTERVAL_S) :]
+                missing = missing[await source.read_into(missing, READ_INTERVAL_S) :]
+                self.context.view.require_contact(MAX_CONTACT_AGE_S)
         if (actual_hash := hash_bytes(body)) != expected_hash:
             message = f"the body has hash {actual_hash}, but the Authorization header signs {expected_hash}"
             raise RefusalError(Reason.UNAUTHENTICATED, message)

@@ -1,15 +1,14 @@
 """Endpoints through which a site takes part in a round."""
 
-import time
-from functools import partial
-
 from aiohttp import web
 
-from coframe.node.api.calls import ANY_ROLE, SITE_ROLE, Call, Route
+from coframe.node.api.bodies import RequestBody
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call, Route
+from coframe.node.rounds.ending import abort_round
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member
-from coframe.protocol.rounds import Commitment
+from coframe.protocol.rounds import Commitment, RoundResult
 from coframe.protocol.signatures import Signed
 
 
@@ -21,7 +20,7 @@ async def get_round(call: Call, _: Member) -> RoundStatus:
     record = view.state.record
     if record is None:
         return RoundStatus(None, view.state.phase, 0)
-    remaining_ms = record.deadline_ms - round(1000 * (time.monotonic() - view.round_seen_at))
+    remaining_ms = record.deadline_ms - round(1000 * view.round_age_s)
     signed_record = call.context.runtime.signing_key.sign_message(record)
     return RoundStatus(signed_record, view.state.phase, max(0, remaining_ms) if view.state.phase == "open" else 0)
 
@@ -34,28 +33,40 @@ async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
     if signed.message.round_number != round_number:
         message = f"the commitment names round {signed.message.round_number}, but the path names {round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
-    with call.context.transfers.track_transfer(member.name):
-        return await call.context.admission.pin_commitment(signed)
+    async with call.context.admission.record_refusal(member.name, round_number):
+        with call.context.transfers.track_transfer(member.name, upload_round=round_number):
+            return await call.context.admission.pin_commitment(signed)
 
 
 async def put_payload(call: Call, member: Member) -> SubmissionStatus:
-    round_number, offset = call.get_count("round_number"), call.get_count("offset", 0)
-    with call.context.transfers.track_transfer(member.name) as transfer, call.open_body() as read_body:
-        return await call.context.admission.save_payload(
-            member.name, round_number, offset, call.request.content_length, partial(transfer.observe_read, read_body)
-        )
+    context, round_number, offset = call.context, call.get_count("round_number"), call.get_count("offset", 0)
+    async with context.admission.record_refusal(member.name, round_number):
+        with RequestBody(call.request) as body, context.transfers.track_transfer(member.name, body, round_number):
+            size = call.request.content_length
+            return await context.admission.save_payload(member.name, round_number, offset, size, body)
 
 
 async def put_answer(call: Call, member: Member) -> SubmissionStatus:
-    with call.context.transfers.track_transfer(member.name) as transfer, call.open_body() as read_body:
+    with RequestBody(call.request) as body, call.context.transfers.track_transfer(member.name, body):
         return await call.context.admission.record_answer(
             member.name,
             call.get_count("round_number"),
             call.get_count("exchange_index"),
             call.require_body_hash(),
             call.require_body_size,
-            partial(transfer.observe_read, read_body),
+            body,
         )
+
+
+async def post_abort(call: Call, member: Member) -> Signed[RoundResult]:
+    result = await abort_round(call.context.ledger, call.context.records, _get_round_number(call), member.name)
+    return call.context.runtime.signing_key.sign_message(result)
+
+
+def _get_round_number(call: Call) -> int:
+    if (round_number := call.get_count("round_number")) == 0:
+        raise RefusalError(Reason.WRONG_ROUND, "round 0 does not exist; rounds are numbered from 1")
+    return round_number
 
 
 async def get_submission(call: Call, member: Member) -> SubmissionStatus:
@@ -63,9 +74,7 @@ async def get_submission(call: Call, member: Member) -> SubmissionStatus:
 
 
 async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response:
-    context, round_number = call.context, call.get_count("round_number")
-    if round_number == 0:
-        raise RefusalError(Reason.WRONG_ROUND, "round 0 does not exist; rounds are numbered from 1")
+    context, round_number = call.context, _get_round_number(call)
     if context.view.state.ended_round_number < round_number and call.get_count("wait_ms", 0) == 0:
         await context.view.refresh()
     await call.wait_until(lambda: context.view.state.ended_round_number >= round_number)
@@ -87,4 +96,5 @@ ROUTES = [
     Route("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}", SITE_ROLE, put_answer),
     Route("GET", "/v1/rounds/{round_number}/submission", SITE_ROLE, get_submission),
     Route("GET", "/v1/rounds/{round_number}/outcome", ANY_ROLE, get_outcome),
+    Route("POST", "/v1/admin/rounds/{round_number}/abort", ADMINISTRATOR_ROLE, post_abort),
 ]

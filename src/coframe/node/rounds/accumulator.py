@@ -20,6 +20,9 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.scheduling import await_all
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
+PREFETCH_BYTES = 64 << 20  # Payloads that a rebuild fetches while its threads are busy.
+MAX_PREFETCH_COUNT = 16
+
 Sign = Literal[1, -1]
 T = TypeVar("T")
 
@@ -41,7 +44,12 @@ class Accumulator:
         self._running: list[str | None] = []  # The participant of each job that a thread has or awaits.
         self._changes = Notifier()
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
-        self._buffer_limit = asyncio.Semaphore(thread_count)
+        self._thread_count = thread_count
+        self._is_sealed = False
+
+    @property
+    def contributor_count(self) -> int:
+        return len(self._contributions)
 
     @property
     def is_idle(self) -> bool:
@@ -69,7 +77,7 @@ class Accumulator:
         """Audit, align and gate the delta, and add it if it is accepted. Returns None if ``is_needed`` turns false."""
         commitment = slot.commitment.message
         payload, *answers = await asyncio.gather(*map(self._blobs.get, (commitment.payload, *slot.answers)))
-        if not is_needed():
+        if self._is_sealed or not is_needed():
             return None
 
         def record_contribution(verdict: Verdict) -> None:
@@ -91,11 +99,12 @@ class Accumulator:
         async with self._lock:
             await self._adjust_sum(share, scope)
 
-    async def export_stripe(self, share: Sequence[Submission], scope: Set[str], stripe: Stripe) -> Bytes:
-        """The round must be sealed, so that no evaluation can start."""
+    async def export_stripe(self, share: Sequence[Submission], stripe: Stripe) -> Bytes:
+        """Export a sum of exactly ``share``. The round must be sealed: no evaluation starts after this."""
+        self._is_sealed = True
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
-            await self._adjust_sum(share, scope)
+            await self._adjust_sum(share, set(self._contributions))
             return await self._run_in_thread(partial(self.partial_sum.export_stripe, stripe))
 
     async def clear_sum(self) -> None:
@@ -115,8 +124,15 @@ class Accumulator:
         changes += [
             (*entry, -1) for name, entry in self._contributions.items() if name in scope and name not in expected
         ]
+        payload_size = max((commitment.payload_size for commitment, _, _ in changes), default=1)
+        buffers = asyncio.Semaphore(self._thread_count + min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size))
+
+        async def apply_change(change: tuple[Commitment, Measurements, Sign]) -> None:
+            async with buffers:
+                await self._apply_change(*change)
+
         # Wait for every change, also after a failure, so that none is still running when the lock is released.
-        await await_all(self._apply_change(*change) for change in changes)
+        await await_all(map(apply_change, changes))
 
     async def _apply_change(self, commitment: Commitment, measurements: Measurements, sign: Sign) -> None:
         def record_change(_: object) -> None:
@@ -125,7 +141,6 @@ class Accumulator:
             else:
                 del self._contributions[commitment.participant]
 
-        async with self._buffer_limit:
-            payload = await self._blobs.get(commitment.payload)
-            add = partial(self.context.accumulate, commitment, payload, measurements, self.partial_sum, sign=sign)
-            await self._run_in_thread(add, record_change, commitment.participant)
+        payload = await self._blobs.get(commitment.payload)
+        add = partial(self.context.accumulate, commitment, payload, measurements, self.partial_sum, sign=sign)
+        await self._run_in_thread(add, record_change, commitment.participant)

@@ -1,22 +1,21 @@
 """Holds one node's working state for the current round, and replaces it when the next round opens."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
 
-import numpy as np
 import structlog
 
-from coframe.aggregation.assets import PoolAssets, decode_assets
-from coframe.aggregation.context import RoundContext
+from coframe.aggregation.loading import ContextLoader
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.processes import count_available_cores
-from coframe.concurrency.tasks import Notifier, TaskCache, run_until_first
+from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.rounds.accumulator import Accumulator
+from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.evaluator import Evaluator
-from coframe.node.rounds.peers import Peers
+from coframe.node.rounds.peers import NodeProgress, Peers
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
@@ -24,13 +23,10 @@ from coframe.node.settings import count_node_cores
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.blobs import BlobRef
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
-
-RETRY_DELAY_S = 0.25
-PREPARATION_TIMEOUT_S = 30.0
 
 logger = structlog.get_logger()
 
@@ -38,9 +34,8 @@ logger = structlog.get_logger()
 @dataclass(frozen=True)
 class ActiveRound:
     record: RoundRecord
-    secret: str
     config: PoolConfig
-    roster_size: int
+    clock: RoundClock
     timer: RoundTimer
     table: SlotTable
     accumulator: Accumulator
@@ -65,7 +60,7 @@ class RoundFollower:
         self._thread_count = runtime.settings.evaluator_thread_count
         self._core_count = count_node_cores(runtime.settings, count_available_cores())
         self._executor = ThreadPoolExecutor(self._thread_count, "evaluator")
-        self._assets: TaskCache[BlobRef, PoolAssets] = TaskCache(1)
+        self._loader = ContextLoader(runtime.blobs.get, asyncio.to_thread)
         self._spare_sum: PartialSum | None = None
         self._changes = Notifier()
         self.active: ActiveRound | None = None
@@ -75,7 +70,7 @@ class RoundFollower:
             is_active = self.active is not None and self.active.record.round_number == round_number
             return is_active or self._view.state.ended_round_number >= round_number
 
-        await self._changes.wait_until(is_active_or_ended, PREPARATION_TIMEOUT_S)
+        await self._changes.wait_until(is_active_or_ended, SLOW_NODE_EXPIRY_S)
         if self.active is None or self.active.record.round_number != round_number:
             raise UnavailableError(f"round {round_number} is not active on this node")
         return self.active
@@ -103,35 +98,56 @@ class RoundFollower:
                 self.active = await self._prepare_round(state)
             except (CoframeError, OSError) as error:
                 logger.warning("round_preparation_failed", round=state.round_number, error=str(error))
-                await asyncio.sleep(RETRY_DELAY_S)
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         self._changes.notify()
         self._notify()
+        active = self.active
         evaluator = Evaluator(
-            self._ledger, self._blobs, self._peers, self.active.table, self.active.accumulator, self._core_count
+            self._ledger,
+            self._blobs,
+            self._peers,
+            active.table,
+            active.accumulator,
+            self._core_count,
+            lambda: 1000 * active.clock.get_time() >= active.timer.budget.audit_cutoff_ms,
         )
-        await run_until_first(self.active.table.run(), evaluator.run(self._thread_count))
+        await run_until_first(
+            active.table.run(),
+            active.clock.run(),
+            active.clock.save_checkpoints(self._ledger),
+            evaluator.run(self._thread_count),
+            self._report_progress(active, evaluator),
+        )
         return False
 
+    async def _report_progress(self, active: ActiveRound, evaluator: Evaluator) -> None:
+        while True:
+            self._peers.progress = NodeProgress(
+                active.record.round_number,
+                int(1000 * active.clock.get_time()),
+                active.accumulator.contributor_count,
+                evaluator.list_failed_participants(),
+            )
+            await asyncio.sleep(TICK_S)
+
     async def _prepare_round(self, state: RoundState) -> ActiveRound:
-        record, secret = state.require_record(), state.secret or ""
-        config, roster = await self._records.get_config(record.config), await self._records.get_roster(record.roster)
-        assets = await self._assets.get_result(config.assets, partial(self._load_assets, config.assets))
-        base_weights = best_weights = np.frombuffer(await self._blobs.get(record.base_weights), "<i4")
-        if record.best_weights != record.base_weights:
-            best_weights = np.frombuffer(await self._blobs.get(record.best_weights), "<i4")
-        context = await asyncio.to_thread(RoundContext, config, assets, record, secret, base_weights, best_weights)
+        record, round_number = state.require_record(), state.round_number
+        roster = await self._records.get_roster(record.roster)
+        context = await self._loader.load_context(record, state.secret or "")
         spare_sum, self._spare_sum = self._spare_sum, None
         partial_sum = await asyncio.to_thread(context.create_partial_sum, spare_sum)
-        timer = RoundTimer(config.rounds, self._view.round_seen_at)
-        return ActiveRound(
-            record,
-            secret,
-            config,
+        checkpoint_s = await self._ledger.get_round_time(round_number) / 1000
+        timer, seen_s = RoundTimer(context.config.rounds), time.monotonic() - self._view.round_seen_at
+        if checkpoint_s > seen_s:  # This process started during the round, perhaps after all nodes were down.
+            timer.record_disturbance(checkpoint_s)
+        # A longer preparation may have been an outage.
+        clock = RoundClock(round_number, max(checkpoint_s, min(seen_s, FAILURE_TIMEOUT_S)), timer, self._peers)
+        table = SlotTable(
+            self._ledger,
+            round_number,
             len(roster.public_keys),
-            timer,
-            SlotTable(self._ledger, record.round_number, timer, self._notify),
-            Accumulator(context, partial_sum, self._blobs, self._executor, self._thread_count),
+            lambda slot: timer.record_slot(slot, clock.get_time()),
+            self._notify,
         )
-
-    async def _load_assets(self, blob: BlobRef) -> PoolAssets:
-        return decode_assets(await self._blobs.get(blob))
+        accumulator = Accumulator(context, partial_sum, self._blobs, self._executor, self._thread_count)
+        return ActiveRound(record, context.config, clock, timer, table, accumulator)

@@ -14,20 +14,15 @@ from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
+from coframe.node.rounds.progress import RoundTimes
 from coframe.node.rounds.publisher import Publisher
-from coframe.node.state.ledger import Ledger, RoundState, Slot
+from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.protocol.errors import CoframeError, Reason
-from coframe.protocol.rounds import Refusal, Verdict
+from coframe.node.timing import FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.rounds import Verdict
+from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
-
-TICK_S = 0.1
-STAGGER_S = 2.0
-PUBLISHING_STAGGER_S = 120.0  # While another available node says that it is publishing.
-RESTORE_INTERVAL_S = 2.0
-RESTORE_DELAY_S = 5.0  # After a node is lost, since a node that was only paused returns with its partial sum.
-PAUSE_THRESHOLD_S = 2.0  # A tick this late means that the whole process was paused.
 
 logger = structlog.get_logger()
 
@@ -53,47 +48,76 @@ class Controller:
         self._due_since: dict[str, float] = {}
 
     async def run(self) -> None:
-        await run_until_first(self._advance_rounds(), self._record_faults(), self._restore_sums())
+        await run_until_first(self._advance_rounds(), self._restore_sums())
+
+    async def estimate_round_times(self) -> RoundTimes:
+        opening_s = await self._opener.get_opening_delay()
+        state, active = self._view.state, self._follower.active
+        closing_s = ending_s = None
+        if state.phase != "ended" and active is not None and active.record == state.record:
+            now = active.clock.get_time()
+            ending_s = active.timer.budget.total_ms / 1000 - now
+            closing_s = active.timer.get_closing_time(now) - now if state.phase == "open" else None
+        if opening_s is not None and closing_s is not None:
+            opening_s = max(opening_s, closing_s)
+
+        def convert_delay(delay_s: float | None) -> int | None:
+            return None if delay_s is None else get_unix_time_ms() + round(1000 * delay_s)
+
+        return RoundTimes(state.round_number, *map(convert_delay, (closing_s, ending_s, opening_s)))
 
     async def _advance_rounds(self) -> None:
-        state = self._view.state
         while True:
-            if self._view.state is not state:
-                self._due_since.clear()
-            state, active = self._view.state, self._follower.active
+            self._due_since.clear()
+            # An attempt that a slow node is still making ends as soon as another node has made the transition.
+            await run_until_first(self._advance_state(self._view.state), self._wait_for_transition(self._view.state))
+
+    async def _wait_for_transition(self, state: RoundState) -> None:
+        await self._view.changes.wait_until(lambda: self._view.state is not state)
+        self._wakeups.notify()
+        await asyncio.sleep(STAGGER_S)  # The watch can report this node's own write before its reply does.
+
+    async def _advance_state(self, state: RoundState) -> None:
+        while self._view.state is state:
             try:
-                await self._opener.refresh_capacity()
                 if state.phase == "ended":
-                    if self._should_attempt("open", await self._opener.is_due(state)):
-                        await self._opener.open_round(state)
-                        await self._view.refresh()
-                elif active is not None and active.record == state.record:
+                    if self._should_attempt("open", await self._opener.is_due()):
+                        await self._adopt_state(await self._opener.open_round(state))
+                elif (active := self._follower.active) is not None and active.record == state.record:
                     await self._advance_round(state, active)
             except (CoframeError, OSError) as error:
                 logger.warning("transition_failed", round=state.round_number, phase=state.phase, error=str(error))
             if self._view.state is state:
-                await run_until_first(self._wakeups.wait_for_change(TICK_S), self._view.changes.wait_for_change(TICK_S))
+                await self._wakeups.wait_for_change(TICK_S)
 
     async def _advance_round(self, state: RoundState, active: ActiveRound) -> None:
-        table, now = active.table, time.monotonic()
-        timed_out = active.timer.list_timed_out((table.slots[participant] for participant in table.pending), now)
+        table, now = active.table, active.clock.get_time()
+        timed_out = active.timer.list_timed_out(now)
         if self._should_attempt("timeout", bool(timed_out)):
-            await asyncio.gather(*(self._refuse_unanswered(active, slot) for slot in timed_out))
+            await asyncio.gather(
+                *(record_verdict(self._ledger, table, slot, Verdict(refusal)) for slot, refusal in timed_out)
+            )
         if state.phase == "open":
-            is_complete = 0 < active.roster_size == table.decided_count
-            if self._should_attempt("close", is_complete or active.timer.is_overdue(table.slots, now)):
-                if await self._ledger.close_round(state):
+            if self._should_attempt("close", table.is_complete or now >= active.timer.get_closing_time(now)):
+                if closed := await self._ledger.close_round(state):
                     reach_crash_point(CrashPoint.AFTER_ROUND_CLOSED)
-                await self._view.refresh()
+                await self._adopt_state(closed)
             return
-        is_contended = any(heartbeat.is_publishing for heartbeat in self._peers.get_available_nodes().values())
-        if self._should_attempt("publish", not table.pending, PUBLISHING_STAGGER_S if is_contended else 0):
+        is_contended = any(
+            item.is_publishing and not item.is_stalled for item in self._peers.get_working_nodes().values()
+        )
+        if self._should_attempt("publish", not table.pending, SLOW_NODE_EXPIRY_S if is_contended else 0):
             self._peers.is_publishing = True
             try:
-                await self._publisher.end_round(state, active)
+                await self._adopt_state(await self._publisher.end_round(state, active))
             finally:
                 self._peers.is_publishing = False
+
+    async def _adopt_state(self, written: RoundState | None) -> None:
+        if written is None:
             await self._view.refresh()
+        else:
+            self._view.adopt_state(written)
 
     def _should_attempt(self, action: str, is_due: bool, extra_delay_s: float = 0) -> bool:
         rank = self._peers.get_rank()
@@ -103,38 +127,23 @@ class Controller:
         now = time.monotonic()
         return now >= self._due_since.setdefault(action, now) + rank * STAGGER_S + extra_delay_s
 
-    async def _refuse_unanswered(self, active: ActiveRound, slot: Slot) -> None:
-        message = (
-            f"challenge {len(slot.answers) + 1} of {EXCHANGE_COUNT} was not answered "
-            f"within {active.config.rounds.challenge_timeout_ms} ms"
-        )
-        await record_verdict(self._ledger, active.table, slot, Verdict(Refusal(Reason.AUDIT_TIMEOUT, message)))
-
     async def _restore_sums(self) -> None:
+        """Rebuild what the working nodes' sums lack, once those nodes have been the same for ``FAILURE_TIMEOUT_S``."""
         node_indices: list[int] = []
         changed_at = time.monotonic()
         while True:
-            await asyncio.sleep(RESTORE_INTERVAL_S)
+            active = self._follower.active
+            accepted_count = 0 if active is None else active.table.accepted_count
+            await asyncio.sleep(REPORT_LIFETIME_S)  # The heartbeats then include all of these deltas.
             if node_indices != (node_indices := self._peers.select_connected_nodes()):
                 changed_at = time.monotonic()
-            is_stable = time.monotonic() - max(changed_at, self._peers.peer_lost_at) >= RESTORE_DELAY_S
+            # A node that was only paused returns with its partial sum.
+            is_stable = time.monotonic() - changed_at >= FAILURE_TIMEOUT_S
+            heartbeats = [item for index, item in self._peers.get_available_nodes().items() if index in node_indices]
+            is_missing = sum(item.progress.contributor_count for item in heartbeats) < accepted_count
             is_idle_leader = self._peers.get_rank() == 0 and not self._peers.is_publishing
-            if is_stable and is_idle_leader and (active := self._follower.active) is not None:
+            if is_stable and is_missing and is_idle_leader and active is not None and active is self._follower.active:
                 try:
                     await self._publisher.restore_sums(active, node_indices)
                 except CoframeError as error:
                     logger.info("partial_sums_not_restored", round=active.record.round_number, error=str(error))
-
-    async def _record_faults(self) -> None:
-        while True:
-            started_at = time.monotonic()
-            await asyncio.sleep(TICK_S)
-            now = time.monotonic()
-            if (active := self._follower.active) is not None:
-                active.timer.record_fault(self._peers.peer_lost_at)
-                if self._view.is_stalled or self._peers.get_rank() is None or now - started_at > PAUSE_THRESHOLD_S:
-                    active.timer.record_outage(now - started_at, now)
-                else:
-                    active.timer.check_storage(self._peers.majority, now - started_at, now)
-                    if any(heartbeat.is_stalled for heartbeat in self._peers.get_available_nodes().values()):
-                        active.timer.record_peer_stall(now - started_at)

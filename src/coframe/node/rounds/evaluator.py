@@ -3,7 +3,10 @@
 import asyncio
 import math
 import time
+from collections import Counter
+from collections.abc import Callable
 from functools import partial
+from itertools import islice
 
 import structlog
 from msgspec.structs import replace
@@ -12,16 +15,18 @@ from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import Ledger, Slot
-from coframe.protocol.errors import CoframeError, UnavailableError
-from coframe.protocol.rounds import Verdict
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S
+from coframe.protocol.errors import CoframeError, Reason, UnavailableError
+from coframe.protocol.rounds import Refusal, Verdict
 from coframe.storage.blobs import BlobStore
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
-ADOPTION_DELAY_S = 15.0  # An idle node adopts a delta that an available node has left waiting for this long.
 MAX_THREADS_PER_DELTA = 8
-POLL_INTERVAL_S = 0.25
-RETRY_DELAY_S = 0.5
+ADOPTION_SCAN_LENGTH = 64  # An idle thread looks at this many deltas of each other node.
+HEDGING_FACTOR = 4  # A delta is evaluated again elsewhere after this many times the usual duration.
+MAX_FAILURE_COUNT = 3  # On one node, for one delta.
+RETRY_DELAY_S = 2 * HEARTBEAT_INTERVAL_S
 
 logger = structlog.get_logger()
 
@@ -54,6 +59,7 @@ class Evaluator:
         table: SlotTable,
         accumulator: Accumulator,
         core_count: int,
+        is_past_cutoff: Callable[[], bool],
     ) -> None:
         self._ledger = ledger
         self._blobs = blobs
@@ -61,55 +67,100 @@ class Evaluator:
         self._table = table
         self._accumulator = accumulator
         self._core_count = core_count
+        self._is_past_cutoff = is_past_cutoff
         self._claimed: set[str] = set()
+        self._duration_s = 0.0  # A moving average over this node's evaluations.
+        self._failure_counts: Counter[str] = Counter()
+        self._failures: dict[str, str] = {}  # The error type for each delta on which this node has given up.
 
     async def run(self, concurrency: int) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._refuse_failed_slots())
             for _ in range(concurrency):
                 tasks.create_task(self._evaluate_slots(tasks, concurrency))
 
-    def _select_slot(self) -> Slot | None:
-        """Return this node's oldest waiting slot or, failing that, the newest that it may adopt."""
-        available, node_index, adoptable = list(self._peers.get_available_nodes()), self._peers.node_index, None
-        if node_index not in available:
+    def list_failed_participants(self) -> tuple[str, ...]:
+        return tuple(participant for participant in self._failures if participant in self._table.pending)
+
+    def _select_participant(self, concurrency: int) -> str | None:
+        """Return this node's oldest waiting delta or, failing that, the newest that it may adopt."""
+        working, node_index = list(self._peers.get_working_nodes()), self._peers.node_index
+        if node_index not in working:
             return None
-        for participant, answered_at in self._table.answered_at.items():
-            if participant in self._claimed:
-                continue
-            slot = self._table.slots[participant]
-            draw = int(slot.commitment.signature[:8], 16)
-            owner = slot.node_index if slot.node_index in available else available[draw % len(available)]
-            if owner == node_index:
-                return slot
-            # The right to adopt passes through the other nodes, so no stuck node holds a delta for ever.
-            others = [index for index in available if index != owner]
-            turn = int((time.monotonic() - answered_at) / ADOPTION_DELAY_S)
-            if turn > 0 and others[(draw + turn) % len(others)] == node_index:
-                adoptable = slot
-        return adoptable
+        for participant in self._table.queues[node_index]:
+            if participant not in self._claimed:
+                return participant
+        now, turn_s = time.monotonic(), max(FAILURE_TIMEOUT_S, HEDGING_FACTOR * self._duration_s)
+        for owner, queue in self._table.queues.items():
+            others = [index for index in working if index != owner]
+            for depth, participant in enumerate(islice(reversed(queue), ADOPTION_SCAN_LENGTH)):
+                if owner == node_index or participant in self._claimed:
+                    continue
+                waited_s = now - queue[participant]
+                # While the queue stands still, the right to adopt passes on, so no stuck node holds a delta for ever.
+                turn = int(min(waited_s, now - self._table.advanced_at.get(owner, -math.inf)) / turn_s)
+                # The owner may be evaluating the first deltas, and a second evaluation costs a subtraction later.
+                is_queued = len(queue) - depth > 2 * concurrency and waited_s >= MIN_LAG_S
+                if owner in working and not is_queued and turn == 0:
+                    continue
+                draw = int(self._table.slots[participant].commitment.signature[:8], 16)
+                if others[(draw + turn) % len(others)] == node_index:
+                    return participant
+        return None
 
     def _choose_thread_count(self, concurrency: int) -> int:
         """Share the node's cores among its evaluations, of which there are fewer when few deltas remain."""
         undecided_count = len(self._table.slots) - self._table.decided_count
-        final_share = math.ceil(self._core_count * len(self._peers.get_available_nodes()) / max(1, undecided_count))
+        final_share = math.ceil(self._core_count * len(self._peers.get_working_nodes()) / max(1, undecided_count))
         return min(max(1, self._core_count // concurrency, final_share), self._core_count, MAX_THREADS_PER_DELTA)
 
     async def _evaluate_slots(self, tasks: asyncio.TaskGroup, concurrency: int) -> None:
         while True:
-            if (slot := self._select_slot()) is None:
-                await self._table.changes.wait_for_change(POLL_INTERVAL_S)
+            if (participant := self._select_participant(concurrency)) is None:
+                await self._table.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
                 continue
-            self._claimed.add(slot.participant)
+            self._claimed.add(participant)
+            slot, started_at = self._table.slots[participant], time.monotonic()
             try:
-                is_needed = partial(self._table.pending.__contains__, slot.participant)
+                is_needed = partial(self._table.pending.__contains__, participant)
                 verdict = await self._accumulator.evaluate_slot(slot, is_needed, self._choose_thread_count(concurrency))
-            except (CoframeError, OSError) as error:
-                # A blob that cannot be read is the coordinator's fault, and never a reason to refuse.
-                logger.warning("evaluation_postponed", participant=slot.participant, error=str(error))
-                asyncio.get_running_loop().call_later(RETRY_DELAY_S, self._claimed.discard, slot.participant)
+            except Exception as error:
+                self._record_failure(participant, error)
                 continue
             if verdict is not None:
+                duration_s = time.monotonic() - started_at
+                self._duration_s = (3 * self._duration_s + duration_s) / 4 if self._duration_s else duration_s
                 tasks.create_task(self._finish_slot(slot, verdict))
+
+    def _record_failure(self, participant: str, error: Exception) -> None:
+        # A blob that cannot be read, or a lack of memory, may pass. It counts only once the round has no time left.
+        if isinstance(error, CoframeError | OSError | MemoryError) and not self._is_past_cutoff():
+            logger.warning("evaluation_postponed", participant=participant, error=str(error))
+        else:
+            logger.error("evaluation_failed", participant=participant, exc_info=error)
+            self._failure_counts[participant] += 1
+        if self._failure_counts[participant] >= MAX_FAILURE_COUNT:
+            self._failures[participant] = type(error).__name__
+        else:
+            asyncio.get_running_loop().call_later(RETRY_DELAY_S, self._claimed.discard, participant)
+
+    async def _refuse_failed_slots(self) -> None:
+        """Refuse each delta on which a majority has given up. One faulty node must not cost a site its delta."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            for participant in self.list_failed_participants():
+                slot = self._table.slots[participant]
+                node_count = sum(
+                    heartbeat.progress.round_number == slot.commitment.message.round_number
+                    and participant in heartbeat.progress.failed_participants
+                    for heartbeat in self._peers.get_available_nodes().values()
+                )
+                if node_count >= self._peers.majority:
+                    message = (
+                        f"the evaluation raised {self._failures[participant]} {MAX_FAILURE_COUNT} times on a majority "
+                        "of the nodes; their logs have the cause under evaluation_failed"
+                    )
+                    await self._finish_slot(slot, Verdict(Refusal(Reason.EVALUATION_FAILED, message)))
 
     async def _finish_slot(self, slot: Slot, verdict: Verdict) -> None:
         while True:

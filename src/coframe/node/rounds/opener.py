@@ -1,55 +1,66 @@
 """Decides whether the next round can open, and builds its record."""
 
+import asyncio
+import logging
 import secrets
 import time
 from collections.abc import Callable
 
 import structlog
+from msgspec.structs import replace
 
 from coframe.aggregation.payload import get_payload_size
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.rounds.peers import Peers
+from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
+from coframe.node.state.round_view import RoundView
+from coframe.node.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.round_budget import compute_round_budget, describe_shortening
 from coframe.protocol.rounds import RoundRecord, hash_round_secret
 from coframe.protocol.standings import is_suspended
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
-CAPACITY_CHECK_INTERVAL_S = 1.0
+FULL_POOL_REMEDY = "Add disk space, or set storage.archive_url or storage.retention_round_count in each node.toml"
 
 logger = structlog.get_logger()
 
 
-def compute_opening_delay_ms(interval_ms: int, opened_at_ms: int, now_ms: int) -> int:
-    """Return the time until the next opening. A missed one is dropped, and a wrong clock costs at most one interval."""
-    return (opened_at_ms - now_ms) % interval_ms if interval_ms and opened_at_ms else 0
-
-
 class Opener:
     def __init__(
-        self, runtime: NodeRuntime, ledger: Ledger, records: Records, peers: Peers, notify: Callable[[], None]
+        self,
+        runtime: NodeRuntime,
+        ledger: Ledger,
+        view: RoundView,
+        records: Records,
+        peers: Peers,
+        notify: Callable[[], None],
     ) -> None:
         self._runtime = runtime
         self._ledger = ledger
+        self._view = view
         self._records = records
         self._peers = peers
         self._notify = notify
         self._settings: PoolSettings | None = None
         self._site_names: set[str] = set()
-        self._capacity_checked_at = 0.0
-        self._schedule: tuple[tuple[int, int], float] | None = None  # The round and interval, and the opening time.
+        self._started_at = time.monotonic()
         self._blocking_cause: str | None = None
 
     async def run(self) -> None:
-        await run_until_first(self._follow_settings(), self._follow_members())
+        await run_until_first(self._follow_settings(), self._follow_members(), self._follow_capacity())
 
     async def _follow_settings(self) -> None:
         async for _, values in self._ledger.watch_settings():
@@ -62,49 +73,61 @@ class Opener:
             self._site_names |= {member.name for member in members if _is_enrolled_site(member)}
             self._notify()
 
-    async def refresh_capacity(self) -> None:
-        """Update the heartbeat's ``has_capacity``."""
-        if self._settings is not None and time.monotonic() - self._capacity_checked_at >= CAPACITY_CHECK_INTERVAL_S:
-            config = await self._records.get_config(self._settings.config)
-            self._peers.has_capacity = await self._runtime.blobs.has_capacity(
-                len(self._site_names) * _get_site_bytes(config)
-            )
-            self._capacity_checked_at = time.monotonic()
+    async def _follow_capacity(self) -> None:
+        """Update the heartbeat's ``has_capacity``. No transition waits for this, since it asks every node's disk."""
+        while True:
+            try:
+                if self._settings is not None:
+                    byte_count = len(self._site_names) * _get_site_bytes(
+                        await self._records.get_config(self._settings.config)
+                    )
+                    self._peers.has_capacity = await self._runtime.blobs.has_capacity(byte_count)
+            except (CoframeError, OSError) as error:
+                logger.warning("capacity_check_failed", error=str(error))
+            await asyncio.sleep(REPORT_LIFETIME_S if self._peers.has_capacity else HEARTBEAT_INTERVAL_S)
 
-    async def is_due(self, state: RoundState) -> bool:
-        """Return whether this node's copies of the settings and members let the round after ``state`` open now."""
-        if self._settings is None:
+    async def get_opening_delay(self) -> float | None:
+        """Return the seconds until the next scheduled opening, or None if it has no time yet."""
+        settings, state = self._settings, self._view.state
+        if settings is None or (settings.last_round is not None and state.round_number >= settings.last_round):
+            return None
+        policy = (await self._records.get_config(settings.config)).rounds
+        if policy.interval_ms == 0 and state.phase != "ended":
+            return None
+        return compute_opening_delay_s(policy, self._view.round_age_s) if state.opened_at_ms else 0.0
+
+    async def is_due(self) -> bool:
+        """Return whether this node's copies of the settings and members let the next round open now."""
+        if (settings := self._settings) is None:
             return False
-        policy = (await self._records.get_config(self._settings.config)).rounds
-        sufficient_node_count = sum(heartbeat.has_capacity for heartbeat in self._peers.get_available_nodes().values())
-        if self._settings.last_round is not None and state.round_number >= self._settings.last_round:
-            return self._report_blocking_cause(f"the administrator allows no round after {self._settings.last_round}")
-        if len(self._site_names) < policy.quorum:
-            return self._report_blocking_cause(f"fewer sites than the quorum of {policy.quorum} are enrolled")
-        if sufficient_node_count < self._peers.majority:
-            return self._report_blocking_cause(
-                f"{sufficient_node_count} nodes have capacity for a round; {self._peers.majority} are needed"
-            )
-        schedule_key = state.round_number, policy.interval_ms
-        if self._schedule is None or self._schedule[0] != schedule_key:
-            delay_ms = compute_opening_delay_ms(policy.interval_ms, state.opened_at_ms, get_unix_time_ms())
-            self._schedule = schedule_key, time.monotonic() + delay_ms / 1000
-        return time.monotonic() >= self._schedule[1]
+        if (delay_s := await self.get_opening_delay()) is None:
+            return self._report_blocking_cause(f"the administrator allows no round after {settings.last_round}")
+        quorum = (await self._records.get_config(settings.config)).rounds.quorum
+        if len(self._site_names) < quorum:
+            return self._report_blocking_cause(f"fewer sites than the quorum of {quorum} are enrolled")
+        available = self._peers.get_available_nodes()
+        if (node_count := sum(heartbeat.has_capacity for heartbeat in available.values())) < self._peers.majority:
+            # Just after a start, the nodes have not yet asked each other's disks.
+            is_full = len(available) >= self._peers.majority and time.monotonic() - self._started_at > FAILOVER_S
+            cause = f"{node_count} nodes have capacity for a round; {self._peers.majority} are needed"
+            return self._report_blocking_cause(f"{cause}. {FULL_POOL_REMEDY}" if is_full else cause, is_full)
+        return delay_s == 0
 
-    def _report_blocking_cause(self, cause: str) -> bool:
+    def _report_blocking_cause(self, cause: str, is_error: bool = False) -> bool:
         if cause != self._blocking_cause:
-            logger.info("round_not_opened", cause=cause)
+            logger.log(logging.ERROR if is_error else logging.INFO, "round_not_opened", cause=cause)
         self._blocking_cause = cause
         return False
 
-    async def open_round(self, state: RoundState) -> None:
+    async def open_round(self, state: RoundState) -> RoundState | None:
+        """Return the new state, or None if this attempt did not open the round."""
         settings, round_number = self._settings, state.round_number + 1
         if settings is None:
-            return
+            return None
         if (reason := await self._ledger.get_read_only_reason()) is not None:
             self._report_blocking_cause(f"the pool is read-only: {reason}")
-            return
-        policy = (await self._records.get_config(settings.config)).rounds
+            return None
+        config = await self._records.get_config(settings.config)
         report = await self._records.get_latest_report(state)
         standings = report.standings if report else {}
         roster = Roster(
@@ -116,13 +139,17 @@ class Opener:
                 and not is_suspended(member, standings.get(member.name), round_number)
             }
         )
-        roster_blob = await self._records.store_message(roster)
+        roster_blob = describe_blob(BlobKind.RECORD, 0, encode_message(roster))
+        if report is None or report.record.roster != roster_blob:
+            await self._records.store_message(roster)
         reach_crash_point(CrashPoint.AFTER_ROSTER_STORED)
+        history = report.get_next_history() if report else GateHistory()
         if settings.revert_to is not None:
             base = best = await self._records.get_revision(state, settings.revert_to)
+            history = GateHistory(history.penalties)
         else:
-            base = state.head
             best = await self._records.get_revision(state, report.best_revision if report else 0)
+            base = best if history.reverts_to_best else state.head
         secret = secrets.token_hex(32)
         record = RoundRecord(
             pool=self._runtime.identity.public_key,
@@ -135,16 +162,23 @@ class Opener:
             best_weights=best.weights,
             config=settings.config,
             roster=roster_blob,
-            quorum=policy.quorum,
-            deadline_ms=policy.deadline_ms,
+            quorum=config.rounds.quorum,
+            deadline_ms=compute_round_budget(config.rounds).deadline_ms,
             secret_hash=hash_round_secret(secret),
+            version=config.version,
         )
+        if config.version >= 2:
+            record = replace(record, node_urls=self._runtime.identity.node_urls, history=history)
         is_revert = settings.revert_to is not None
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
-        if await self._ledger.open_round(state, opened, settings):
-            reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)
-            self._blocking_cause = None
-            logger.info("round_opened", round=round_number, roster_size=len(roster.public_keys))
+        if not await self._ledger.open_round(state, opened, settings):
+            return None
+        reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)
+        self._blocking_cause = None
+        logger.info("round_opened", round=round_number, roster_size=len(roster.public_keys))
+        if (notice := describe_shortening(config.rounds)) is not None:
+            logger.info("round_policy_shortened", round=round_number, notice=notice)
+        return opened
 
 
 def _is_enrolled_site(member: Member) -> bool:

@@ -3,20 +3,36 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
 from itertools import combinations, permutations
-from typing import NoReturn
+from typing import Any, NoReturn
+
+import structlog
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
-from coframe.protocol.encoding import Message
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, SLOW_NODE_EXPIRY_S
+from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import UnavailableError
 
 HEARTBEAT_PATH = "/heartbeat"
-HEARTBEAT_INTERVAL_S = 0.25
-HEARTBEAT_TIMEOUT_S = 2.0
+HEARTBEAT_TIMEOUT_S = FAILURE_TIMEOUT_S
+LAG_FACTOR = 2  # A node lags if it is behind a majority by this many times what that majority needed.
+
+logger = structlog.get_logger()
+
+
+class NodeProgress(Message, frozen=True):
+    """A node's part in the round that it works on."""
+
+    round_number: Count = 0
+    round_time_ms: Count = 0
+    contributor_count: Count = 0  # The deltas in its partial sum.
+    failed_participants: tuple[str, ...] = ()  # It cannot evaluate their deltas.
 
 
 class Heartbeat(Message, frozen=True):
@@ -25,60 +41,127 @@ class Heartbeat(Message, frozen=True):
     has_capacity: bool  # For a whole round.
     reachable_nodes: tuple[int, ...] = ()  # The other nodes that answer this one's heartbeats.
     is_stalled: bool = False  # Its etcd member is slow, and its sites wait for it.
+    lagging_nodes: tuple[int, ...] = ()  # Its votes for ``select_slow_nodes``.
+    progress: NodeProgress = NodeProgress()
 
 
-def _are_connected(node_indices: Sequence[int], available: dict[int, Heartbeat]) -> bool:
-    return set(node_indices) <= available.keys() and all(
-        second in available[first].reachable_nodes for first, second in permutations(node_indices, 2)
-    )
+def select_slow_nodes(available: Mapping[int, Heartbeat], majority: int) -> set[int]:
+    """Return the nodes that name themselves, or that a majority names, as lagging.
+
+    If the others are no majority, the whole pool is saturated or failing, and no node counts as slow.
+    """
+    votes = Counter(index for heartbeat in available.values() for index in heartbeat.lagging_nodes)
+    slow = {index for index, count in votes.items() if count >= majority}
+    slow |= {index for index, heartbeat in available.items() if index in heartbeat.lagging_nodes}
+    return slow if len(available.keys() - slow) >= majority else set()
+
+
+def _are_connected(node_indices: Sequence[int], available: Mapping[int, Heartbeat]) -> bool:
+    return all(second in available[first].reachable_nodes for first, second in permutations(node_indices, 2))
 
 
 class Peers:
     def __init__(
-        self, settings: NodeSettings, control: ControlClient, view: RoundView, notify: Callable[[], None]
+        self,
+        settings: NodeSettings,
+        control: ControlClient,
+        view: RoundView,
+        notify: Callable[[], None],
+        get_slow_storage_nodes: Callable[[], frozenset[int]],
     ) -> None:
         self.node_index = settings.node_index
         self.majority = settings.majority
         self.is_publishing = False
         self.has_capacity = False
-        self.peer_lost_at = -math.inf  # When another node last stopped being available.
+        self.progress = NodeProgress()
+        self.lost_at: dict[int, float] = {}  # When each other node last stopped being available.
         self.changes = Notifier()
         self._control = control
         self._view = view
         self._notify = notify
+        self._get_slow_storage_nodes = get_slow_storage_nodes
+        self._lagging_until: dict[int, float] = {}
+        self._replied_at: dict[int, float] = {}
         self._replies: dict[int, Heartbeat | None] = {
             index: None for index in range(settings.node_count) if index != settings.node_index
         }
 
     def build_heartbeat(self) -> Heartbeat:
         reachable = tuple(index for index, reply in self._replies.items() if reply is not None)
-        is_available = self._view.has_contact and 1 + len(reachable) >= self.majority
-        return Heartbeat(is_available, self.is_publishing, self.has_capacity, reachable, self._view.is_stalled)
+        lagging = {index for index, until in self._lagging_until.items() if time.monotonic() < until}
+        lagging |= self._get_slow_storage_nodes() | {index for index in self.lost_at if not self._is_available(index)}
+        return Heartbeat(
+            self._view.has_contact and 1 + len(reachable) >= self.majority,
+            self.is_publishing,
+            self.has_capacity,
+            reachable,
+            self._view.is_stalled,
+            tuple(sorted(lagging)),
+            self.progress,
+        )
 
     def get_available_nodes(self) -> dict[int, Heartbeat]:
-        """Return the available nodes in rank order. The first is the leader."""
         replies = self._replies | {self.node_index: self.build_heartbeat()}
         return {index: reply for index, reply in sorted(replies.items()) if reply is not None and reply.is_available}
 
+    def get_slow_nodes(self) -> set[int]:
+        """Return the nodes that should get no work. Those that have been lost are among them."""
+        return select_slow_nodes(self.get_available_nodes(), self.majority)
+
+    def get_working_nodes(self) -> dict[int, Heartbeat]:
+        """Return the nodes that are available and not slow, by index."""
+        available = self.get_available_nodes()
+        slow = select_slow_nodes(available, self.majority)
+        return {index: heartbeat for index, heartbeat in available.items() if index not in slow}
+
     def get_rank(self) -> int | None:
         """Return the number of available nodes that precede this one, or None if this one is not available."""
-        indices = list(self.get_available_nodes())
+        available, slow = self.get_available_nodes(), self.get_slow_nodes()
+        indices = sorted(available, key=lambda index: index in slow or available[index].is_stalled)
         return indices.index(self.node_index) if self.node_index in indices else None
 
-    def select_connected_nodes(self) -> list[int]:
-        """Return a largest set of available nodes that all reach each other, as a reduction needs."""
-        available = self.get_available_nodes()
-        subsets = (subset for size in range(len(available), -1, -1) for subset in combinations(available, size))
-        return list(next(subset for subset in subsets if _are_connected(subset, available)))
+    def has_overdue_heartbeat(self) -> bool:
+        """Return whether a node that sites still use may be about to be lost."""
+        overdue_before = time.monotonic() - 3 * HEARTBEAT_INTERVAL_S
+        return any(self._replied_at.get(index, math.inf) < overdue_before for index in self.get_working_nodes())
 
-    async def wait_for_loss(self, node_indices: list[int]) -> NoReturn:
-        """Raise ``UnavailableError`` as soon as one of ``node_indices`` is not available or cannot reach another."""
-        while _are_connected(node_indices, self.get_available_nodes()):
+    def select_connected_nodes(self) -> list[int]:
+        """Return a largest set of nodes that all reach each other. It has slow nodes only if a majority needs them."""
+        for nodes in (self.get_working_nodes(), self.get_available_nodes()):
+            subsets = (subset for size in range(len(nodes), -1, -1) for subset in combinations(nodes, size))
+            connected = list(next(subset for subset in subsets if _are_connected(subset, nodes)))
+            if len(connected) >= self.majority:
+                break
+        return connected
+
+    async def wait_for_loss(self, node_index: int) -> NoReturn:
+        """Raise ``UnavailableError`` as soon as the node is not available, or is slow and not needed."""
+        while node_index in self.get_working_nodes() or node_index in self.select_connected_nodes():
             await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
-        raise UnavailableError(f"nodes {node_indices} are no longer all available and connected")
+        raise UnavailableError(f"node {node_index} is unavailable or slow")
+
+    async def detect_lag(self, tasks: Mapping[int, asyncio.Task[Any]], tolerance_s: float) -> None:
+        """Wait for one task of each node. Return early, and vote against them, if only lagging nodes remain."""
+        started_at, pending, success_count = time.monotonic(), set(tasks.values()), 0
+        while pending and success_count < self.majority:
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            success_count += sum(not task.cancelled() and task.exception() is None for task in done)
+        if pending:
+            majority_s = time.monotonic() - started_at
+            await asyncio.wait(pending, timeout=max(MIN_LAG_S + tolerance_s, LAG_FACTOR * majority_s))
+        for node_index, task in tasks.items():
+            if not task.done():
+                logger.warning(
+                    "node_lagging", lagging_node=node_index, waited_s=round(time.monotonic() - started_at, 3)
+                )
+                self._lagging_until[node_index] = time.monotonic() + SLOW_NODE_EXPIRY_S
+                self.changes.notify()
 
     async def run(self) -> None:
         await asyncio.gather(asyncio.Event().wait(), *map(self._poll_peer, self._replies))
+
+    def _is_available(self, node_index: int) -> bool:
+        return (reply := self._replies[node_index]) is not None and reply.is_available
 
     async def _poll_peer(self, node_index: int) -> None:
         while True:
@@ -87,9 +170,14 @@ class Peers:
                     reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat)
             except (UnavailableError, TimeoutError):
                 reply = None
-            previous, self._replies[node_index] = self._replies[node_index], reply
-            if previous is not None and previous.is_available and not (reply is not None and reply.is_available):
-                self.peer_lost_at = time.monotonic()
+            previous, was_available, now = self._replies[node_index], self._is_available(node_index), time.monotonic()
+            self._replies[node_index], self._replied_at[node_index] = reply, now
+            if was_available and not self._is_available(node_index):
+                if now - self.lost_at.get(node_index, -math.inf) < SLOW_NODE_EXPIRY_S:  # The node is flapping.
+                    self._lagging_until[node_index] = now + SLOW_NODE_EXPIRY_S
+                self.lost_at[node_index] = now
+            if reply is not None and previous is not None:
+                previous = replace(previous, progress=reply.progress)  # It changes all the time, and wakes nobody.
             if reply != previous:
                 self.changes.notify()
                 self._notify()

@@ -1,4 +1,4 @@
-"""Ends a sealed round: directs the reduction, stores the report and commits the result."""
+"""Ends a sealed round: directs the reduction, and commits its result."""
 
 import asyncio
 import secrets
@@ -9,24 +9,17 @@ from typing import TypeVar
 
 import structlog
 
+from coframe.aggregation.review import review_round
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.control import ControlClient
 from coframe.node.rounds.active_round import ActiveRound
+from coframe.node.rounds.ending import Combination, commit_report
 from coframe.node.rounds.peers import Peers
-from coframe.node.rounds.reducer import (
-    ADJUST_PATH,
-    CONTRIBUTORS_PATH,
-    REVISION_PATH,
-    Combination,
-    Plan,
-    select_accepted,
-)
+from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH, Plan, estimate_rebuild_time
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
-from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import IntegrityError, Reason, UnavailableError
-from coframe.protocol.rounds import Refusal, RoundReport, RoundResult
-from coframe.protocol.standings import update_standings
+from coframe.protocol.rounds import Refusal, select_accepted
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 T = TypeVar("T")
@@ -52,87 +45,90 @@ class Publisher:
         self._control = control
         self._peers = peers
 
-    async def end_round(self, state: RoundState, active: ActiveRound) -> None:
-        """Publish or skip the closed round. Every node that attempts this computes the same result."""
+    async def end_round(self, state: RoundState, active: ActiveRound) -> RoundState | None:
+        """Publish or skip the closed round, as ``commit_report`` does. Every attempt computes the same result."""
         started_at, record = time.monotonic(), active.record
+        attempts = start_task(self._ledger.list_attempts(record.round_number))
         submissions = await active.table.read_sealed_submissions()
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
-        accepted = [submission.commitment.message.participant for submission in select_accepted(submissions)]
+        accepted = [submission.participant for submission in select_accepted(submissions)]
         if len(accepted) < record.quorum:
             message = f"{len(accepted)} deltas were accepted, but the quorum is {record.quorum}"
-            combination = Combination(None, Refusal(Reason.BELOW_QUORUM, message), None, False)
+            combination = Combination(None, Refusal(Reason.BELOW_QUORUM, message))
         else:
-            combination = await self._combine_deltas(record.round_number, accepted)
-        revision = combination.revision
-        report = RoundReport(
-            record,
-            active.secret,
-            submissions,
-            revision,
-            combination.skip,
-            combination.metrics,
-            revision.number if revision is not None and combination.is_new_best else record.best_revision,
-            update_standings(await self._records.get_standings(state), record.round_number, submissions),
+            combination = await self._combine_deltas(active, accepted)
+        verdicts = {submission.participant: submission.verdict for submission in submissions}
+        review = await asyncio.to_thread(review_round, active.config.gates, record, verdicts, combination.metrics)
+        ended = await commit_report(
+            self._ledger, self._records, state, submissions, await attempts, combination, review
         )
-        # The revision's blobs and the report are durable before the transaction that names them.
-        report_blob = await self._records.store_message(report, record.round_number)
-        reach_crash_point(CrashPoint.AFTER_REPORT_STORED)
-        head = revision or state.head
-        result = RoundResult(record.round_number, report_blob, head.number, hash_message(head), combination.skip)
-        if await self._ledger.end_round(state, result, revision):
-            reach_crash_point(CrashPoint.AFTER_ROUND_ENDED)
+        if ended is not None:
             logger.info(
                 "round_ended",
                 round=record.round_number,
-                head_revision=head.number,
+                head_revision=ended.head.number,
                 accepted_count=len(accepted),
                 skip=combination.skip and combination.skip.message,
                 duration_s=round(time.monotonic() - started_at, 3),
             )
+        return ended
 
     async def restore_sums(self, active: ActiveRound, node_indices: list[int]) -> None:
-        """Add the deltas of a lost partial sum again while the round is open, so that publishing need not."""
-        if accepted := [participant for participant, slot in active.table.slots.items() if slot.is_accepted]:
-            plan = await self._create_plan(active.record.round_number, node_indices, accepted)
-            # A node that has missed one reply probably still has its sum, and moving that would cost the most.
-            if plan.node_indices == node_indices:
-                await self._call_nodes(node_indices, ADJUST_PATH, bool, plan)
+        """Add the deltas of a lost or slow node's sum again while the round is open, so that publishing need not."""
+        accepted = [participant for participant, slot in active.table.slots.items() if slot.is_accepted]
+        plan, needs_adjustment = await self._create_plan(active, node_indices, accepted)
+        # A node that has missed one reply probably still has its sum, and moving that would cost the most.
+        if needs_adjustment and plan.node_indices == node_indices:
+            await self._call_nodes(active, node_indices, ADJUST_PATH, bool, plan)
 
-    async def _combine_deltas(self, round_number: int, accepted: Sequence[str]) -> Combination:
+    async def _combine_deltas(self, active: ActiveRound, accepted: Sequence[str]) -> Combination:
         node_indices = self._peers.select_connected_nodes()
         while True:
-            plan = await self._create_plan(round_number, node_indices, accepted)
-            node_indices = sorted(await self._call_nodes(plan.node_indices, ADJUST_PATH, bool, plan))
-            if node_indices == plan.node_indices:
-                return await run_until_first(self._collect_majority(plan), self._peers.wait_for_loss(node_indices))
+            plan, needs_adjustment = await self._create_plan(active, node_indices, accepted)
+            if needs_adjustment:
+                node_indices = sorted(await self._call_nodes(active, plan.node_indices, ADJUST_PATH, bool, plan))
+            if not needs_adjustment or node_indices == plan.node_indices:
+                return await self._collect_majority(plan)
 
-    async def _create_plan(self, round_number: int, node_indices: list[int], accepted: Sequence[str]) -> Plan:
-        """Assign ``accepted`` to those of ``node_indices`` that say what their partial sums hold."""
-        contributors = await self._call_nodes(
-            node_indices, CONTRIBUTORS_PATH, list[str], Plan("", round_number, [], [])
+    async def _create_plan(
+        self, active: ActiveRound, node_indices: list[int], accepted: Sequence[str]
+    ) -> tuple[Plan, bool]:
+        """Assign ``accepted`` to the nodes that say what their sums hold. Also return whether a sum must change."""
+        round_number = active.record.round_number
+        query = Plan("", round_number, [], [])
+        contributors = await self._call_nodes(active, node_indices, CONTRIBUTORS_PATH, list[str], query)
+        plan = Plan(
+            secrets.token_hex(8), round_number, sorted(contributors), assign_participants(accepted, contributors)
         )
-        shares = assign_participants(accepted, contributors)
-        return Plan(secrets.token_hex(8), round_number, sorted(contributors), shares)
+        return plan, Counter(name for held in contributors.values() for name in held) != Counter(accepted)
 
-    async def _call_nodes(self, node_indices: list[int], path: str, reply_type: type[T], plan: Plan) -> dict[int, T]:
-        """Return the replies of the nodes that succeed, which must be a majority."""
+    async def _call_node(self, node_index: int, path: str, reply_type: type[T], plan: Plan) -> T:
+        call: Awaitable[T] = self._control.call(node_index, path, reply_type, plan)
+        return await run_until_first(call, self._peers.wait_for_loss(node_index))
+
+    async def _call_nodes(
+        self, active: ActiveRound, node_indices: list[int], path: str, reply_type: type[T], plan: Plan
+    ) -> dict[int, T]:
+        """Return the replies of the nodes that succeed without lagging, which must be a majority."""
+        tasks = {index: start_task(self._call_node(index, path, reply_type, plan)) for index in node_indices}
         replies: dict[int, T] = {}
-
-        async def call_node(index: int) -> None:
-            try:
-                call: Awaitable[T] = self._control.call(index, path, reply_type, plan)
-                replies[index] = await run_until_first(call, self._peers.wait_for_loss([index]))
-            except (UnavailableError, IntegrityError) as error:
-                logger.warning("node_left_out_of_reduction", node=index, error=str(error))
-
-        await asyncio.gather(*map(call_node, node_indices))
+        try:
+            await self._peers.detect_lag(tasks, estimate_rebuild_time(active, plan))
+            for index, task in tasks.items():
+                if task.done() and task.exception() is None:
+                    replies[index] = task.result()
+                elif task.done():
+                    logger.warning("node_left_out_of_reduction", failed_node=index, error=str(task.exception()))
+        finally:
+            for task in tasks.values():
+                task.cancel()
         if len(replies) < self._peers.majority:
             raise UnavailableError(f"{len(replies)} nodes answered {path}, but {self._peers.majority} are needed")
         return replies
 
     async def _collect_majority(self, plan: Plan) -> Combination:
         """Return once a majority of the configured nodes has computed and stored the same revision."""
-        tasks = [start_task(self._control.call(index, REVISION_PATH, Combination, plan)) for index in plan.node_indices]
+        tasks = [start_task(self._call_node(index, REVISION_PATH, Combination, plan)) for index in plan.node_indices]
         combinations: list[Combination] = []
         errors: list[str] = []
         try:

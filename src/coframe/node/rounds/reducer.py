@@ -6,8 +6,9 @@ then collects the whole update, applies it and stores the revision. No node move
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from typing import TypeVar
 
 import numpy as np
 import structlog
@@ -15,15 +16,16 @@ from aiohttp import web
 from numpy.typing import NDArray
 
 from coframe.aggregation.partial_sum import Stripe
-from coframe.concurrency.tasks import TaskCache
+from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
 from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import build_reply, receive_buffer, send_buffer
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
+from coframe.node.rounds.ending import Combination
+from coframe.node.rounds.peers import Peers
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import IntegrityError
-from coframe.protocol.gate_config import RoundMetrics
-from coframe.protocol.rounds import Refusal, Revision, Submission
+from coframe.protocol.rounds import Submission, build_revision
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -34,7 +36,9 @@ SUM_STRIPE_PATH = "/sum-stripe"
 UPDATE_STRIPE_PATH = "/update-stripe"
 REVISION_PATH = "/revision"
 CHECKSUM_HEADER = "Coframe-Checksum"
+REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them to its sum.
 
+T = TypeVar("T")
 logger = structlog.get_logger()
 
 
@@ -51,25 +55,20 @@ class Plan(Message, frozen=True):
         return {participant for share in self.participants for participant in share}
 
 
-class Combination(Message, frozen=True):
-    """What the revision function returned. A node sends it only after it has stored the revision durably."""
-
-    revision: Revision | None
-    skip: Refusal | None
-    metrics: RoundMetrics | None
-    is_new_best: bool
-
-
-def select_accepted(submissions: Sequence[Submission]) -> list[Submission]:
-    return [submission for submission in submissions if submission.verdict.refusal is None]
+def estimate_rebuild_time(active: ActiveRound, plan: Plan) -> float:
+    """Return the seconds that leaving out one node would cost. Waiting that long first at most doubles the loss."""
+    delta_count = max(map(len, plan.participants), default=0) / max(1, len(plan.node_indices) - 1)
+    return delta_count * active.accumulator.partial_sum.parameter_count / REBUILT_WEIGHTS_PER_S
 
 
 class Reducer:
-    def __init__(self, node_index: int, blobs: BlobStore, control: ControlClient, follower: RoundFollower) -> None:
-        self._node_index = node_index
+    def __init__(self, peers: Peers, blobs: BlobStore, control: ControlClient, follower: RoundFollower) -> None:
+        self._peers = peers
+        self._node_index = peers.node_index
         self._blobs = blobs
         self._control = control
         self._follower = follower
+        self._accepted: TaskCache[str, Sequence[Submission]] = TaskCache(1)
         # These outlive the round, so that a slower node can finish after the revision is published.
         self._update_stripes: TaskCache[str, tuple[Bytes, int]] = TaskCache(1)
         self._combinations: TaskCache[str, Combination] = TaskCache(1)
@@ -105,17 +104,39 @@ class Reducer:
         plan = await _read_plan(request)
         return build_reply(await self._combinations.get_result(plan.attempt_id, partial(self._combine_round, plan)))
 
-    async def _get_sealed_round(self, plan: Plan) -> tuple[ActiveRound, list[Submission]]:
+    async def _get_sealed_round(self, plan: Plan) -> tuple[ActiveRound, Sequence[Submission]]:
+        """The publisher has read the sealed round, so its plan names exactly the accepted deltas."""
         active = await self._follower.wait_for_round(plan.round_number)
-        return active, select_accepted(await active.table.read_sealed_submissions())
+        accepted = await self._accepted.get_result(
+            plan.attempt_id, lambda: active.table.read_submissions(sorted(plan.scope))
+        )
+        return active, accepted
+
+    async def _collect_stripes(
+        self, active: ActiveRound, plan: Plan, get_stripe: Callable[[Plan, int], Awaitable[T]]
+    ) -> list[T]:
+        """Return a stripe from each node of ``plan``. Raises once one is lost, or a majority finds that it lags."""
+
+        async def collect_stripe(index: int) -> T:
+            return await run_until_first(get_stripe(plan, index), self._peers.wait_for_loss(index))
+
+        # Each node starts with a different source, and its own stripe is last, so all links are busy at once.
+        sources = sorted(plan.node_indices, key=lambda index: (index <= self._node_index, index))
+        tasks = {index: start_task(collect_stripe(index)) for index in sources}
+        detector = start_task(self._peers.detect_lag(tasks, estimate_rebuild_time(active, plan)))
+        try:
+            return await asyncio.gather(*(tasks[index] for index in plan.node_indices))
+        finally:
+            for task in (detector, *tasks.values()):
+                task.cancel()
 
     async def _read_share(self, active: ActiveRound, plan: Plan) -> Sequence[Submission]:
         return await active.table.read_submissions(plan.participants[plan.node_indices.index(self._node_index)])
 
     async def _export_sum_stripe(self, plan: Plan, destination_index: int) -> Bytes:
-        active, _ = await self._get_sealed_round(plan)
+        active = await self._follower.wait_for_round(plan.round_number)
         share = await self._read_share(active, plan)
-        return await active.accumulator.export_stripe(share, plan.scope, _get_stripe(active, plan, destination_index))
+        return await active.accumulator.export_stripe(share, _get_stripe(active, plan, destination_index))
 
     async def _get_sum_stripe(self, plan: Plan, source_index: int) -> Bytes:
         if source_index == self._node_index:
@@ -131,9 +152,7 @@ class Reducer:
 
     async def _combine_stripe(self, plan: Plan) -> tuple[Bytes, int]:
         active, accepted = await self._get_sealed_round(plan)
-        # Each node starts with a different source, and its own export is last, so all links are busy at once.
-        sources = sorted(plan.node_indices, key=lambda index: (index <= self._node_index, index))
-        exports = await asyncio.gather(*(self._get_sum_stripe(plan, index) for index in sources))
+        exports = await self._collect_stripes(active, plan, self._get_sum_stripe)
         stripe = _get_stripe(active, plan, self._node_index)
         result = await asyncio.to_thread(active.accumulator.context.combine_stripe, stripe, exports, accepted)
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
@@ -142,7 +161,7 @@ class Reducer:
     async def _combine_round(self, plan: Plan) -> Combination:
         active, accepted = await self._get_sealed_round(plan)
         context, started_at = active.accumulator.context, time.monotonic()
-        stripes = await asyncio.gather(*(self._get_update_stripe(plan, index) for index in plan.node_indices))
+        stripes = await self._collect_stripes(active, plan, self._get_update_stripe)
         update, checksums = b"".join(data for data, _ in stripes), [checksum for _, checksum in stripes]
         exchanged_at = time.monotonic()
         output = np.frombuffer(allocate_buffer(context.base_weights.nbytes), np.int32)
@@ -168,7 +187,7 @@ class Reducer:
             exchange_s=round(exchanged_at - started_at, 3),
             duration_s=round(time.monotonic() - started_at, 3),
         )
-        revision = None if skip else context.build_revision(accepted, *blobs)
+        revision = None if skip else build_revision(active.record, accepted, *blobs)
         return Combination(revision, skip, metrics, is_new_best)
 
     async def _store_revision(self, plan: Plan, update: Bytes, weights: NDArray[np.int32]) -> Sequence[BlobRef]:

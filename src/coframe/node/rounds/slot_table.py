@@ -1,10 +1,10 @@
 """One node's copy of the slots of one round."""
 
 import time
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
 from coframe.concurrency.tasks import Notifier
-from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger, Slot, list_submissions
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import UnavailableError
@@ -12,18 +12,34 @@ from coframe.protocol.rounds import Submission
 
 
 class SlotTable:
-    def __init__(self, ledger: Ledger, round_number: int, timer: RoundTimer, notify_idle: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        ledger: Ledger,
+        round_number: int,
+        roster_size: int,
+        on_advance: Callable[[Slot], None],
+        notify_idle: Callable[[], None],
+    ) -> None:
         """``notify_idle`` is called whenever a change leaves no saved delta without a verdict."""
         self._ledger = ledger
         self._round_number = round_number
-        self._timer = timer
+        self._roster_size = roster_size
+        self._on_advance = on_advance
         self._notify_idle = notify_idle
         self._sealed: tuple[Submission, ...] | None = None
         self.slots: dict[str, Slot] = {}
         self.pending: set[str] = set()  # Saved, with no verdict.
-        self.answered_at: dict[str, float] = {}  # Fully answered, with no verdict; the oldest is first.
+        # By the node that received the payload: when each delta with no verdict was fully answered, oldest first.
+        self.queues: defaultdict[int, OrderedDict[str, float]] = defaultdict(OrderedDict)
+        self.advanced_at: dict[int, float] = {}  # When a delta of each queue last got its verdict.
         self.decided_count = 0
+        self.accepted_count = 0
         self.changes = Notifier()
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether every site on the roster has a verdict, so that no slot can change."""
+        return 0 < self._roster_size == self.decided_count
 
     async def run(self) -> None:
         async for _, slots in self._ledger.watch_slots(self._round_number):
@@ -36,15 +52,19 @@ class SlotTable:
             if participant in self.slots and self.slots[participant].progress >= slot.progress:
                 continue
             self.slots[participant] = slot
-            self._timer.record_progress(participant, now)
+            self._on_advance(slot)
+            if slot.node_index is None:
+                continue
             if slot.verdict is not None:
                 self.decided_count += 1
+                self.accepted_count += slot.is_accepted
                 self.pending.discard(participant)
-                self.answered_at.pop(participant, None)
-            elif slot.is_saved:
+                self.queues[slot.node_index].pop(participant, None)
+                self.advanced_at[slot.node_index] = now
+            else:
                 self.pending.add(participant)
                 if len(slot.answers) == EXCHANGE_COUNT:
-                    self.answered_at[participant] = now
+                    self.queues[slot.node_index][participant] = now
                     self.changes.notify()
         if not self.pending:
             self._notify_idle()
@@ -60,6 +80,8 @@ class SlotTable:
 
     async def read_sealed_submissions(self) -> tuple[Submission, ...]:
         """Return the round's final submissions. The caller must know that the round has closed."""
+        if self._sealed is None and self.is_complete:
+            self._sealed = list_submissions(self.slots.values())
         if self._sealed is None:
             slots = await self._ledger.list_slots(self._round_number)
             # Read the state second: the slots are complete only if the round had not ended.

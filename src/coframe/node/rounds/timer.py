@@ -1,105 +1,152 @@
-"""When a round may close and when a challenge has timed out. The caller supplies monotonic times.
+"""The time policy of a round: when it closes, when an audit times out and when the next round opens.
 
-The rule behind both: a site gets back the time that the coordinator cost it.
+It reads no clock and does no I/O. Times are seconds of round time, which starts at the opening and stops while no
+majority of the nodes works. ``docs/timing.md`` states the rules.
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from coframe.node.state.ledger import Slot
+from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.round_budget import compute_round_budget
+from coframe.protocol.rounds import Refusal
 
-FAILOVER_GRACE_S = 5.0  # After a coordinator fault, sites need this long to notice it and to reconnect.
-TRANSFER_REPORT_LIFETIME_S = 1.0
-STORAGE_FAILURE_LIFETIME_S = 8.0  # Long enough for one site that backs off to try a majority of the nodes.
-MAX_STORAGE_OUTAGE_S = 900.0  # Disks that stay full must not keep the round open: only its end can free space.
-MAX_PEER_STALL_S = 120.0  # One node whose disk stays slow must not keep the round open.
+
+def compute_opening_delay_s(policy: RoundPolicy, previous_age_s: float) -> float:
+    """Return the time until the next opening. After a late round it is 0, and the schedule restarts from there."""
+    return max(0.0, policy.interval_ms / 1000 - previous_age_s)
+
+
+@dataclass
+class _Transfer:
+    """What one node has reported of one step."""
+
+    started_at: float
+    reported_at: float
+    delay_s: float = 0.0  # The time that the node cost the site.
+
+
+@dataclass
+class _Step:
+    """A site's upload, or its answer to one challenge."""
+
+    slot: Slot
+    started_at: float
+    initial_disturbed_s: float
+    earlier_site_time_s: float  # What the site itself took for its earlier answers.
+    transfers: dict[int, _Transfer] = field(default_factory=dict)  # By node index.
+
+    def is_in_transfer(self, now: float) -> bool:
+        return any(now - transfer.reported_at <= REPORT_LIFETIME_S for transfer in self.transfers.values())
 
 
 class RoundTimer:
-    """One node's timers for one round. They start when the node sees an event, so a restart only makes them longer."""
+    """The decisions depend only on the policy, the ``record_`` calls and ``now``."""
 
-    def __init__(self, policy: RoundPolicy, opened_at: float) -> None:
+    def __init__(self, policy: RoundPolicy) -> None:
+        self.budget = compute_round_budget(policy)
         self._policy = policy
-        self._deadline = opened_at + policy.deadline_ms / 1000
-        self._fault_at = -math.inf
-        self._storage_failed_at: dict[int, float] = {}
-        self._storage_outage_s = 0.0
-        self._peer_stall_s = 0.0
-        self._step_started_at: dict[str, float] = {}
-        self._transfers: dict[str, tuple[float, float]] = {}  # The time of the report, and the reported delay.
+        self._accepted_count = 0
+        self._stall_s = 0.0
+        self._disturbed_until = -math.inf
+        self._disturbed_s = 0.0  # The total length of the disturbances, up to ``_disturbed_until``.
+        self._uploads: dict[str, _Step] = {}
+        self._challenges: dict[str, _Step] = {}  # The oldest is first.
 
-    def record_progress(self, participant: str, now: float) -> None:
-        self._step_started_at[participant] = now
+    def record_slot(self, slot: Slot, now: float) -> None:
+        """``slot`` has advanced. Call this once for each write that is seen."""
+        self._uploads.pop(slot.participant, None)
+        answered = self._challenges.pop(slot.participant, None)
+        self._accepted_count += slot.is_accepted
+        if slot.verdict is None and len(slot.answers) < EXCHANGE_COUNT:
+            site_time_s = answered.earlier_site_time_s + self._get_site_time(answered, now) if answered else 0.0
+            steps = self._challenges if slot.is_saved else self._uploads
+            steps[slot.participant] = _Step(slot, now, self._get_disturbed_time(now), site_time_s)
 
-    def record_transfers(self, delays_ms: Mapping[str, int], now: float) -> None:
-        self._transfers.update({participant: (now, delay_ms / 1000) for participant, delay_ms in delays_ms.items()})
+    def record_transfers(self, node_index: int, delays_ms: Mapping[str, int], now: float) -> None:
+        """The sites in ``delays_ms`` are sending to ``node_index``, and have waited for it for that long."""
+        for participant, delay_ms in delays_ms.items():
+            if step := self._uploads.get(participant) or self._challenges.get(participant):
+                transfer = step.transfers.setdefault(node_index, _Transfer(now, now))
+                transfer.reported_at = now
+                # A delayed report may describe the site's previous step.
+                transfer.delay_s = max(transfer.delay_s, min(delay_ms / 1000, now - step.started_at))
 
-    def record_fault(self, fault_at: float) -> None:
-        self._fault_at = max(self._fault_at, fault_at)
+    def record_disturbance(self, now: float) -> None:
+        """Some node is failing now, so any site may need ``FAILOVER_S`` to reach another."""
+        self._disturbed_s += min(FAILOVER_S, now + FAILOVER_S - self._disturbed_until)
+        self._disturbed_until = now + FAILOVER_S
 
-    def record_outage(self, duration_s: float, now: float) -> None:
-        """The pool may have been unable to take submissions for ``duration_s``."""
-        self._deadline += duration_s
-        self.record_fault(now)
+    def record_gap(self, duration_s: float, now: float) -> None:
+        """This node missed the ``duration_s`` before ``now``, so it counts none of that time against a site."""
+        already_counted_s = min(duration_s, max(0.0, self._disturbed_until - (now - duration_s)))
+        self._disturbed_s += duration_s - already_counted_s
 
-    def record_peer_stall(self, duration_s: float) -> None:
-        """Another node stayed ready but could record nothing for ``duration_s``, so its sites waited for it."""
-        if self._peer_stall_s < MAX_PEER_STALL_S:
-            self._peer_stall_s += duration_s
-            self._deadline += duration_s
+    def record_node_loss(self, node_index: int, now: float) -> None:
+        """The sites that were sending to ``node_index`` must start again on another node."""
+        self.record_disturbance(now)
+        for step in (*self._uploads.values(), *self._challenges.values()):
+            transfer = step.transfers.get(node_index)
+            if transfer is not None and now - transfer.reported_at <= FAILURE_TIMEOUT_S + REPORT_LIFETIME_S:
+                transfer.delay_s = max(transfer.delay_s, transfer.reported_at - transfer.started_at)
 
-    def record_storage_failure(self, node_index: int, now: float) -> None:
-        self._storage_failed_at[node_index] = now
+    def record_stall(self, duration_s: float, now: float) -> None:
+        """A node stayed ready but could record nothing for ``duration_s``, so sites with no slot may have waited."""
+        self._stall_s += duration_s
+        self.record_disturbance(now)
 
-    def check_storage(self, majority: int, duration_s: float, now: float) -> None:
-        """Count the last ``duration_s`` as an outage if a majority has just failed to store what sites sent.
+    def get_closing_time(self, now: float) -> float:
+        """Return when the round closes if some site still has no verdict then, and nothing else happens."""
+        budget = self.budget
+        extension_ms = budget.extension_ms if self._accepted_count < self._policy.quorum else 0
+        deadline = (budget.deadline_ms + extension_ms) / 1000
+        closing_time = max(deadline + self._stall_s, self._disturbed_until)
+        if now >= closing_time:
+            credits_s = (self._get_credit(step, now) for step in self._uploads.values() if step.is_in_transfer(now))
+            # An upload may have waited since its last report.
+            closing_time = max(closing_time, deadline + max(credits_s, default=-math.inf) + REPORT_LIFETIME_S)
+        return min(closing_time, budget.latest_close_ms / 1000)
 
-        One failing node is not enough: sites have the others, and one site could use it to hold the round open.
-        """
-        failing_count = sum(
-            now - failed_at < STORAGE_FAILURE_LIFETIME_S for failed_at in self._storage_failed_at.values()
-        )
-        if failing_count >= majority and self._storage_outage_s < MAX_STORAGE_OUTAGE_S:
-            self._storage_outage_s += duration_s
-            self.record_outage(duration_s, now)
-
-    def is_overdue(self, slots: Mapping[str, Slot], now: float) -> bool:
-        """Return whether the round should close although some sites have no verdict."""
-        deadline = self._deadline
-        if sum(slot.is_accepted for slot in slots.values()) < self._policy.quorum:
-            deadline += self._policy.extension_ms / 1000
-        if now < max(deadline, self._fault_at + FAILOVER_GRACE_S):
-            return False
-        return not any(
-            self._is_upload_within_extension(slot, deadline, now) for slot in slots.values() if not slot.is_saved
-        )
-
-    def list_timed_out(self, slots: Iterable[Slot], now: float) -> list[Slot]:
-        timed_out = []
-        for slot in slots:
-            if slot.is_pending and len(slot.answers) < EXCHANGE_COUNT:
-                released_at = max(self._step_started_at[slot.participant], self._fault_at)
-                timeout_s, delay_s = self._policy.challenge_timeout_ms / 1000, self._get_transfer_delay(slot, now)
-                # An answer that is arriving may be a second attempt, after a fault that only the site could see.
-                if now >= released_at + (timeout_s if delay_s is None else 2 * timeout_s + delay_s):
-                    timed_out.append(slot)
+    def list_timed_out(self, now: float) -> list[tuple[Slot, Refusal]]:
+        """Return the slots whose audits end now without an answer, each with its refusal."""
+        is_cut_off, timed_out = now >= self.budget.audit_cutoff_ms / 1000, []
+        for step in self._challenges.values():
+            if not is_cut_off and now - step.started_at < self._policy.challenge_timeout_ms / 1000:
+                break
+            if (refusal := self._check_challenge(step, now, is_cut_off)) is not None:
+                timed_out.append((step.slot, refusal))
         return timed_out
 
-    def _is_upload_within_extension(self, slot: Slot, deadline: float, now: float) -> bool:
-        delay_s = self._get_transfer_delay(slot, now)
-        if delay_s is None:
-            return False
-        # An upload that a fault interrupted starts again on another node.
-        pinned_at = self._step_started_at[slot.participant]
-        restart_s = self._fault_at - pinned_at + FAILOVER_GRACE_S if self._fault_at > pinned_at else 0
-        return now < deadline + delay_s + restart_s
-
-    def _get_transfer_delay(self, slot: Slot, now: float) -> float | None:
-        """Return how long the slot's transfer has waited for the coordinator, or None if none is in progress."""
-        reported_at, delay_s = self._transfers.get(slot.participant, (-math.inf, 0.0))
-        if now - reported_at > TRANSFER_REPORT_LIFETIME_S:
+    def _check_challenge(self, step: _Step, now: float, is_cut_off: bool) -> Refusal | None:
+        timeout_ms = (self.budget if is_cut_off else self._policy).challenge_timeout_ms
+        site_time_s, timeout_s = self._get_site_time(step, now), timeout_ms / 1000
+        subject = f"challenge {len(step.slot.answers) + 1} of {EXCHANGE_COUNT} was not answered"
+        # An answer that is arriving may be a second attempt, after a fault that only the site could see.
+        if site_time_s >= timeout_s * (2 if step.is_in_transfer(now) else 1):
+            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms")
+        if not is_cut_off:
             return None
-        # The true delay is at most the reported one plus the report's age.
-        return delay_s + now - reported_at
+        # Otherwise a forger could run into the cutoff on purpose, and abandon its last challenge at no cost.
+        if step.earlier_site_time_s + site_time_s >= EXCHANGE_COUNT * timeout_s:
+            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {EXCHANGE_COUNT * timeout_ms} ms of the receipt")
+        return Refusal(
+            Reason.ROUND_TIMEOUT,
+            f"{subject} when the round's audits ended, {self.budget.audit_cutoff_ms} ms after its opening; "
+            "the coordinator had cost the site more time than the round could give back",
+        )
+
+    def _get_disturbed_time(self, now: float) -> float:
+        return self._disturbed_s - max(0.0, self._disturbed_until - now)
+
+    def _get_credit(self, step: _Step, now: float) -> float:
+        """Return how much of the step's duration the coordinator may have caused."""
+        disturbed_s = self._get_disturbed_time(now) - step.initial_disturbed_s
+        return min(now - step.started_at, disturbed_s + sum(transfer.delay_s for transfer in step.transfers.values()))
+
+    def _get_site_time(self, step: _Step, now: float) -> float:
+        return now - step.started_at - self._get_credit(step, now)

@@ -1,12 +1,14 @@
 """The pool's small replicated records, and every transaction on them.
 
 Each write is conditional, and False means that the caller must read again: either another writer won, or an earlier
-attempt of the same write committed after it timed out.
+attempt of the same write committed after it timed out. No compared value ever recurs, so a late copy of a write fails:
+rounds and slots only advance, and settings and members have a generation.
 """
 
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Literal, TypeVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.protocol.api import Phase, PoolSettings
@@ -14,19 +16,22 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
-from coframe.protocol.rounds import Commitment, Revision, RoundRecord, RoundResult, Submission, Verdict
+from coframe.protocol.rounds import Commitment, RefusedAttempt, Revision, RoundRecord, RoundResult, Submission, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.storage.metadata import MetadataStore
 
-STATE_KEY = "round"
+STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
 SETTINGS_KEY = "settings"
 READ_ONLY_KEY = "read_only"  # While it exists no round opens. Its value is the reason, in UTF-8.
 MEMBER_PREFIX = "members/"
 MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never passes to another member.
+MEMBER_GENERATION_PREFIX = "member_generations/"  # The number of writes to a member's record, in decimal.
 SLOT_PREFIX = "slots/"
+ATTEMPT_PREFIX = "attempts/"  # By the round whose report will list them.
+ROUND_TIME_PREFIX = "elapsed/"  # A recent round time in decimal milliseconds.
 REVISION_PREFIX = "revisions/"
 RESULT_PREFIX = "results/"
-MEMBERS_PER_TRANSACTION = 500  # Two operations each.
+MEMBERS_PER_TRANSACTION = 500  # Three operations each.
 
 PHASES: tuple[Phase, ...] = ("open", "closed", "ended")
 MessageT = TypeVar("MessageT", bound=Message)
@@ -116,6 +121,10 @@ def _format_slot_key(round_number: int, participant: str) -> str:
     return f"{format_numbered_key(SLOT_PREFIX, round_number)}/{participant}"
 
 
+def _advance_settings(current: PoolSettings, settings: PoolSettings) -> PoolSettings:
+    return replace(settings, generation=1 if current.generation is UNSET else current.generation + 1)
+
+
 class Ledger:
     def __init__(self, metadata: MetadataStore) -> None:
         self._metadata = metadata
@@ -178,22 +187,53 @@ class Ledger:
             {STATE_KEY: previous, SETTINGS_KEY: settings, READ_ONLY_KEY: None}, {STATE_KEY: opened}
         )
 
-    async def close_round(self, state: RoundState) -> bool:
-        return await self._swap_message({STATE_KEY: state}, {STATE_KEY: replace(state, phase="closed")})
+    async def close_round(self, state: RoundState) -> RoundState | None:
+        closed = replace(state, phase="closed")
+        return closed if await self._swap_message({STATE_KEY: state}, {STATE_KEY: closed}) else None
 
-    async def end_round(self, state: RoundState, result: RoundResult, revision: Revision | None) -> bool:
+    async def end_round(self, state: RoundState, result: RoundResult, revision: Revision | None) -> RoundState | None:
         """Create the revision, if there is one, record the result and delete the slots, all atomically."""
+        ended = replace(state, phase="ended", head=revision or state.head, result=result)
         expected: dict[str, Message | None] = {STATE_KEY: state}
         puts: dict[str, Message] = {
-            STATE_KEY: replace(state, phase="ended", head=revision or state.head, result=result),
+            STATE_KEY: ended,
             format_numbered_key(RESULT_PREFIX, result.round_number): result,
         }
         if revision is not None:
             revision_key = format_numbered_key(REVISION_PREFIX, revision.number)
             expected[revision_key], puts[revision_key] = None, revision
             if state.is_revert and (settings := await self.get_settings()).revert_to == revision.base_revision:
-                expected[SETTINGS_KEY], puts[SETTINGS_KEY] = settings, replace(settings, revert_to=None)
-        return await self._swap_message(expected, puts, [SLOT_PREFIX])
+                completed = _advance_settings(settings, replace(settings, revert_to=None))
+                expected[SETTINGS_KEY], puts[SETTINGS_KEY] = settings, completed
+        prefixes = [SLOT_PREFIX, ROUND_TIME_PREFIX, format_numbered_key(ATTEMPT_PREFIX, result.round_number)]
+        return ended if await self._swap_message(expected, puts, prefixes) else None
+
+    async def get_round_time(self, round_number: int) -> int:
+        return int(await self._metadata.get(format_numbered_key(ROUND_TIME_PREFIX, round_number)) or 0)
+
+    async def put_round_time(self, round_number: int, time_ms: int) -> None:
+        """A late copy stores an earlier time, which only lengthens the round after a restart of all nodes."""
+        puts = {format_numbered_key(ROUND_TIME_PREFIX, round_number): b"%d" % time_ms}
+        await self._metadata.transact({format_numbered_key(RESULT_PREFIX, round_number): None}, puts)
+
+    # Attempts that were refused before a receipt.
+
+    async def record_attempt(self, state: RoundState, attempt: RefusedAttempt) -> bool:
+        """Keep a site's newest attempt at the open round, and its newest at any earlier one.
+
+        An attempt after a round's close belongs to the next report, so a closed round's attempts never change.
+        """
+        report_round = state.round_number + (state.phase != "open")
+        age = "current" if attempt.round_number == report_round else "earlier"
+        key = f"{format_numbered_key(ATTEMPT_PREFIX, report_round)}/{attempt.participant}/{age}"
+        return await self._swap_message({STATE_KEY: state}, {key: attempt})
+
+    async def list_attempts(self, report_round: int | None = None) -> list[RefusedAttempt]:
+        """Return the attempts that wait for the report of ``report_round``, or with None for any report."""
+        prefix = ATTEMPT_PREFIX if report_round is None else format_numbered_key(ATTEMPT_PREFIX, report_round)
+        values = await self._metadata.get_prefix(prefix)
+        attempts = [decode_message(value, RefusedAttempt) for value in values.values()]
+        return sorted(attempts, key=lambda attempt: (attempt.participant, attempt.round_number))
 
     # Slots.
 
@@ -239,12 +279,18 @@ class Ledger:
         return self._watch_messages(SETTINGS_KEY, PoolSettings)
 
     async def put_settings(self, settings: PoolSettings, previous_hash: str | None) -> None:
-        """Replace the settings, if they still have ``previous_hash``. None replaces whatever they are."""
-        while (current := await self.get_settings()) != settings:
+        """Replace the settings, if they still have ``previous_hash``. None replaces whatever they are.
+
+        Equal settings are written too. The new generation cancels any earlier write that has yet to commit.
+        """
+        while True:
+            current = await self.get_settings()
             if previous_hash not in (None, current_hash := hash_message(current)):
+                if replace(settings, generation=current.generation) == current:
+                    return  # An earlier copy of this request committed.
                 message = f"the settings have hash {current_hash}, but the request expects {previous_hash!a}"
                 raise RefusalError(Reason.CONFLICT, message)
-            if await self._swap_message({SETTINGS_KEY: current}, {SETTINGS_KEY: settings}):
+            if await self._swap_message({SETTINGS_KEY: current}, {SETTINGS_KEY: _advance_settings(current, settings)}):
                 return
 
     async def get_member(self, name: str) -> Member | None:
@@ -262,11 +308,14 @@ class Ledger:
     def watch_members(self) -> AsyncIterator[tuple[bool, list[Member]]]:
         return self._watch_messages(MEMBER_PREFIX, Member)
 
-    async def swap_members(self, changes: Iterable[tuple[Member | None, Member]]) -> bool:
+    async def swap_members(self, changes: Sequence[tuple[Member | None, Member]]) -> bool:
         """Apply up to ``MEMBERS_PER_TRANSACTION`` pairs of a previous and a new record."""
         expected: dict[str, bytes | None] = {}
         puts: dict[str, bytes] = {}
-        for previous, member in changes:
+        keys = [MEMBER_GENERATION_PREFIX + member.name for _, member in changes]
+        generations = await self._metadata.get_range(min(keys), max(keys) + "\0") if keys else {}
+        for key, (previous, member) in zip(keys, changes, strict=True):
+            expected[key], puts[key] = generations.get(key), b"%d" % (int(generations.get(key, 0)) + 1)
             expected[MEMBER_PREFIX + member.name] = None if previous is None else encode_message(previous)
             puts[MEMBER_PREFIX + member.name] = encode_message(member)
             if member.public_key is not None and (previous is None or previous.public_key != member.public_key):

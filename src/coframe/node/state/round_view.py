@@ -8,14 +8,16 @@ from contextlib import suppress
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MAX_STALL_S
 
-PROBE_INTERVAL_S = 1.0
-CONTACT_TIMEOUT_S = 2.5
-PING_INTERVAL_S = 0.25
-PING_TIMEOUT_S = 1.25
-RETRY_DELAY_S = 0.05
+PROBE_INTERVAL_S = FAILURE_TIMEOUT_S / 2
+CONTACT_TIMEOUT_S = 1.25 * FAILURE_TIMEOUT_S
+PING_INTERVAL_S = HEARTBEAT_INTERVAL_S
+PING_TIMEOUT_S = CONTACT_TIMEOUT_S / 2
+RETRY_DELAY_S = TICK_S / 2
 
 
 class RoundView:
@@ -23,7 +25,8 @@ class RoundView:
         self._ledger = ledger
         self.state = state
         self.changes = Notifier()
-        self.round_seen_at = self._contact_at = time.monotonic()
+        self.round_seen_at = self._contact_at = self._current_at = time.monotonic()
+        self._round_unseen_at = -math.inf  # The round had not opened then.
         self._failed_at = -math.inf
         self._slow_until = -math.inf  # Until then, a pending read shows a slow store and not a node that is cut off.
 
@@ -35,6 +38,12 @@ class RoundView:
                 return cls(ledger, await ledger.get_state())
             except UnavailableError:
                 await asyncio.sleep(RETRY_DELAY_S)
+
+    @property
+    def round_age_s(self) -> float:
+        """The time since the newest round opened. What this process saw itself bounds the error of the wall clocks."""
+        now, wall_age_s = time.monotonic(), (get_unix_time_ms() - self.state.opened_at_ms) / 1000
+        return min(max(wall_age_s, now - self.round_seen_at), now - self._round_unseen_at)
 
     @property
     def contact_age_s(self) -> float:
@@ -57,25 +66,27 @@ class RoundView:
 
     async def refresh(self) -> RoundState:
         """Return a state that is at least as new as every transition that committed before the call."""
-        self._adopt_state(await self._ledger.get_state())
-        self._contact_at = time.monotonic()
+        started_at = time.monotonic()
+        self.adopt_state(await self._ledger.get_state())
+        self._current_at, self._contact_at = max(self._current_at, started_at), time.monotonic()
         return self.state
 
     async def run(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
         """``ping_majority`` returns whether a majority of the nodes answers, without using their disks."""
         await run_until_first(self._follow_watch(), self._probe_store(ping_majority))
 
-    def _adopt_state(self, state: RoundState) -> None:
+    def adopt_state(self, state: RoundState) -> None:
+        """``state`` must have committed."""
         if state.position > self.state.position:
             if state.round_number > self.state.round_number:
-                self.round_seen_at = time.monotonic()
+                self._round_unseen_at, self.round_seen_at = self._current_at, time.monotonic()
             self.state = state
             self.changes.notify()
 
     async def _follow_watch(self) -> None:
         async for _, states in self._ledger.watch_state():
             for state in states:
-                self._adopt_state(state)
+                self.adopt_state(state)
 
     async def _probe_store(self, ping_majority: Callable[[], Awaitable[bool]]) -> None:
         # A watch on a member that is cut off stays silent, so only a read shows that this copy is current.

@@ -12,6 +12,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.application import create_application
 from coframe.node.api.connections import ANONYMOUS_TIMEOUT_S, ConnectionGuard
 from coframe.node.api.context import ApiContext
+from coframe.node.api.routing import Router
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.routes import Dashboard
 from coframe.node.runtime import open_runtime
@@ -36,11 +37,14 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
     ):
         settings, ledger, guard = runtime.settings, Ledger(runtime.metadata), ConnectionGuard()
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
-        admission, transfers = Admission(runtime, ledger, view, records), TransferMonitor(control, settings)
+        admission = Admission(runtime, ledger, view, records)
+        transfers = TransferMonitor(control, settings, worker_index)
+        router = Router(control, settings, admission.upload_permits)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)
+        application.on_response_prepare.append(router.add_header)
         runner = web.AppRunner(
             application,
             access_log=None,
@@ -66,7 +70,8 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
-                transfers.run(),
+                transfers.run(lambda: admission.upload_permits.waiter_count),
+                router.run(),
                 guard.run(),
                 dashboard.run(),
             )

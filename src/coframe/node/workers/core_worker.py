@@ -16,13 +16,14 @@ from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.controller import Controller
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
+from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, Routing
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
 from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.transfers import TRANSFER_PATH, TransferReport
+from coframe.node.transfers import TRANSFER_PATH, TransferReport, UploadQueues
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.encoding import decode_message
 
@@ -35,28 +36,39 @@ async def run_core_worker(node_directory: Path) -> None:
         settings, ledger, wakeups = runtime.settings, Ledger(runtime.metadata), Notifier()
         await ledger.initialize(runtime.genesis, runtime.administrator, runtime.initial_last_round)
         view, records = await RoundView.load(ledger), Records(ledger, runtime.blobs)
-        peers = Peers(settings, control, view, wakeups.notify)
+        peers = Peers(settings, control, view, wakeups.notify, runtime.blobs.peers.lag.get_slow_nodes)
         follower = RoundFollower(runtime, ledger, view, records, peers, wakeups.notify)
-        opener = Opener(runtime, ledger, records, peers, wakeups.notify)
+        opener = Opener(runtime, ledger, view, records, peers, wakeups.notify)
         publisher = Publisher(ledger, records, control, peers)
         controller = Controller(ledger, view, peers, follower, opener, publisher, wakeups)
+        queues = UploadQueues()
 
         async def handle_heartbeat(_: web.Request) -> web.Response:
             return build_reply(peers.build_heartbeat())
 
         async def handle_transfers(request: web.Request) -> web.Response:
             report = decode_message(await request.read(), TransferReport)
-            if follower.active is not None:
-                follower.active.timer.record_transfers(report.delays_ms, time.monotonic())
+            queues.record_report(report, time.monotonic())
+            if (active := follower.active) is not None:
+                active.timer.record_transfers(report.node_index, report.delays_ms, active.clock.get_time())
                 if report.has_failed:
-                    follower.active.timer.record_storage_failure(report.node_index, time.monotonic())
+                    active.clock.record_storage_failure(report.node_index)
             return build_reply(None)
+
+        async def handle_round_times(_: web.Request) -> web.Response:
+            return build_reply(await controller.estimate_round_times())
+
+        async def handle_routing(_: web.Request) -> web.Response:
+            slow, available = peers.get_slow_nodes(), peers.get_available_nodes().keys()
+            is_backlogged = queues.is_backlogged(settings.node_index, peers.get_working_nodes(), time.monotonic())
+            return build_reply(Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)), is_backlogged))
 
         async def handle_health(_: web.Request) -> web.Response:
             return build_reply(await asyncio.to_thread(measure_health, runtime, peers.build_heartbeat()))
 
-        routes = Reducer(settings.node_index, runtime.blobs, control, follower).get_routes()
+        routes = Reducer(peers, runtime.blobs, control, follower).get_routes()
         routes |= {HEARTBEAT_PATH: handle_heartbeat, TRANSFER_PATH: handle_transfers, HEALTH_PATH: handle_health}
+        routes |= {ROUND_TIMES_PATH: handle_round_times, ROUTING_PATH: handle_routing}
         async with serve_control(runtime, routes):
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority), peers.run(), follower.run(), opener.run(), controller.run()

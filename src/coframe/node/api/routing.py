@@ -1,0 +1,33 @@
+"""Moves sites away from nodes that are slow, lost or backlogged."""
+
+import asyncio
+
+from aiohttp import web
+
+from coframe.node.api.permits import PermitQueue
+from coframe.node.control import ControlClient
+from coframe.node.rounds.progress import fetch_routing
+from coframe.node.settings import NodeSettings
+from coframe.node.timing import HEARTBEAT_INTERVAL_S
+from coframe.protocol.routing import AVOID_NODES_HEADER, format_node_indices
+
+
+class Router:
+    def __init__(self, control: ControlClient, settings: NodeSettings, upload_permits: PermitQueue) -> None:
+        self._control = control
+        self._settings = settings
+        self._upload_permits = upload_permits
+        self._header = ""
+
+    async def add_header(self, _: web.Request, response: web.StreamResponse) -> None:
+        if self._header:
+            response.headers[AVOID_NODES_HEADER] = self._header
+
+    async def run(self) -> None:
+        while self._settings.node_count > 1:
+            routing = await fetch_routing(self._control, self._settings.node_index)
+            self._header = format_node_indices(routing.slow_nodes + routing.lost_nodes)
+            if routing.is_backlogged:
+                self._upload_permits.shed_waiters()
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        await asyncio.Event().wait()

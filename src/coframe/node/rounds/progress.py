@@ -1,0 +1,46 @@
+"""What a node's core worker tells its API workers, on the control port."""
+
+import asyncio
+from contextlib import suppress
+from typing import TypeVar
+
+from coframe.node.control import ControlClient
+from coframe.node.timing import FAILURE_TIMEOUT_S
+from coframe.protocol.encoding import Count, Message
+from coframe.protocol.errors import UnavailableError
+
+ROUND_TIMES_PATH = "/round-times"
+ROUTING_PATH = "/routing"
+
+T = TypeVar("T")
+
+
+class RoundTimes(Message, frozen=True):
+    """Estimates in Unix milliseconds. An outage of a majority of the nodes moves all of them."""
+
+    round_number: Count
+    closes_at_ms: Count | None  # Unless every site has a verdict sooner. None if the round is not open.
+    ends_by_ms: Count | None  # The end of the round's budget. None if the round has ended.
+    next_opening_at_ms: Count | None  # None if the pool is paused, or if a round opens as soon as this one ends.
+
+
+class Routing(Message, frozen=True):
+    slow_nodes: tuple[int, ...] = ()  # Available, but given no work.
+    lost_nodes: tuple[int, ...] = ()
+    is_backlogged: bool = False  # Far more uploads wait for this node than for the others.
+
+
+async def fetch_round_times(control: ControlClient, node_index: int) -> RoundTimes | None:
+    """Return None if the node's core worker does not answer."""
+    return await _fetch_message(control, node_index, ROUND_TIMES_PATH, RoundTimes)
+
+
+async def fetch_routing(control: ControlClient, node_index: int) -> Routing:
+    return await _fetch_message(control, node_index, ROUTING_PATH, Routing) or Routing()
+
+
+async def _fetch_message(control: ControlClient, node_index: int, path: str, reply_type: type[T]) -> T | None:
+    with suppress(UnavailableError, TimeoutError):
+        async with asyncio.timeout(FAILURE_TIMEOUT_S):
+            return await control.call(node_index, path, reply_type)
+    return None

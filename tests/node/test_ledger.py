@@ -1,0 +1,68 @@
+"""A transaction that timed out can commit later, and so can a copy of one that has committed."""
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.node.state.ledger import Ledger
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import Reason, UnavailableError
+from coframe.protocol.members import Member
+from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from tests.node.api_pool import expect_refusal
+from tests.release.vectors import ADMINISTRATOR, GENESIS
+
+
+class RecordingStore(SqliteStore):
+    last_transaction = None
+    times_out = False
+
+    async def _commit_transaction(self, transaction):
+        self.last_transaction = transaction
+        if self.times_out:
+            raise UnavailableError("the transaction timed out")
+        return await super()._commit_transaction(transaction)
+
+
+@pytest.fixture
+async def store(tmp_path):
+    create_database(tmp_path / "metadata.sqlite")
+    store = RecordingStore(tmp_path / "metadata.sqlite")
+    await Ledger(store).initialize(GENESIS, ADMINISTRATOR, None)
+    yield store
+    await store.close()
+
+
+async def set_revert(ledger, revision):
+    settings = await ledger.get_settings()
+    await ledger.put_settings(replace(settings, revert_to=revision), hash_message(settings))
+
+
+async def test_late_copy_does_not_restore_a_cancelled_revert(store):
+    ledger = Ledger(store)
+    initial = await ledger.get_settings()
+    await set_revert(ledger, 0)
+    copy = store.last_transaction
+    await set_revert(ledger, None)
+    assert not await store._commit_transaction(copy)
+    with expect_refusal(Reason.CONFLICT):
+        await ledger.put_settings(replace(initial, revert_to=0), hash_message(initial))
+    assert (await ledger.get_settings()).revert_to is None
+
+
+async def test_cancellation_stops_a_revert_that_has_yet_to_commit(store):
+    ledger, store.times_out = Ledger(store), True
+    with pytest.raises(UnavailableError):
+        await set_revert(ledger, 0)
+    delayed, store.times_out = store.last_transaction, False
+    await set_revert(ledger, None)
+    assert not await store._commit_transaction(delayed)
+
+
+async def test_late_copy_does_not_reinstate_a_revoked_member(store):
+    ledger, active = Ledger(store), Member("other-site", public_key="7" * 64)
+    revoked = replace(active, is_revoked=True)
+    assert await ledger.swap_members([(None, revoked)])
+    assert await ledger.swap_members([(revoked, active)])
+    copy = store.last_transaction
+    assert await ledger.swap_members([(active, revoked)])
+    assert not await store._commit_transaction(copy)

@@ -1,0 +1,21 @@
+"""Rounds on the real schedule."""
+
+from itertools import pairwise
+from pathlib import Path
+
+from coframe.testbed.workload import Action, Behavior, Fault, Group, Trigger
+from tests.system.workloads import build_workload, run_workload
+
+INTERVAL_S = 45
+
+
+def test_slow_and_silent_sites_and_a_flapping_node_delay_no_opening(tmp_path: Path) -> None:
+    groups = (Group(behavior=Behavior.SLOW_ANSWERS, count=1), Group(behavior=Behavior.SILENT_AFTER_CHALLENGE, count=1))
+    flap = Fault(round=1, trigger=Trigger.TIME_S, value=1, action=Action.FLAP, duration_s=INTERVAL_S + 5)
+    summary = run_workload(
+        build_workload(4, 2, groups, (flap,), burst=False, quorum=2, interval_s=INTERVAL_S), tmp_path
+    )
+    assert [item.accepted_count for item in summary.rounds] == [3, 3]
+    assert summary.groups["silent_after_challenge"].refusals == {"audit_timeout": 2}
+    for earlier, later in pairwise(summary.rounds):
+        assert 0.9 * INTERVAL_S <= later.opened_s - earlier.opened_s <= 1.1 * INTERVAL_S
