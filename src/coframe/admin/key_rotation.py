@@ -1,4 +1,4 @@
-"""New certificates for the nodes, a new node authority, and the files of a replacement node."""
+"""New certificates for the nodes, and a new node authority."""
 
 from enum import StrEnum
 from pathlib import Path
@@ -6,13 +6,11 @@ from pathlib import Path
 from coframe.admin.pki import KeyPair
 from coframe.admin.pool_directory import (
     AUTHORITY_DIRECTORY_NAME,
-    check_empty_directory,
     create_node_authority,
     issue_node_certificates,
+    list_node_directories,
     load_authorities,
-    write_node_directory,
 )
-from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import read_settings
 from coframe.protocol.errors import CoframeError
 from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, write_file_atomically
@@ -26,14 +24,9 @@ class AuthorityStep(StrEnum):
     RETIRE = "retire"  # Stop trusting the previous authority.
 
 
-def _list_node_directories(pool_directory: Path) -> list[NodeDirectory]:
-    node_count = read_settings(get_node_directory(pool_directory, 0)).node_count
-    return [NodeDirectory(get_node_directory(pool_directory, index)) for index in range(node_count)]
-
-
 def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None) -> None:
     """Give every node in ``pool_directory`` new key pairs, after ``step``. Repeating a step is harmless."""
-    directories, authorities = _list_node_directories(pool_directory), load_authorities(pool_directory)
+    directories, authorities = list_node_directories(pool_directory), load_authorities(pool_directory)
     next_path = pool_directory / AUTHORITY_DIRECTORY_NAME / "node-next.pem"
     if step is AuthorityStep.TRUST and not next_path.exists():
         write_file_atomically(next_path, create_node_authority().encode_pem(), PRIVATE_FILE_MODE)
@@ -60,18 +53,3 @@ def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None)
     if step is AuthorityStep.RETIRE:
         next_path.unlink()
         fsync_directory(next_path.parent)
-
-
-def write_replacement_node(pool_directory: Path, node_index: int, output_directory: Path) -> None:
-    """Write a node directory with new key pairs and no data. Such a node copies everything from the others."""
-    directories = _list_node_directories(pool_directory)
-    if len(directories) == 1:
-        raise CoframeError("the only node of a pool has no peer to copy from; run `coframe pool restore`")
-    if not 0 <= node_index < len(directories):
-        raise CoframeError(f"the node index is {node_index}, expected 0 to {len(directories) - 1}")
-    check_empty_directory(output_directory)
-    source, target = directories[node_index], NodeDirectory(output_directory)
-    settings, authorities = read_settings(source.path), load_authorities(pool_directory)
-    write_node_directory(target, settings, source.load_pool_record(), source.load_secrets(), authorities)
-    # During a rotation, the nodes trust two authorities.
-    write_file_atomically(target.node_ca_path, source.node_ca_path.read_bytes(), PRIVATE_FILE_MODE)

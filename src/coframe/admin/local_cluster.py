@@ -13,11 +13,12 @@ from typing import Self
 import aiohttp
 import psutil
 
+from coframe.admin.pool_directory import list_node_directories
 from coframe.concurrency.processes import build_module_command, build_parent_death_hook, describe_log_tail
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.settings import read_node_set, read_settings
+from coframe.node.settings import read_settings
 from coframe.protocol.errors import CoframeError
 from coframe.site.http_session import create_session
 
@@ -48,10 +49,22 @@ class LocalCluster:
         self.settings = read_settings(get_node_directory(self.directory, 0))
         self.node_count = self.settings.node_count
 
-    def count_required_nodes(self) -> int:
-        """Return how many nodes must run: the serving ones, and those that are being added or removed."""
-        node_set = read_node_set(get_node_directory(self.directory, 0))
-        return max(len(node_set.nodes), len(node_set.target))
+    def _list_required_nodes(self) -> list[int]:
+        return [read_settings(directory.path).node_index for directory in list_node_directories(self.directory)]
+
+    async def follow_node_set(self) -> list[str]:
+        """Start the nodes that have exited or were added, and stop those that were removed. Describe each action."""
+        self.refresh_settings()
+        required_indices, events = self._list_required_nodes(), []
+        for index in self._processes.keys() - required_indices:
+            await self.stop_node(index)
+            events.append(f"node {index} was removed; stopped it")
+        for index in required_indices:
+            if self.get_process_id(index) is None:
+                cause = "exited; restarted" if index in self._processes else "was added; started"
+                self.start_node(index)
+                events.append(f"node {index} {cause} it as process {self.get_process_id(index)}")
+        return events
 
     async def __aenter__(self) -> Self:
         try:
@@ -80,7 +93,7 @@ class LocalCluster:
         return process.pid if process is not None and process.poll() is None else None
 
     def start(self) -> None:
-        for node_index in range(self.count_required_nodes()):
+        for node_index in self._list_required_nodes():
             self.start_node(node_index)
 
     def start_node(

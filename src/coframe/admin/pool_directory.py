@@ -11,11 +11,20 @@ from coframe.admin.pki import KeyPair, create_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
 from coframe.aggregation.definition import PoolDefinition
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
-from coframe.node.settings import NODE_COUNTS, NodeAddress, NodeOptions, NodeSettings, save_settings
+from coframe.node.settings import (
+    SETTINGS_FILE_NAME,
+    NodeOptions,
+    NodeSettings,
+    read_node_set,
+    read_settings_file,
+    save_node_set,
+    save_settings,
+)
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity, Role
+from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_accepted_commitments
 from coframe.protocol.signatures import SigningKey
 from coframe.site.credentials import Credentials, save_credentials
@@ -49,6 +58,24 @@ def load_authorities(pool_directory: Path) -> Authorities:
     return Authorities(*(KeyPair.read_file(directory / name) for name in ("api.pem", "node.pem")))
 
 
+def list_node_directories(pool_directory: Path) -> list[NodeDirectory]:
+    """Return the directories of the pool's nodes, including those that are being added or removed."""
+    first_path = get_node_directory(pool_directory, 0)
+    if not (first_path / SETTINGS_FILE_NAME).exists():
+        raise CoframeError(f"{first_path / SETTINGS_FILE_NAME} is missing; give the directory of `pool init`")
+    node_set = read_node_set(first_path)
+    node_count = max(len(node_set.nodes), len(node_set.target))
+    paths = (get_node_directory(pool_directory, index) for index in range(node_count))
+    return [NodeDirectory(path) for path in paths if (path / SETTINGS_FILE_NAME).exists()]
+
+
+def read_target_settings(pool_directory: Path) -> list[NodeSettings]:
+    """Return the settings of the nodes that the administrator has last requested."""
+    target = read_node_set(get_node_directory(pool_directory, 0)).target
+    paths = (get_node_directory(pool_directory, index) for index in range(len(target)))
+    return [msgspec.structs.replace(read_settings_file(path), nodes=target) for path in paths]
+
+
 def issue_node_certificates(directory: NodeDirectory, settings: NodeSettings, authorities: Authorities) -> None:
     """Write new API and node key pairs."""
     name, host = f"node-{settings.node_index}", settings.address.host
@@ -64,14 +91,17 @@ def write_node_directory(
     record: PoolRecord,
     node_secrets: NodeSecrets,
     authorities: Authorities,
+    node_set: NodeSet | None = None,
 ) -> None:
     """Write everything that a node keeps outside its data directory."""
     create_directory(directory.keys_directory, PRIVATE_DIRECTORY_MODE)
-    save_settings(directory.path, settings)
     write_file_atomically(directory.pool_record_path, encode_message(record), PRIVATE_FILE_MODE)
     write_file_atomically(directory.secrets_path, encode_message(node_secrets), PRIVATE_FILE_MODE)
     write_file_atomically(directory.node_ca_path, authorities.node.encode_certificate(), PRIVATE_FILE_MODE)
     issue_node_certificates(directory, settings, authorities)
+    if node_set is not None and node_set.generation:
+        save_node_set(directory.path, node_set)
+    save_settings(directory.path, settings)  # Last, because a node can start once this file exists.
 
 
 def initialize_data_directory(directory: NodeDirectory, node_count: int) -> None:

@@ -1,6 +1,7 @@
 """Free loopback ports for pools on one machine."""
 
 import errno
+import ipaddress
 import secrets
 import socket
 import weakref
@@ -14,6 +15,17 @@ from coframe.protocol.errors import CoframeError
 FIRST_PORTS = range(10_000, 65_536 - PORTS_PER_NODE, PORTS_PER_NODE)
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 ATTEMPT_COUNT = 200
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def is_local(addresses: Sequence[NodeAddress]) -> bool:
+    return all(_is_loopback(address.host) for address in addresses)
 
 
 def list_first_ports() -> Sequence[int]:

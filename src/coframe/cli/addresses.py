@@ -1,11 +1,11 @@
 """Network addresses as they are given on the command line."""
 
-import ipaddress
 import re
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from coframe.admin.ports import is_local as is_local
 from coframe.node.settings import ALL_INTERFACES, PORTS_PER_NODE, NodeAddress, NodeOptions, build_address
 from coframe.protocol.config_files import ConfigError
 
@@ -34,17 +34,6 @@ def parse_hosts(hosts: Sequence[str]) -> list[NodeAddress]:
             raise ConfigError(f"the ports of {text!r} overlap another node's; a node uses {PORTS_PER_NODE} ports")
         addresses.append(build_address(host, port))
     return addresses
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
-def is_local(addresses: Sequence[NodeAddress]) -> bool:
-    return all(_is_loopback(address.host) for address in addresses)
 
 
 def choose_listen_hosts(options: NodeOptions, addresses: Sequence[NodeAddress]) -> NodeOptions:

@@ -9,6 +9,7 @@ from coframe.protocol.encoding import Count, Message, PositiveCount
 from coframe.protocol.errors import Reason, RefusalError
 
 NODE_COUNTS = (1, 3, 5, 7)
+NODES_PATH = "/v1/admin/nodes"
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -107,3 +108,13 @@ class NodeSet(Message, frozen=True):
         if replaced_indices == [0] and self.serving_count == 1:
             raise RefusalError(Reason.CONFLICT, "the only serving node cannot change its address; add two nodes first")
         return requested
+
+
+class TargetRequest(Message, frozen=True):
+    generation: Count  # Of the node set that the administrator has read, so that a replayed request changes nothing.
+    target: tuple[NodeAddress, ...]
+
+
+class NodeSetStatus(Message, frozen=True):
+    node_set: NodeSet
+    pending_step: str | None  # None once the nodes are the target, and every blob survives a minority of them.

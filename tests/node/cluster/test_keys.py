@@ -8,7 +8,8 @@ import psutil
 import pytest
 from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, Encoding, PrivateFormat
 
-from coframe.admin.key_rotation import AuthorityStep, rotate_certificates, write_replacement_node
+from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
+from coframe.admin.node_changes import write_replacement_node
 from coframe.admin.pool_directory import create_pool, load_authorities
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway

@@ -9,8 +9,8 @@ import sys
 
 import psutil
 
-from coframe.admin.key_rotation import write_replacement_node
 from coframe.admin.local_cluster import NODE_COMMAND, LocalCluster
+from coframe.admin.node_changes import write_replacement_node
 from coframe.replay.verification import replay_pool
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.training_pool import TrainingPool

@@ -1,19 +1,115 @@
-"""``coframe pool replace-node`` and ``rotate-certificates``."""
+"""``coframe pool nodes``, ``add-node``, ``remove-node``, ``replace-node`` and ``rotate-certificates``."""
 
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import click
 
-from coframe.admin.key_rotation import AuthorityStep, rotate_certificates, write_replacement_node
+from coframe.admin import node_changes
+from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
+from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
+from coframe.admin.ports import is_local
+from coframe.cli.addresses import parse_hosts
+from coframe.cli.client import run_with_client
+from coframe.cli.output import print_json, print_table
+from coframe.node.node_directory import get_node_directory
+from coframe.protocol.errors import UnavailableError
+from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus
+from coframe.site.transport import PoolClient
+from coframe.storage.blobs.layout import get_fault_tolerance
+
+POLL_INTERVAL_S = 1.0
 
 
-def replace_node(pool_directory: Path, node_index: int, output_directory: Path) -> None:
-    write_replacement_node(pool_directory, node_index, output_directory)
-    click.echo(f"Start it at the address of node {node_index}: coframe node run {output_directory}")
+def _describe_role(node_set: NodeSet, address: NodeAddress) -> str:
+    if address in node_set.serving_nodes:
+        return "serving" if address in node_set.target else "serving, to be removed"
+    return "joining" if address in node_set.target else "draining"
+
+
+async def _wait_for_change(client: PoolClient) -> NodeSetStatus:
+    status, reported_step = await node_changes.fetch_node_status(client), None
+    while status.pending_step is not None:
+        if status.pending_step != reported_step:
+            click.echo(f"Pending: {status.pending_step}.", err=True)
+        reported_step = status.pending_step
+        await asyncio.sleep(POLL_INTERVAL_S)
+        try:
+            status = await node_changes.fetch_node_status(client)
+        except UnavailableError as error:
+            click.echo(f"Still waiting: {error}", err=True)
+    return status
+
+
+def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
+    status = run_with_client(credentials, _wait_for_change if should_wait else node_changes.fetch_node_status)
+    node_set = status.node_set
+    if node_set.generation:
+        with suppress(OSError):  # Read-only credentials keep their addresses.
+            node_changes.update_node_urls(credentials, node_set)
+    if as_json:
+        print_json(status)
+        return
+    nodes = sorted(dict.fromkeys([*enumerate(node_set.nodes), *enumerate(node_set.target)]), key=lambda item: item[0])
+    rows = [(index, address.host, address.api_port, _describe_role(node_set, address)) for index, address in nodes]
+    print_table([">Node", "Host", ">API port", "Role"], rows)
+    if status.pending_step is None:
+        count = node_set.serving_count
+        click.echo(f"No change is pending. The pool can lose {get_fault_tolerance(count)} of {count} nodes.")
+    else:
+        click.echo(f"Pending: {status.pending_step}. Follow it with: coframe pool nodes --wait -c {credentials}")
+
+
+def add_nodes(
+    pool_directory: Path,
+    hosts: Sequence[str],
+    node_count: int | None,
+    credentials: Path | None,
+    should_wait: bool,
+    as_json: bool,
+) -> None:
+    credentials, addresses = credentials or pool_directory / ADMIN_DIRECTORY_NAME, parse_hosts(hosts)
+    node_set = run_with_client(
+        credentials, lambda client: node_changes.add_nodes(client, pool_directory, addresses, node_count)
+    )
+    for index in range(node_set.serving_count, len(node_set.target)):
+        path = get_node_directory(pool_directory, index)
+        if is_local(node_set.target):
+            click.echo(f"Unless `cluster up` is running, start node {index}: coframe node run {path}", err=True)
+        else:
+            click.echo(f"Copy {path} to {node_set.target[index].host}, and run: coframe node run {path.name}", err=True)
+    show_nodes(credentials, should_wait, as_json)
+
+
+def remove_nodes(
+    pool_directory: Path, node_count: int | None, credentials: Path | None, should_wait: bool, as_json: bool
+) -> None:
+    credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
+    run_with_client(credentials, lambda client: node_changes.remove_nodes(client, pool_directory, node_count))
+    click.echo("Keep all nodes running until no change is pending.", err=True)
+    show_nodes(credentials, should_wait, as_json)
+
+
+def replace_node(
+    pool_directory: Path, node_index: int, output_directory: Path, host: str | None, credentials: Path | None
+) -> None:
+    if host is None:
+        node_changes.write_replacement_node(pool_directory, node_index, output_directory)
+    else:
+        [address] = parse_hosts([host])
+        run_with_client(
+            credentials or pool_directory / ADMIN_DIRECTORY_NAME,
+            lambda client: node_changes.move_node(client, pool_directory, node_index, address, output_directory),
+        )
+    click.echo(f"Start it at {host or f'the address of node {node_index}'}: coframe node run {output_directory}")
 
 
 def replace_certificates(pool_directory: Path, authority_step: str | None) -> None:
     rotate_certificates(pool_directory, AuthorityStep(authority_step) if authority_step else None)
-    click.echo(
-        f"One node at a time: install {pool_directory / 'node-I' / 'keys'}, restart it and wait until it is ready."
-    )
+    keys_path = pool_directory / "node-I" / "keys"
+    if authority_step:
+        click.echo(f"One node at a time: install {keys_path}, restart it and wait until it is ready.")
+    else:
+        click.echo(f"Install {keys_path} on every node. A running node loads them within seconds.")

@@ -34,6 +34,10 @@ _CREDENTIALS_OPTION = _define_credentials_option("credentials")
 _CSV_OPTION = Option(["--csv", "csv_path"], type=FILE, help="Also write the table to this CSV file.")
 _OUTPUT_DIRECTORY_OPTION = Option(["--output-directory", "-o"], type=DIRECTORY, required=True, help="A new directory.")
 _POOL_DIRECTORY_ARGUMENT = Argument(["pool_directory"], type=DIRECTORY, help="The directory that `pool init` wrote.")
+_ADMIN_CREDENTIALS_OPTION = Option(
+    ["--credentials", "-c"], type=DIRECTORY, help="An administrator's credentials; by default POOL_DIRECTORY/admin."
+)
+_WAIT_OPTION = Option(["--wait", "should_wait"], is_flag=True, help="Return only once no change is pending.")
 _NAMES_ARGUMENT = Argument(["names"], metavar="NAME...", nargs=-1, required=True, help="The names of members.")
 
 _SETUP_COMMANDS = (
@@ -67,12 +71,48 @@ _SETUP_COMMANDS = (
         JSON_OPTION,
     ),
     LazyCommand(
+        "nodes",
+        "pool.nodes:show_nodes",
+        "List the nodes and the progress of a change, and store their addresses in the credentials.",
+        _CREDENTIALS_OPTION,
+        _WAIT_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "add-node",
+        "pool.nodes:add_nodes",
+        "Grow a running pool to 3, 5 or 7 nodes, and write a directory for each new node.",
+        _POOL_DIRECTORY_ARGUMENT,
+        Option(
+            ["--host", "hosts"],
+            metavar="HOST[:PORT]",
+            multiple=True,
+            help="Once for each new node. A pool on one machine needs none.",
+        ),
+        Option(["--nodes", "node_count"], type=POSITIVE_COUNT, help="The new node count; by default two more."),
+        _ADMIN_CREDENTIALS_OPTION,
+        _WAIT_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "remove-node",
+        "pool.nodes:remove_nodes",
+        "Shrink a running pool to 5, 3 or 1 nodes, or cancel `add-node`. The nodes with the highest indices leave.",
+        _POOL_DIRECTORY_ARGUMENT,
+        Option(["--nodes", "node_count"], type=POSITIVE_COUNT, help="The new node count; by default two fewer."),
+        _ADMIN_CREDENTIALS_OPTION,
+        _WAIT_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
         "replace-node",
         "pool.nodes:replace_node",
-        "Write the files of a replacement node. Started at the old node's address, it copies its data by itself.",
+        "Write the files of a replacement node, at the old address or a new one. It copies its data by itself.",
         _POOL_DIRECTORY_ARGUMENT,
-        Argument(["node_index"], type=COUNT, help="The index of the failed node."),
+        Argument(["node_index"], type=COUNT, help="The index of the node to replace."),
         _OUTPUT_DIRECTORY_OPTION,
+        Option(["--host"], metavar="HOST[:PORT]", help="A new address. The pool must be running."),
+        _ADMIN_CREDENTIALS_OPTION,
     ),
     LazyCommand(
         "rotate-certificates",

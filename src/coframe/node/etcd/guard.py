@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import UNSET, UnsetType
 
-from coframe.node.etcd.write_ahead_log import LogPosition
+from coframe.node.etcd.write_ahead_log import EMPTY_POSITION, LogPosition
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.nodes import NodeSet
 
@@ -23,7 +23,7 @@ class MemberStatus(Message, frozen=True):
     state: MemberState
     run_id: str  # Random; changes whenever the member starts to wait again.
     is_first_start: bool = False  # The node's workers have never run.
-    log_position: LogPosition | None = None  # Of a waiting member's best log; None if it has none.
+    log_position: LogPosition | None = None  # Of a waiting member's best log, if any; (0, 0) for SQLite.
     founder_run_ids: tuple[str, ...] = ()  # By node, while this one founds a cluster. Empty for an absent node.
     has_quorum: bool = False  # A linearizable read has just succeeded.
     is_leader: bool = False
@@ -96,7 +96,9 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
         return Decision(Action.WAIT, f"{log_count} nodes have a log, but {majority} are needed; restore a backup")
     # Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry.
     ranks = [(item.log_epoch or 0, item.log_position, -index) for index, item in reachable.items() if item.log_position]
-    best_index = -max(ranks)[2]
+    # A single node that grows has the only current copy, whatever logs earlier attempts have left on the others.
+    is_leaving_sqlite = node_set.serving_count == 1 < node_set.voter_count and serving[0].log_position == EMPTY_POSITION
+    best_index = 0 if is_leaving_sqlite else -max(ranks)[2]
     reason = f"all members are stopped, and node {best_index} has the most recent log"
     return Decision(Action.FOUND if node_index == best_index else Action.WAIT, reason)
 

@@ -216,6 +216,8 @@ class EtcdMember:
             if has_quorum:
                 self._on_caught_up()
                 self._retry_delay_s = MIN_RETRY_DELAY_S
+                if self._settings.node_index >= state.node_set.serving_count:
+                    await state.poll_nodes()  # The pool may have abandoned this cluster, and returned to SQLite.
             elif reason := find_reason_to_stop(self._epoch, await state.poll_nodes()):
                 raise UnavailableError(reason)
             await asyncio.sleep(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)

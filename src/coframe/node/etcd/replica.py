@@ -10,18 +10,21 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.log_store import LogStore
 from coframe.node.etcd.member import EtcdMember, read_successor_records
-from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S
+from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
 from coframe.node.etcd.resizing import Resizer
 from coframe.node.etcd.supervisor_api import serve_supervisor_api
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import is_listed
 from coframe.node.state.initial_records import InitialRecords, import_records
-from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set
+from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set, fetch_node_set, swap_node_set
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.nodes import NodeSet
 from coframe.storage.files import fsync_directory, read_message_file
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
+
+GROWTH_TIMEOUT_S = 15.0
 
 Backend = Literal["sqlite", "etcd"]
 
@@ -90,6 +93,10 @@ class MetadataReplica:
         if best_log.path != path:
             await logs.write_database(await read_successor_records(self._state, logs, best_log), best_log.epoch + 1)
         logs.delete_etcd_logs()
+        async with open_metadata(self._directory) as store:
+            # Only the node's own file has the generation that abandons a growth.
+            if (stored := await fetch_node_set(store)) and stored.generation < self._state.node_set.generation:
+                await swap_node_set(store, stored, self._state.node_set)
         self._state.member = MemberStatus("running", "", has_quorum=True, is_leader=True)
         await self._serve_store(None)
 
@@ -101,7 +108,25 @@ class MetadataReplica:
             await self._serve_store(gateway)
 
         member = EtcdMember(self._state, gateway, caught_up.set, self._trust_disk)
-        await run_until_first(member.run(), serve_when_caught_up())
+        await run_until_first(member.run(), serve_when_caught_up(), self._abandon_stalled_growth())
+
+    async def _abandon_stalled_growth(self) -> None:
+        """Return a single node to SQLite if it cannot found a cluster, during which it serves nothing.
+
+        The database is deleted before any worker reaches etcd, so while it exists it is current.
+        """
+        state = self._state
+        await asyncio.sleep(GROWTH_TIMEOUT_S)
+        while state.node_set.serving_count == 1 < state.node_set.voter_count and self._directory.database_path.exists():
+            statuses, node_set = await state.poll_nodes(), state.node_set
+            if state.member.state == "waiting" and self._directory.database_path.exists():
+                # The next attempt waits for an absent node. If all are present, it would only fail in the same way.
+                target = node_set.target if None in statuses else node_set.serving_nodes
+                log.error("growth_abandoned", will_retry=None in statuses, cause="see the etcd_stopped events")
+                generation = node_set.generation + 1
+                state.adopt_node_set(NodeSet(generation, node_set.serving_nodes, 1, target, generation))
+            await asyncio.sleep(POLL_INTERVAL_S)
+        await asyncio.Event().wait()
 
     async def _serve_store(self, gateway: EtcdGateway | None) -> None:
         async with open_metadata(self._directory) as store:

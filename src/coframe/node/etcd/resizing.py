@@ -61,7 +61,9 @@ def plan_step(node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, 
     if unready := list_unready(range(min(len(nodes), len(target)))):
         return Step(f"waiting for nodes {unready} to be members of the metadata quorum")
     if len(target) > len(nodes):
-        if absent := [index for index in range(len(nodes), len(target)) if target_statuses[index] is None]:
+        # A node that has this generation runs no member of an earlier cluster.
+        present = {index for index, item in enumerate(target_statuses) if item and item.node_set == node_set}
+        if absent := [index for index in range(len(nodes), len(target)) if index not in present]:
             return Step(f"waiting for nodes {absent} to start")
         # A single node's workers must stop writing to SQLite before its records move to etcd.
         joining = replace(restarted if len(nodes) == 1 else node_set, generation=generation, nodes=target)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import aiohttp
 import structlog
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
@@ -40,6 +41,7 @@ class SupervisorState:
         self.changes = Notifier()
         self._session = session
         self._started_at_ms = get_unix_time_ms()
+        self._repaired_generation: int | UnsetType = UNSET
         self._peer_certificate_problem: str | None = None
 
     def adopt_node_set(self, node_set: NodeSet | None) -> bool:
@@ -63,12 +65,12 @@ class SupervisorState:
     def build_status(self) -> MemberStatus:
         if self.node_set.generation == 0:
             return self.member
-        status = replace(self.member, node_set=self.node_set)
         maintenance = read_maintenance_status(self.directory.blobs_directory)
-        # A report from before this start may describe another disk.
+        # A report from before this start may describe another disk. A later one stays valid while new rounds await
+        # their check, because their blobs were written for the current nodes.
         if maintenance and maintenance.is_repair_complete and maintenance.checked_at_ms >= self._started_at_ms:
-            return replace(status, repaired_generation=maintenance.node_generation)
-        return status
+            self._repaired_generation = maintenance.node_generation
+        return replace(self.member, node_set=self.node_set, repaired_generation=self._repaired_generation)
 
     async def fetch_statuses(self, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:
         """Return the statuses of ``nodes``, and adopt the newest node set among them."""

@@ -32,15 +32,19 @@ CERTIFICATE_CHECK_INTERVAL_S = 3600.0
 log = structlog.get_logger()
 
 
+class NodeRunningError(CoframeError):
+    pass
+
+
 @contextmanager
 def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
-    """Raise ``CoframeError`` if a node is running in ``directory``; otherwise keep any from starting."""
+    """Raise ``NodeRunningError`` if a node is running in ``directory``; otherwise keep any from starting."""
     descriptor = os.open(directory.path, os.O_RDONLY | os.O_DIRECTORY)
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
-            raise CoframeError(f"a node is already running in {directory.path}") from error
+            raise NodeRunningError(f"a node is already running in {directory.path}") from error
         yield
     finally:
         os.close(descriptor)

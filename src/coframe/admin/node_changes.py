@@ -1,0 +1,155 @@
+"""Adds, removes and replaces nodes: requests the change, and keeps the pool directory in step with it."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import replace as replace_fields
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from coframe.admin.pool_directory import (
+    check_empty_directory,
+    issue_node_certificates,
+    list_node_directories,
+    load_authorities,
+    write_node_directory,
+)
+from coframe.admin.ports import allocate_loopback_address, is_local
+from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.settings import SETTINGS_FILE_NAME, read_node_set, read_settings_file, save_node_set, save_settings
+from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.nodes import NODE_COUNTS, NODES_PATH, NodeAddress, NodeSet, NodeSetStatus, TargetRequest
+from coframe.site.credentials import load_credentials, save_credentials
+from coframe.site.transport import PoolClient
+from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+
+NODE_COUNT_STEP = 2
+
+
+async def fetch_node_status(client: PoolClient) -> NodeSetStatus:
+    return await client.request("GET", NODES_PATH, NodeSetStatus)
+
+
+def update_node_urls(credentials_directory: Path, node_set: NodeSet) -> None:
+    """Make the credentials name the serving nodes. A site does this by itself, from the round records."""
+    credentials = load_credentials(credentials_directory)
+    identity = credentials.identity
+    if (node_urls := node_set.list_api_urls(identity.ca_certificate is not None)) != identity.node_urls:
+        updated = replace_fields(credentials, identity=replace(identity, node_urls=node_urls))
+        save_credentials(credentials_directory, updated)
+
+
+def _write_node(pool_directory: Path, node_set: NodeSet, node_index: int, output_directory: Path) -> None:
+    """Write the files of node ``node_index`` of ``node_set.target``. It copies its data from the other nodes."""
+    source, output = NodeDirectory(get_node_directory(pool_directory, node_index)), NodeDirectory(output_directory)
+    first_node = NodeDirectory(get_node_directory(pool_directory, 0))
+    options = read_settings_file((source if (source.path / SETTINGS_FILE_NAME).exists() else first_node).path)
+    settings = replace(options, node_index=node_index, nodes=node_set.target)
+    record, secrets = first_node.load_pool_record(), first_node.load_secrets()
+    write_node_directory(output, settings, record, secrets, load_authorities(pool_directory), node_set)
+    # During a rotation, the nodes trust two authorities.
+    write_file_atomically(output.node_ca_path, first_node.node_ca_path.read_bytes(), PRIVATE_FILE_MODE)
+
+
+def _check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
+    actual = list_node_directories(pool_directory)[0].load_pool_record().identity.public_key
+    if actual != (expected := client.credentials.identity.public_key):
+        raise CoframeError(f"{pool_directory} is of pool {actual}, but the credentials are of pool {expected}")
+    load_authorities(pool_directory)
+
+
+async def _request_target(
+    client: PoolClient, pool_directory: Path, current: NodeSet, target: tuple[NodeAddress, ...]
+) -> NodeSet:
+    _check_pool_directory(client, pool_directory)
+    if len({is_local([address]) for address in target}) > 1:
+        hosts = [address.host for address in target]
+        raise CoframeError(f"the hosts would be {hosts}, but other machines cannot reach a loopback address")
+    node_set = await client.request("PUT", NODES_PATH, NodeSet, TargetRequest(current.generation, target))
+    for directory in list_node_directories(pool_directory):
+        # A node that runs in the pool directory stores the node set by itself.
+        with suppress(NodeRunningError), lock_node_directory(directory):
+            if read_node_set(directory.path).generation < node_set.generation:
+                save_node_set(directory.path, node_set)
+    return node_set
+
+
+def _check_unused_directory(directory: NodeDirectory, pool: str) -> None:
+    """The directory of a node that this pool has removed may be used again."""
+    if not directory.pool_record_path.is_file() or directory.load_pool_record().identity.public_key != pool:
+        check_empty_directory(directory.path)
+
+
+async def add_nodes(
+    client: PoolClient, pool_directory: Path, addresses: Sequence[NodeAddress] = (), node_count: int | None = None
+) -> NodeSet:
+    """Request more nodes, and write their directories. Without ``addresses``, they get free loopback ports.
+
+    Repeating a request that is still pending only writes the directories again.
+    """
+    current = (await fetch_node_status(client)).node_set
+    first_index = current.serving_count
+    if len(current.target) < first_index or current.draining_nodes:
+        raise CoframeError(f"the change to {len(current.target)} nodes must finish first; see `coframe pool nodes`")
+    node_count = node_count or first_index + (len(addresses) or NODE_COUNT_STEP)
+    if node_count not in NODE_COUNTS or node_count <= first_index:
+        raise CoframeError(f"the new node count is {node_count}, expected one of {NODE_COUNTS} above {first_index}")
+    if addresses and first_index + len(addresses) != node_count:
+        raise CoframeError(f"got {len(addresses)} hosts, expected {node_count - first_index} for {node_count} nodes")
+    if not addresses and not is_local(current.nodes):
+        raise CoframeError(f"give --host for each of the {node_count - first_index} new nodes")
+    target = [*current.target[:first_index], *(addresses or current.target[first_index:node_count])]
+    target += [allocate_loopback_address() for _ in range(node_count - len(target))]
+    paths = {index: get_node_directory(pool_directory, index) for index in range(first_index, node_count)}
+    for path in paths.values():
+        _check_unused_directory(NodeDirectory(path), client.credentials.identity.public_key)
+    node_set = await _request_target(client, pool_directory, current, tuple(target))
+    for node_index, path in paths.items():
+        _write_node(pool_directory, node_set, node_index, path)
+    return node_set
+
+
+async def remove_nodes(client: PoolClient, pool_directory: Path, node_count: int | None = None) -> NodeSet:
+    """Request that the nodes with the highest indices leave: by default two, or those of an unfinished change."""
+    current = (await fetch_node_status(client)).node_set
+    counts = (current.serving_count, len(current.nodes), len(current.target))
+    node_count = node_count or min(counts) - (NODE_COUNT_STEP if len(set(counts)) == 1 else 0)
+    if max(counts) == 1:
+        raise CoframeError("the pool has only one node")
+    if node_count not in NODE_COUNTS or node_count >= max(counts):
+        raise CoframeError(f"the new node count is {node_count}, expected one of {NODE_COUNTS} below {max(counts)}")
+    return await _request_target(client, pool_directory, current, current.target[:node_count])
+
+
+def _check_replacement(node_set: NodeSet, node_index: int, output_directory: Path) -> None:
+    if len(node_set.target) == 1:
+        raise CoframeError("the only node of a pool has no peer to copy from; run `coframe pool restore`")
+    if not 0 <= node_index < len(node_set.target):
+        raise CoframeError(f"the node index is {node_index}, expected 0 to {len(node_set.target) - 1}")
+    check_empty_directory(output_directory)
+
+
+def write_replacement_node(pool_directory: Path, node_index: int, output_directory: Path) -> None:
+    """Write a node directory with the old address, new key pairs and no data. The pool need not be running."""
+    node_set = read_node_set(list_node_directories(pool_directory)[0].path)
+    _check_replacement(node_set, node_index, output_directory)
+    _write_node(pool_directory, node_set, node_index, output_directory)
+
+
+async def move_node(
+    client: PoolClient, pool_directory: Path, node_index: int, address: NodeAddress, output_directory: Path
+) -> NodeSet:
+    """Like ``write_replacement_node``, but the replacement has a new address, which the pool must record."""
+    current = (await fetch_node_status(client)).node_set
+    _check_replacement(current, node_index, output_directory)
+    target = (*current.target[:node_index], address, *current.target[node_index + 1 :])
+    node_set = await _request_target(client, pool_directory, current, target)
+    _write_node(pool_directory, node_set, node_index, output_directory)
+    # The administrator's copy is the source of the node's future certificates.
+    copy = NodeDirectory(get_node_directory(pool_directory, node_index))
+    with suppress(NodeRunningError), lock_node_directory(copy):
+        settings = read_settings_file(output_directory)
+        save_settings(copy.path, settings)
+        issue_node_certificates(copy, settings, load_authorities(pool_directory))
+    return node_set

@@ -1,0 +1,57 @@
+"""Endpoints through which the administrator changes the pool's nodes."""
+
+import asyncio
+
+from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.etcd.process import find_etcd_executable
+from coframe.node.etcd.resizing import list_unrepaired_nodes, plan_step
+from coframe.node.etcd.supervisor_api import fetch_statuses
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.runtime import NodeRuntime
+from coframe.node.state.node_set import fetch_node_set, swap_node_set
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.members import Member
+from coframe.protocol.nodes import NODES_PATH, NodeSet, NodeSetStatus, TargetRequest
+
+
+async def _fetch_current_node_set(runtime: NodeRuntime) -> NodeSet:
+    return await fetch_node_set(runtime.metadata) or NodeSet.build_initial(runtime.settings.nodes)
+
+
+async def fetch_node_set_status(runtime: NodeRuntime) -> NodeSetStatus:
+    node_set, directory = await _fetch_current_node_set(runtime), NodeDirectory(runtime.directory)
+    if node_set.generation == 0:
+        return NodeSetStatus(node_set, None)
+    statuses, target_statuses = await asyncio.gather(
+        fetch_statuses(directory, node_set.nodes),
+        fetch_statuses(directory, () if node_set.is_stable else node_set.target),
+    )
+    unrepaired = list_unrepaired_nodes(node_set, statuses)
+    if not node_set.is_stable:
+        return NodeSetStatus(node_set, plan_step(node_set, statuses, target_statuses, not unrepaired).description)
+    return NodeSetStatus(node_set, f"nodes {unrepaired} are checking and recoding blobs" if unrepaired else None)
+
+
+async def get_nodes(call: Call, _: Member) -> NodeSetStatus:
+    return await fetch_node_set_status(call.context.runtime)
+
+
+async def put_target(call: Call, _: Member) -> NodeSet:
+    request, runtime = await call.read_message(TargetRequest), call.context.runtime
+    if len(request.target) > 1:
+        try:
+            await asyncio.to_thread(find_etcd_executable, runtime.settings.etcd.executable)
+        except CoframeError as error:
+            raise RefusalError(Reason.CONFLICT, f"on node {runtime.settings.node_index}: {error}") from error
+    while (current := await _fetch_current_node_set(runtime)).target != request.target:
+        if current.generation != request.generation:
+            message = f"the node set has generation {current.generation}, but the request expects {request.generation}"
+            raise RefusalError(Reason.CONFLICT, message)
+        await swap_node_set(runtime.metadata, current, current.request_target(request.target))
+    return current
+
+
+ROUTES = [
+    Route("GET", NODES_PATH, STATUS_READER_ROLES, get_nodes),
+    Route("PUT", NODES_PATH, ADMINISTRATOR_ROLE, put_target),
+]
