@@ -27,6 +27,7 @@ from coframe.site.logs.tabular import ColumnMasks, join_columns, select_columns
 
 _CHANNEL_COUNTS = (1, 3, 4)
 _FRAMES_PER_READ = 8
+_METADATA_CACHE_BYTES = 256 << 10
 
 
 def _read_rows(dataset: h5py.Dataset, frames: range, offset: int = 0) -> Values:
@@ -128,9 +129,18 @@ def _read_frame_rate(attributes: h5py.AttributeManager) -> float | None:
     return None if rate is None else float(rate)
 
 
+def _limit_metadata_cache(file: h5py.File) -> None:
+    """Indexing visits each group once. The default cache would keep about 12 kB for each."""
+    config = file.id.get_mdc_config()
+    config.set_initial_size = True
+    config.initial_size = config.min_size = config.max_size = _METADATA_CACHE_BYTES
+    file.id.set_mdc_config(config)
+
+
 def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
     [path] = paths
     with attribute_errors(path), h5py.File(path, "r") as file:
+        _limit_metadata_cache(file)
         format_name, image_key, groups = _find_groups(path, file)
         names = sorted(groups, key=build_sort_key)
         first = next((groups[name] for name in names if image_key in groups[name]), None)

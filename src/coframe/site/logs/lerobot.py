@@ -8,10 +8,9 @@ from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
-import numpy as np
 import pyarrow.parquet as parquet
 
-from coframe.site.logs.lerobot_reader import LeRobotReader, Location, VideoLocation, read_rows
+from coframe.site.logs.lerobot_reader import LeRobotReader, Location, VideoLocation, read_footer, read_rows
 from coframe.site.logs.naming import VectorKind, choose_action_keys, choose_cameras, choose_state_keys
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import Columns, EpisodeProblem, LogEpisode, LogError, Recording, Values, attribute_errors
@@ -111,8 +110,14 @@ class _DataFiles:
         self._get_episodes = lru_cache(2)(self._read_episodes)
 
     def _read_episodes(self, data_path: str) -> set[int]:
-        with suppress(LogError), attribute_errors(data_path), parquet.ParquetFile(self._root / data_path) as file:
-            return set(np.unique(file.read(["episode_index"], use_threads=False)["episode_index"]).tolist())
+        path = self._root / data_path
+        with (
+            suppress(LogError),
+            attribute_errors(path),
+            parquet.ParquetFile(path, metadata=read_footer(path).metadata, pre_buffer=False) as file,
+        ):
+            batches = file.iter_batches(columns=["episode_index"], use_threads=False)
+            return {index for batch in batches for index in batch["episode_index"].unique().to_pylist()}
         return set()  # The episodes that name this file report it as missing or unreadable.
 
     @cached_property
