@@ -46,7 +46,7 @@ logger = structlog.get_logger()
 def open_site_logs(directory: Path, settings: SiteSettings) -> Logs:
     if settings.data is None:
         raise ConfigError(f"no logs are configured: pass --data, or set `data` in {directory / SETTINGS_FILE_NAME}")
-    return open_logs(settings.data, settings.logs)
+    return open_logs(settings.data, settings.logs, allow_any_camera=True)  # LogSource selects the pool's cameras.
 
 
 class SiteLogs:
@@ -72,6 +72,8 @@ class SiteLogs:
         )
         for problem in logs.unreadable:
             logger.warning("a log file is unreadable", cause=problem)
+        for note in logs.findings.summarize():
+            logger.info("logs", note=note)
 
     def rescan_if_due(self) -> None:
         if time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
@@ -81,6 +83,8 @@ class SiteLogs:
         if self._source is None or stem is not self._stem:
             self.close()
             self._source, self._stem = LogSource(self._logs, stem), stem
+            for note in self._source.adjustments:
+                logger.info("logs", note=note)
         return self._source
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:

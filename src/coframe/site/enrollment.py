@@ -1,5 +1,6 @@
 """Joining a pool and replacing a member's key. A new key is durable before the pool hears of it."""
 
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from coframe.protocol.api import KeyRotation
@@ -15,8 +16,16 @@ from coframe.storage.files import fsync_directory
 NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"
 
 
-async def join_pool(directory: Path, invitation: Invitation, options: ClientOptions | None = None) -> Member:
-    """Redeem ``invitation`` with a new key. After an interruption, a second call continues with the same key."""
+async def join_pool(
+    directory: Path,
+    invitation: Invitation,
+    options: ClientOptions | None = None,
+    check_pool: Callable[[PoolClient], Awaitable[None]] | None = None,
+) -> Member:
+    """Redeem ``invitation`` with a new key. After an interruption, a second call continues with the same key.
+
+    ``check_pool`` runs before the credentials are activated, so the call can also be repeated after it has raised.
+    """
     if (directory / CREDENTIALS_FILE_NAME).exists():
         current = load_credentials(directory)
         if (current.identity.public_key, current.name) != (invitation.identity.public_key, invitation.name):
@@ -28,6 +37,8 @@ async def join_pool(directory: Path, invitation: Invitation, options: ClientOpti
     credentials = _prepare_next_credentials(directory, invitation.identity, invitation.name)
     async with PoolClient(credentials, options) as client:
         member = await client.join_pool(invitation.token)
+        if check_pool is not None:
+            await check_pool(client)
         await save_certificate(client, directory)
     _activate_next_credentials(directory)
     return member

@@ -52,12 +52,18 @@ def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, config: Poo
     return load_settings(directory).disclosure if is_from_file else policy
 
 
+def _format_value(value: object) -> str:
+    if isinstance(value, dict):
+        return "{ " + ", ".join(f"{_format_value(key)} = {_format_value(item)}" for key, item in value.items()) + " }"
+    return json.dumps(value, ensure_ascii=False, default=str)
+
+
 def format_initial_settings(data: Path | None, proxy: str | None, log_options: LogOptions, limits: PinnedLimits) -> str:
     """Return a settings file that sets the given values and shows the other keys as comments."""
     defaults = SiteSettings()
 
     def format_key(key: str, value: object, example: object) -> str:
-        line = f"{key} = {json.dumps(example if value is None else value, ensure_ascii=False, default=str)}"
+        line = f"{key} = {_format_value(example if value is None else value)}"
         return f"# {line}" if value is None else line
 
     log_keys = {

@@ -1,5 +1,6 @@
 """``coframe site join``."""
 
+import asyncio
 import contextlib
 from functools import partial
 from pathlib import Path
@@ -16,12 +17,27 @@ from coframe.protocol.members import Role
 from coframe.site.disclosure_policy import PinnedLimits, pin_limits
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
-from coframe.site.logs import LogOptions, open_logs
+from coframe.site.logs import LogError, LogOptions, Logs, LogSource, open_logs
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.state import read_state
+from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+
+
+async def _match_pool_inputs(pool: PoolClient, logs: Logs) -> LogOptions:
+    """Print how the logs will be read, and return the options that select the pool's cameras and state."""
+    cache = PoolCache()
+    config, _ = await cache.get_current_config(pool)
+    stem = (await cache.get_assets(pool, config.assets)).stem
+    try:
+        source = await asyncio.to_thread(LogSource, logs, stem)
+    except LogError as error:
+        raise LogError(f"{error}\nTo continue, repeat the command with the same invitation and directory.") from error
+    for note in source.logs.findings.summarize() + source.adjustments:
+        click.echo(f"Logs: {note}", err=True)
+    return source.logs.options
 
 
 def redeem_invitation(
@@ -32,10 +48,20 @@ def redeem_invitation(
     if settings_path.exists() and (data, proxy, options) != (None, None, LogOptions()):
         raise ConfigError(f"{settings_path} exists; set the logs and the proxy there instead of on the command line")
     read_state(directory)  # Refuses a state.json that is not Coframe's.
+    settings, logs = load_settings(directory), None
     if data is not None:
-        open_logs(data, options)  # An error here leaves the invitation unused.
-    network = load_settings(directory).network if proxy is None else NetworkSettings(proxy)
-    member = run_with_options(network, invitation.identity, partial(join_pool, directory, invitation))
+        logs = open_logs(data, options, allow_any_camera=True)  # An error here leaves the invitation unused.
+    elif settings.data is not None and settings.data.exists():
+        logs = open_logs(settings.data, settings.logs, allow_any_camera=True)
+
+    async def check_logs(pool: PoolClient) -> None:
+        nonlocal options
+        if logs is not None and invitation.role == Role.SITE:
+            options = await _match_pool_inputs(pool, logs)
+
+    network = settings.network if proxy is None else NetworkSettings(proxy)
+    join = partial(join_pool, directory, invitation, check_pool=check_logs)
+    member = run_with_options(network, invitation.identity, join)
     limits = PinnedLimits()
     if member.role == Role.SITE:
         with contextlib.suppress(UnavailableError):  # The invitation is spent, so the settings must be written anyway.
