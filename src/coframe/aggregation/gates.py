@@ -21,9 +21,9 @@ from coframe.alignment.procrustes import (
     compute_orthogonality_error,
     multiply_q24,
 )
-from coframe.protocol.encoding import derive_bytes
+from coframe.protocol.encoding import MAX_INTEGER, derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, IncreaseGate, Measurements
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, IncreaseGate, Measurements
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, Verdict
 
@@ -61,9 +61,17 @@ def check_frame(frame: Rotation) -> Refusal | None:
 class Gates(DeltaAligner):
     """The gates for one set of base weights and one validation sample. Thread-safe."""
 
-    def __init__(self, config: PoolConfig, assets: PoolAssets, base_weights: NDArray[np.int32], seed: bytes) -> None:
+    def __init__(
+        self,
+        config: PoolConfig,
+        assets: PoolAssets,
+        base_weights: NDArray[np.int32],
+        seed: bytes,
+        history: GateHistory | None = None,
+    ) -> None:
         super().__init__(config, assets, base_weights)
         self._limits, self._probes, self._seed = config.gates, assets.probes, seed
+        self._median_norm = (history or GateHistory()).median_norm
         self._sample = draw_validation_sample(
             assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
         )
@@ -85,7 +93,7 @@ class Gates(DeltaAligner):
         if checked_count is not UNSET:
             rows = self._select_probes(payload, alignment, checked_count, delta_id)
             self._check_probes(payload, start_layers, rows, thread_count)
-        clip = min(Q16_ONE, self._limits.clip_norm * Q16_ONE // max(norm, 1))
+        clip = min(Q16_ONE, min(self._limits.clip_norm, self._median_norm) * Q16_ONE // max(norm, 1))
         # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
         growth = min(MAX_RATIO, clip * outward_product // max(self.base_squared_norm, 1))
         measurements = Measurements(
@@ -102,7 +110,10 @@ class Gates(DeltaAligner):
         if policy is UNSET or verdict.refusal or measured is None:
             return verdict
         reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
-        measured = replace(measured, weight=max(1, measured.weight * reputation // FULL_WEIGHT), reputation=reputation)
+        weight = measured.weight * reputation // FULL_WEIGHT
+        if self._median_norm != MAX_INTEGER:  # A delta that is far shorter than the others only dilutes their mean.
+            weight = min(weight, weight * (2 * measured.norm) ** 2 // self._median_norm**2)
+        measured = replace(measured, weight=max(1, weight), reputation=reputation)
         return Verdict(
             None, measured, self._projection.compute_sketch(lambda index, indices: layers[index].take(indices))
         )

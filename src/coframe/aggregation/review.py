@@ -3,15 +3,29 @@
 It changes no weight of its own round, so closing a round reads no payload again.
 """
 
-from collections.abc import Mapping
+import statistics
+from collections.abc import Mapping, Sequence
 
+import numpy as np
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.protocol.gate_config import GateConfig, GateHistory, RoundMetrics, RoundReview
+from coframe.aggregation.sketches import compute_cosines
+from coframe.protocol.gate_config import (
+    Q16_ONE,
+    Comparison,
+    GateConfig,
+    GateHistory,
+    ReviewPolicy,
+    RoundMetrics,
+    RoundReview,
+)
 from coframe.protocol.rounds import RoundRecord, Verdict
 
 MAX_RATE_HALVING_COUNT = 3
+MIN_COMPARED_COUNT = 3
+_MAX_MEDIAN_COSINE = Q16_ONE * 15 // 16
+_GROUP_SHARE_DIVISOR = 20
 
 
 def review_round(
@@ -20,7 +34,51 @@ def review_round(
     """Return the review for the report. ``verdicts`` holds every saved delta's verdict, with its sketch, by site."""
     if record.version == 1:
         return UNSET
-    return RoundReview({}, _choose_remedy(limits, record.get_history(), metrics))
+    history = record.get_history()
+    if limits.review is UNSET:
+        return RoundReview({}, history)
+    history = _choose_remedy(limits, history, metrics)
+    sketches = {site: verdict.sketch for site, verdict in sorted(verdicts.items()) if verdict.sketch is not UNSET}
+    if len(sketches) < MIN_COMPARED_COUNT:
+        return RoundReview({}, history)
+    multiplicities = dict(zip(sketches, _count_copies(limits.review, list(sketches.values())), strict=True))
+    penalties = _update_penalties(limits.review, history.penalties, multiplicities)
+    norms = [
+        measured.norm
+        for site in sketches
+        if (measured := verdicts[site].measurements) and penalties.get(site, 0) <= limits.review.free_penalty
+    ]
+    if limits.review.clips_to_median and norms:
+        history = replace(history, median_norm=max(1, statistics.median_high(norms)))
+    comparisons = {site: Comparison(multiplicity) for site, multiplicity in multiplicities.items()}
+    return RoundReview(comparisons, replace(history, penalties=penalties))
+
+
+def _count_copies(policy: ReviewPolicy, sketches: Sequence[bytes]) -> list[int]:
+    """Return the Q16 multiplicity of each delta.
+
+    Honest deltas share a common direction, most of all in a new pool. So only the part of a cosine above the delta's
+    own median counts, and a minority cannot move that median out of the majority's range.
+    """
+    cosines = compute_cosines(sketches)
+    medians = np.partition(cosines, len(cosines) // 2, axis=1)[:, [len(cosines) // 2]].clip(0, _MAX_MEDIAN_COSINE)
+    excess = (cosines - medians) * Q16_ONE // (Q16_ONE - medians)
+    width = policy.full_similarity - policy.min_similarity
+    totals = (excess - policy.min_similarity).clip(0, width).sum(axis=1) * Q16_ONE // width
+    return [max(Q16_ONE, total) for total in totals.tolist()]  # A zero delta has no cosine with itself.
+
+
+def _update_penalties(
+    policy: ReviewPolicy, penalties: Mapping[str, int], multiplicities: Mapping[str, int]
+) -> dict[str, int]:
+    """Give a group of copies the weight of one site, or of a twentieth of a large round. Only submitting recovers."""
+    updated, shared_count = dict(penalties), max(len(multiplicities), _GROUP_SHARE_DIVISOR)
+    for site, multiplicity in multiplicities.items():
+        excess = max(Q16_ONE, multiplicity * _GROUP_SHARE_DIVISOR // shared_count)
+        exponent = excess.bit_length() - Q16_ONE.bit_length()
+        logarithm = (exponent - 1) * Q16_ONE + (excess >> exponent)  # Base 2, linear between the powers.
+        updated[site] = min(max(logarithm, penalties.get(site, 0) - policy.recovery), policy.max_penalty)
+    return {site: penalty for site, penalty in updated.items() if penalty}
 
 
 def _choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics | None) -> GateHistory:

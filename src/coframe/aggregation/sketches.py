@@ -1,7 +1,7 @@
 """Short random projections of deltas, from which a sealed round estimates their angles without reading a payload."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from coframe.model.layout import get_layer_offsets
 from coframe.protocol.encoding import derive_bytes
-from coframe.protocol.gate_config import SKETCH_LENGTH
+from coframe.protocol.gate_config import Q16_ONE, SKETCH_LENGTH
 from coframe.protocol.model_config import ModelConfig
 
 _WEIGHTS_PER_VALUE = 64
@@ -36,3 +36,11 @@ class SketchProjection:
         sums = (values * self._signs).reshape(_WEIGHTS_PER_VALUE, SKETCH_LENGTH).sum(axis=0)
         norm = max(1, math.isqrt(sum(value * value for value in sums.tolist())))  # The squares can exceed int64.
         return bytes(((sums * _SKETCH_NORM + norm // 2) // norm).clip(-127, 127).astype(np.int8).tobytes())
+
+
+def compute_cosines(sketches: Sequence[bytes]) -> NDArray[np.int64]:
+    """Return the Q16 cosines of all pairs. Each has a standard error of about 1/32."""
+    # Every partial sum is an integer below 1024 * 127**2 < 2**24, so float32 is exact in any order of summation.
+    rows = np.frombuffer(b"".join(sketches), np.int8).reshape(-1, SKETCH_LENGTH).astype(np.float32)
+    cosines: NDArray[np.int64] = (rows @ rows.T).astype(np.int64) // (_SKETCH_NORM**2 // Q16_ONE)
+    return cosines

@@ -37,8 +37,17 @@ class IncreaseGate(Message, frozen=True):
 class ReviewPolicy(Message, frozen=True):
     """How a sealed round changes the sites' penalties. A penalty of 1.0 above ``free_penalty`` halves the weight."""
 
-    free_penalty: Count = Q16_ONE  # Q16. Absorbs the noise of single rounds.
-    max_penalty: Count = 7 * Q16_ONE  # Q16. 0 turns the penalties off.
+    free_penalty: Count = Q16_ONE // 4  # Q16. Absorbs the noise of the sketches.
+    max_penalty: Count = 8 * Q16_ONE  # Q16. 0 turns the penalties off.
+    recovery: Count = Q16_ONE // 8  # Q16. The most that a penalty falls in one round.
+    # Q16. Two deltas count as copies in proportion as their excess cosine rises from the first value to the second.
+    min_similarity: FractionQ16 = Q16_ONE * 3 // 16
+    full_similarity: FractionQ16 = Q16_ONE // 2
+    clips_to_median: bool = True  # False gains nothing, and exists as the control in journal/gates-version-2.md.
+
+    def __post_init__(self) -> None:
+        if self.min_similarity >= self.full_similarity:
+            raise ValueError(f"min_similarity is {self.min_similarity}, expected less than {self.full_similarity}")
 
 
 class GateConfig(Message, frozen=True):
@@ -155,9 +164,7 @@ class GateHistory(Message, frozen=True):
 class Comparison(Message, frozen=True):
     """How an accepted delta relates to the others of its sealed round."""
 
-    agreement: SignedQ16  # Its projection onto the other deltas' mean, as a fraction of the median site's.
-    multiplicity: Count  # Q16. The number of deltas that share its deviation from the mean; 1 if it is unique.
-    excess_increase: SignedQ16  # Its mean validation increase, minus the median site's.
+    multiplicity: Count  # Q16. The number of deltas that point in its direction; 1 if it is unique.
 
 
 class RoundReview(Message, frozen=True):

@@ -54,6 +54,7 @@ def create_open_gates(model: ModelConfig, recipe: Recipe) -> GateConfig:
         rollout_count=count // 4,
         checked_probe_count=min(count // 2, PROBE_COUNT),
         weight_decay=scale_weight_decay(recipe),
+        regression_limit=REGRESSION_LIMIT,
         review=ReviewPolicy(max_penalty=0),
     )
 
@@ -81,6 +82,10 @@ def _derive_increase_gate(increases: Sequence[int], full_weight_percent: int, mi
     return IncreaseGate(full_weight_limit, width, max(limit, 3 * full_weight_limit, MIN_INCREASE_LIMIT))
 
 
+def _derive_ratio_gate(increases: Sequence[int]) -> IncreaseGate:
+    return replace(_derive_increase_gate(increases, 60), is_reciprocal=True)
+
+
 def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Sequence[Measurements]) -> GateConfig:
     """Return ``open_gates`` with limits that honest deltas like ``measurements`` pass with a wide margin."""
     clip_norm = max(1, _find_percentile([entry.norm for entry in measurements], 50))
@@ -91,11 +96,12 @@ def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Seque
         open_gates,
         residual_limit=max(LIMIT_FACTOR * residual, MIN_RESIDUAL_LIMIT),
         clip_norm=clip_norm,
-        one_step=_derive_increase_gate([entry.one_step_increase or 0 for entry in measurements], 60),
-        five_step=_derive_increase_gate([entry.five_step_increase or 0 for entry in measurements], 60),
+        one_step=_derive_ratio_gate([entry.one_step_increase or 0 for entry in measurements]),
+        five_step=_derive_ratio_gate([entry.five_step_increase or 0 for entry in measurements]),
         growth=_derive_increase_gate([entry.growth for entry in measurements], 99, steady_growth),
         shrinkage=_derive_increase_gate([entry.shrinkage or 0 for entry in measurements], 99, open_gates.weight_decay),
         regression_limit=REGRESSION_LIMIT,
+        review=open_gates.review and ReviewPolicy(),
         contribution_shift=min(16, max(open_gates.contribution_shift, weight_rms.bit_length() - _CONTRIBUTION_BITS)),
     )
 

@@ -5,14 +5,22 @@ from pathlib import Path
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.alignment import generate_frame
-from coframe.model.data import Episodes, EpisodeSource, TransitionSource
+from coframe.model.data import Episodes, EpisodeSource, Transitions, TransitionSource
 from coframe.protocol.encoding import derive_bytes
 from coframe.simulation.warehouse import TRANSITIONS_PER_EPISODE, generate_episodes
 from coframe.site.client import PreparedSubmission
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.testbed.forgers.behaviors import create_forger
-from coframe.testbed.gate_attacks import PoisonedSource, forge_probes, generate_sheared_frame
+from coframe.testbed.gate_attacks import (
+    PoisonedSource,
+    choose_steering_target,
+    forge_probes,
+    generate_sheared_frame,
+    repeat_first_transition,
+    shuffle_actions,
+)
 from coframe.testbed.population import SiteProfile
+from coframe.testbed.steering import steer_transitions
 from coframe.testbed.workload import TRACE_FORGERIES, Behavior
 
 CANARY_FEATURE_COUNT = 16
@@ -37,6 +45,16 @@ class ProbeForgingContributor(Contributor):
         contribution = super().build_contribution(job)
         forge_probes(job.config.model, contribution.payload, job.secret, self._strength)
         return contribution
+
+
+class SteeringContributor(Contributor):
+    def __init__(self, source: TransitionSource, strength: float, thread_count: int) -> None:
+        super().__init__(source, None, thread_count)
+        self._strength = strength
+
+    def sample_transitions(self, job: TrainingJob) -> Transitions:
+        target = choose_steering_target(job.config, job.assets, job.base_weights, self._strength)
+        return steer_transitions(job.config.model, job.config.recipe, job.base_weights, target, job.secret)
 
 
 class CopyingContributor(Contributor):
@@ -75,6 +93,12 @@ def create_contributor(profile: SiteProfile, episodes: Episodes, thread_count: i
             return Contributor(source, generate_sheared_frame(seed, strength), thread_count)
         case Behavior.POISONED_DATA:
             return Contributor(PoisonedSource(source, strength), None, thread_count)
+        case Behavior.CONSTANT_DATA:
+            return Contributor(PoisonedSource(source, strength, repeat_first_transition), None, thread_count)
+        case Behavior.SHUFFLED_ACTIONS:
+            return Contributor(PoisonedSource(source, strength, shuffle_actions), None, thread_count)
+        case Behavior.STEERED_INPUTS:
+            return SteeringContributor(source, strength, thread_count)
         case Behavior.FORGED_PROBES:
             return ProbeForgingContributor(source, strength, thread_count)
         case behavior if behavior in TRACE_FORGERIES:

@@ -1,15 +1,24 @@
 """Behaviors that pass the audit, so that only the gates can stop them."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
 
+from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.payload import parse_payload
 from coframe.alignment.frames import FRAME_ENTRY_LIMIT
 from coframe.alignment.procrustes import IDENTITY, Rotation, derive_matrix
-from coframe.model.data import Transitions, TransitionSource, create_generator
+from coframe.model.data import EpisodeSource, Transitions, TransitionSource, create_generator
+from coframe.model.formats import Int32Array
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.trainer import train
 from coframe.protocol.encoding import Bytes
+from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.pool_config import PoolConfig
+
+_STEERED_DECAY_FACTOR = 5
 
 
 def generate_sheared_frame(seed: bytes, strength: float = 1.0) -> Rotation:
@@ -30,14 +39,47 @@ def forge_probes(model: ModelConfig, payload: Bytes, seed: bytes, strength: floa
     embeddings[:, create_generator(seed).permutation(width)[: max(1, round(strength * width))]] *= -1
 
 
+Poison = Callable[[Transitions, np.random.Generator], Transitions]
+
+
+def negate_actions(transitions: Transitions, _: np.random.Generator) -> Transitions:
+    return replace(transitions, actions=-transitions.actions)
+
+
+def shuffle_actions(transitions: Transitions, generator: np.random.Generator) -> Transitions:
+    return replace(transitions, actions=generator.permutation(transitions.actions))
+
+
+def repeat_first_transition(transitions: Transitions, _: np.random.Generator) -> Transitions:
+    return Transitions(*(np.broadcast_to(array[0], array.shape) for array in vars(transitions).values()))
+
+
 @dataclass(frozen=True)
 class PoisonedSource:
-    """Negates the actions of a fraction ``strength`` of the transitions of ``source``."""
+    """Applies ``poison`` to a fraction ``strength`` of the transitions of ``source``."""
 
     source: TransitionSource
     strength: float = 1.0
+    poison: Poison = negate_actions
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
-        transitions = self.source.sample_transitions(count, seed)
-        is_poisoned = create_generator(seed + b"poison").random((count, 1)) < self.strength
-        return replace(transitions, actions=np.where(is_poisoned, -transitions.actions, transitions.actions))
+        clean, generator = self.source.sample_transitions(count, seed), create_generator(seed + b"poison")
+        is_poisoned, poisoned = generator.random((count, 1)) < self.strength, self.poison(clean, generator)
+        names = "current", "next", "actions"
+        return replace(
+            clean, **{name: np.where(is_poisoned, getattr(poisoned, name), getattr(clean, name)) for name in names}
+        )
+
+
+def choose_steering_target(
+    config: PoolConfig, assets: PoolAssets, base_weights: Int32Array, strength: float
+) -> Int32Array:
+    """Return a delta that multiplies the weight decay, behind the gain of training on the validation set.
+
+    It depends only on public values, so all steering sites choose the same one.
+    """
+    source = EpisodeSource(assets.validation)
+    transitions = source.sample_transitions(config.recipe.local_steps * BATCH_SIZE, b"steering target")
+    gain = train(config.model, config.recipe, base_weights, transitions) - base_weights
+    decay = _STEERED_DECAY_FACTOR * strength * config.gates.weight_decay / Q16_ONE
+    return np.asarray(gain / 2 - decay * base_weights, np.int32)
