@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT
@@ -82,8 +83,8 @@ def _derive_increase_gate(increases: Sequence[int], full_weight_percent: int, mi
     return IncreaseGate(full_weight_limit, width, max(limit, 3 * full_weight_limit, MIN_INCREASE_LIMIT))
 
 
-def _derive_ratio_gate(increases: Sequence[int]) -> IncreaseGate:
-    return replace(_derive_increase_gate(increases, 60), is_reciprocal=True)
+def _derive_ratio_gate(model: ModelConfig, increases: Sequence[int]) -> IncreaseGate:
+    return replace(_derive_increase_gate(increases, 60), is_reciprocal=model.has_decoder or UNSET)
 
 
 def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Sequence[Measurements]) -> GateConfig:
@@ -96,8 +97,8 @@ def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Seque
         open_gates,
         residual_limit=max(LIMIT_FACTOR * residual, MIN_RESIDUAL_LIMIT),
         clip_norm=clip_norm,
-        one_step=_derive_ratio_gate([entry.one_step_increase or 0 for entry in measurements]),
-        five_step=_derive_ratio_gate([entry.five_step_increase or 0 for entry in measurements]),
+        one_step=_derive_ratio_gate(model, [entry.one_step_increase or 0 for entry in measurements]),
+        five_step=_derive_ratio_gate(model, [entry.five_step_increase or 0 for entry in measurements]),
         growth=_derive_increase_gate([entry.growth for entry in measurements], 99, steady_growth),
         shrinkage=_derive_increase_gate([entry.shrinkage or 0 for entry in measurements], 99, open_gates.weight_decay),
         regression_limit=REGRESSION_LIMIT,
