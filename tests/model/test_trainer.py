@@ -45,7 +45,7 @@ def derive_transitions(model, step_count):
     ("model", "expected"),
     [
         (VERSION_1, "d857547f047859ace8323170e6a6cdc366c65a219bd0412c19ebe18919d5752a"),
-        (ModelConfig(256, 16, 128, Architecture()), "a8c0a146a128a3496bd96b57f36f81ade56c118a853a541d6f449823d1526cdd"),
+        (ModelConfig(256, 16, 128, Architecture()), "a53a7e6995dd6b7e3d3b615b991342e8e233ece9c7bcacaff39c5431795fddc7"),
     ],
 )
 def test_vector(kernel, model, expected):

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int64Array, flatten_to_row, shift_right
+from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, WEIGHT_BITS, Int64Array, flatten_to_row, shift_right
 from coframe.model.program import Instruction, Opcode
 
 
@@ -59,9 +59,11 @@ class LeakyRelu:
 
 @dataclass(frozen=True)
 class LeakyMask:
-    """`value` where `gate` > 0, else value / 2**LEAK_SHIFT, rounded half away from zero.
+    """The gradient of LeakyRelu, from the accumulator `value`: clip(value >> shift, -32767, 32767) | 1.
 
-    The rounding is symmetric because sign momentum would turn a rounding bias into a drift of the weights.
+    The shift is WEIGHT_BITS where `gate` > 0, else LEAK_SHIFT more. Setting the last bit rounds to the nearest odd
+    integer, which is unbiased and never 0. If the gradients of all examples but one rounded to 0, the gradients of the
+    unit's weights would disclose the exact inputs of that example.
     """
 
     value: "Expression"
@@ -101,9 +103,9 @@ def evaluate_expression(expression: Expression, values: Mapping[Cell, NDArray[np
             operand = evaluate_expression(value, values)
             return np.where(operand > 0, operand, operand >> LEAK_SHIFT)
         case LeakyMask(value, gate):
-            operand = evaluate_expression(value, values)
-            leaked = np.sign(operand) * shift_right(np.abs(operand), LEAK_SHIFT)
-            return np.where(evaluate_expression(gate, values) > 0, operand, leaked)
+            shifts = np.where(evaluate_expression(gate, values) > 0, WEIGHT_BITS, WEIGHT_BITS + LEAK_SHIFT)
+            shifted: Int64Array = np.clip(evaluate_expression(value, values) >> shifts, -INT16_LIMIT, INT16_LIMIT)
+            return shifted | 1
 
 
 def compile_expression(

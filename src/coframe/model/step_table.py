@@ -153,6 +153,18 @@ def _requantize_product(tensor: str, offset: int = 0) -> Requantize:
     return Requantize(Cell(tensor, offset), WEIGHT_BITS)
 
 
+def _build_activation(layer: Layer, accumulator: Cell) -> Expression:
+    if layer.activation == "relu":
+        return Requantize(accumulator, WEIGHT_BITS, 0)
+    return LeakyRelu(Requantize(accumulator, WEIGHT_BITS))
+
+
+def _build_activation_gradient(layer: Layer, accumulator: Cell, activation: Cell) -> Expression:
+    if layer.activation == "relu":
+        return MaskPositive(Requantize(accumulator, WEIGHT_BITS), activation)
+    return LeakyMask(accumulator, activation)
+
+
 def _list_forward_operations(layers: tuple[Layer, ...]) -> list[Operation]:
     """Compute a part from its input up to the accumulator of its last layer."""
     operations: list[Operation] = []
@@ -161,10 +173,7 @@ def _list_forward_operations(layers: tuple[Layer, ...]) -> list[Operation]:
         operands = (f"hidden{layer.index - 1}",) if layer.position else _PART_INPUTS[layer.part]
         operations.append(Matmul(name, operands, True, layer.index))
         for offset in range(0, _ROW_COUNTS[layer.part], BATCH_SIZE) if layer.activation else ():
-            relu, leaky = Requantize(Cell(name, offset), WEIGHT_BITS, 0), LeakyRelu(_requantize_product(name, offset))
-            operations.append(
-                Elementwise(f"hidden{layer.index}", offset, relu if layer.activation == "relu" else leaky)
-            )
+            operations.append(Elementwise(f"hidden{layer.index}", offset, _build_activation(layer, Cell(name, offset))))
     return operations
 
 
@@ -177,11 +186,11 @@ def _list_backward_operations(layers: tuple[Layer, ...]) -> list[Operation]:
     """Compute the gradients of a part's hidden layers from the gradient of its last layer."""
     operations: list[Operation] = []
     for layer in reversed(layers[:-1]):
-        index, mask = layer.index, MaskPositive if layer.activation == "relu" else LeakyMask
-        operations.append(_propagate_gradient(index))
+        operations.append(_propagate_gradient(layer.index))
         for offset in range(0, _ROW_COUNTS[layer.part], BATCH_SIZE):
-            masked = mask(_requantize_product(f"backward{index}", offset), Cell(f"hidden{index}", offset))
-            operations.append(Elementwise(f"gradient{index}", offset, masked))
+            gate = Cell(f"hidden{layer.index}", offset)
+            gradient = _build_activation_gradient(layer, Cell(f"backward{layer.index}", offset), gate)
+            operations.append(Elementwise(f"gradient{layer.index}", offset, gradient))
     return operations
 
 

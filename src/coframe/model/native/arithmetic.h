@@ -32,10 +32,9 @@ static inline int32_t requantize(int32_t value, int shift, int32_t minimum) {
 /* A shift of 0 is the identity. */
 static inline int32_t apply_leaky_relu(int32_t value, int shift) { return value > 0 ? value : value >> shift; }
 
-/* Divides by 2^LEAK_SHIFT where gate <= 0, rounding half away from zero. */
+/* Requantizes a backward accumulator to the nearest odd integer. */
 static inline int32_t apply_leaky_mask(int32_t value, int32_t gate) {
-    int32_t leaked = (value + (1 << (LEAK_SHIFT - 1)) + (value >> 31)) >> LEAK_SHIFT;
-    return gate > 0 ? value : leaked;
+    return clamp_value((gate > 0 ? value : value >> LEAK_SHIFT) >> WEIGHT_BITS, -INT16_LIMIT, INT16_LIMIT) | 1;
 }
 
 static inline int16_t quantize_weight(int32_t weight) {

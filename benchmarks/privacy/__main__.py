@@ -1,0 +1,93 @@
+"""Try to recover frames from exact deltas, their audits and 4-site revisions. docs/privacy.md explains the table."""
+
+import argparse
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.privacy.recovery import Attacker, Score
+from benchmarks.privacy.scenarios import LogScenario, WarehouseScenario
+from coframe.aggregation.definition import PoolDefinition
+from coframe.model.data import Episodes, EpisodeSource
+from coframe.protocol.model_config import VERSION_2_PRESETS, Recipe
+from coframe.protocol.pool_config import RoundPolicy
+from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
+from coframe.simulation.genesis import create_pool_definition, get_cache_directory
+
+
+def run_rounds(definition: PoolDefinition, sites: list[Episodes], count: int, thread_count: int) -> PoolDefinition:
+    """Return a pool that starts from the last revision. No gate refuses a site, so each has the same weight."""
+    federation = Federation(definition, 1, thread_count, create_plain_average(definition.config.gates))
+    for _ in range(count):
+        federation.run_round([TrainingSite(EpisodeSource(episodes)) for episodes in sites])
+    return PoolDefinition(definition.config, definition.assets_bytes, federation.weights)
+
+
+def print_scores(trials: Sequence[dict[str, Score]]) -> None:
+    for name in trials[0]:
+        scores = np.array([trial[name] for trial in trials])
+        candidate_count, training_count, unused_count = scores[:, :3].sum(axis=0)
+        standard_error = np.sqrt(len(scores) * np.var(scores[:, 1] - scores[:, 2], ddof=1))
+        print(
+            f"  {name:<30}{candidate_count:8.0f} candidates; matches {training_count:6.0f} training, "
+            f"{unused_count:6.0f} unused (standard error of the difference {standard_error:.0f}); "
+            f"highest {scores[:, 3].max():.3f} training, {scores[:, 4].max():.3f} unused",
+            flush=True,
+        )
+
+
+def attack_revision(
+    scenario: WarehouseScenario | LogScenario, definition: PoolDefinition, arguments: argparse.Namespace
+) -> None:
+    attacker = Attacker(scenario.model, definition.genesis_weights, scenario.public_frames)
+
+    def attack_site(index: int) -> tuple[dict[str, Score], int]:
+        return attacker.attack_site(definition.config.recipe, scenario.create_site(index), b"%d" % index)
+
+    with ThreadPoolExecutor(arguments.threads) as executor:
+        trials, exact_counts = zip(*executor.map(attack_site, range(arguments.deltas)), strict=True)
+    print(f"  exact features: {sum(exact_counts)}")
+    print_scores(trials)
+    revision_trials = []
+    for index in range(arguments.rounds):
+        episodes, sites = scenario.create_round(index)
+        update = run_rounds(definition, episodes, 1, arguments.threads).genesis_weights - attacker.base_weights
+        revision_trials += [attacker.attack_weights("revision", update, site) for site in sites]
+    print_scores(revision_trials)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--preset", choices=VERSION_2_PRESETS, default="small")
+    parser.add_argument("--activation", choices=["leaky_relu", "relu"], default="leaky_relu", help="relu is a control.")
+    parser.add_argument("--logs", type=Path, help="Logs with at least six episodes, instead of synthetic warehouses.")
+    parser.add_argument("--episodes", type=int, default=512, help="Of a warehouse site, with 8 transitions each.")
+    parser.add_argument("--deltas", type=int, default=100)
+    parser.add_argument("--rounds", type=int, default=6, help="The number of 4-site revisions to attack.")
+    parser.add_argument("--revisions", type=int, nargs="+", default=[0, 32], help="The base revisions, ascending.")
+    parser.add_argument("--threads", type=int, default=4)
+    arguments = parser.parse_args()
+    model = VERSION_2_PRESETS[arguments.preset]
+    model = replace(model, architecture=replace(model.get_architecture(), activation=arguments.activation))
+    scenario = LogScenario(model, arguments.logs) if arguments.logs else WarehouseScenario(model, arguments.episodes)
+    definition = create_pool_definition(
+        scenario.model,
+        Recipe(),
+        RoundPolicy(quorum=1),
+        1,
+        scenario.public_data,
+        thread_count=arguments.threads,
+        cache_directory=get_cache_directory(),
+        require_improvement=False,
+    )
+    for previous, revision in zip([0, *arguments.revisions], arguments.revisions, strict=False):
+        definition = run_rounds(definition, scenario.list_earlier_episodes(), revision - previous, arguments.threads)
+        print(f"Base revision {revision}")
+        attack_revision(scenario, definition, arguments)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,69 @@
+"""Runs the decoders on a site's delta or on a revision, and scores them against the site's frames."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from benchmarks.privacy.decoders import TranscriptObserver, WeightDecoder, fit_ridge
+from benchmarks.privacy.scenarios import Frames, Site
+from coframe.model.data import EpisodeSource
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.trainer import train
+from coframe.protocol.model_config import ModelConfig, Recipe
+
+CORRELATION_LIMIT = 0.9
+
+
+class Score(NamedTuple):
+    candidate_count: int
+    training_match_count: int  # Candidates above CORRELATION_LIMIT with some training frame.
+    unused_match_count: int
+    highest_training_correlation: float
+    highest_unused_correlation: float
+
+
+def _normalize_rows(rows: np.ndarray, removed_direction: np.ndarray) -> np.ndarray:
+    rows = rows - np.outer(rows @ removed_direction, removed_direction / (removed_direction @ removed_direction))
+    return rows / (np.linalg.norm(rows, axis=1, keepdims=True) + 1e-20)
+
+
+class Attacker:
+    def __init__(self, model: ModelConfig, base_weights: np.ndarray, public: Frames) -> None:
+        self.model, self.base_weights = model, base_weights
+        self._decoder = WeightDecoder(model, base_weights, public.features)
+        self._pixel_map = fit_ridge(*(array - array.mean(axis=0) for array in public), 0.01)
+
+    def score_candidates(self, candidates: np.ndarray, site: Site) -> Score:
+        """Correlate pixels, centered on the site's mean frame.
+
+        Removing the direction of that mean grants the attacker the best scale and sign for each candidate.
+        """
+        halves = site.training_frames, site.unused_frames
+        mean_features, mean_pixels = (np.vstack(arrays).mean(axis=0) for arrays in zip(*halves, strict=True))
+        mean_direction = mean_features @ self._pixel_map
+        estimates = _normalize_rows(candidates @ self._pixel_map, mean_direction)
+        blocks, best = np.array_split(estimates, len(estimates) // 1024 + 1), []
+        for half in halves:
+            frames = _normalize_rows(half.pixels - mean_pixels, mean_direction)
+            best.append(np.concatenate([np.abs(block @ frames.T).max(axis=1) for block in blocks]))
+        match_counts = (int((values > CORRELATION_LIMIT).sum()) for values in best)
+        return Score(len(candidates), *match_counts, *(float(values.max()) for values in best))
+
+    def attack_weights(self, label: str, delta: np.ndarray, site: Site) -> dict[str, Score]:
+        candidates = {"single units": self._decoder.decode_units(delta)}
+        if self.model.has_decoder:
+            candidates["autoencoder search"] = self._decoder.search_memorized_frames(delta)
+        return {f"{label}: {name}": self.score_candidates(rows, site) for name, rows in candidates.items()}
+
+    def attack_site(self, recipe: Recipe, site: Site, seed: bytes) -> tuple[dict[str, Score], int]:
+        """Train one delta. Return each decoder's score, and the number of exact features in the gradients."""
+        observer = TranscriptObserver()
+        transitions = EpisodeSource(site.episodes).sample_transitions(recipe.local_steps * BATCH_SIZE, seed)
+        delta = train(self.model, recipe, self.base_weights, transitions, observer) - self.base_weights
+        candidates = {
+            "audit: strips after one step": self._decoder.decode_units(observer.first_step_weights - self.base_weights),
+            "audit: gradient columns": np.array(observer.columns),
+            "audit: exact batch means": np.array(observer.batch_means),
+        }
+        scores = {name: self.score_candidates(rows, site) for name, rows in candidates.items()}
+        return self.attack_weights("delta", delta, site) | scores, observer.exact_count

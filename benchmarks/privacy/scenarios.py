@@ -1,0 +1,88 @@
+"""Sites whose logs are split at random into training episodes and equally many unused ones."""
+
+from dataclasses import replace
+from itertools import combinations
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from coframe.model.data import Episodes
+from coframe.model.formats import BIAS_INPUT
+from coframe.model.stem import Stem, center_pixels
+from coframe.protocol.model_config import ModelConfig
+from coframe.simulation.public_data import PublicData
+from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
+from coframe.site.logs import open_logs, read_public_data
+from coframe.site.logs.clips import ClipReader
+from coframe.site.logs.steps import Step
+
+REVISION_SITE_COUNT = 4
+
+
+class Frames(NamedTuple):
+    features: np.ndarray  # [frame, feature], in real units.
+    pixels: np.ndarray  # [frame, pixel], as the stem sees them.
+
+
+class Site(NamedTuple):
+    episodes: Episodes
+    training_frames: Frames
+    unused_frames: Frames
+
+
+def describe_frames(stem: Stem, frames: np.ndarray) -> Frames:
+    features = stem.compute_frame_features(frames).reshape(-1, stem.feature_width)
+    return Frames(features / np.float32(BIAS_INPUT), center_pixels(frames).astype(np.float32))
+
+
+class WarehouseScenario:
+    def __init__(self, model: ModelConfig, episode_count: int) -> None:
+        self.model, self.stem, self.public_data, self._episode_count = model, create_stem(model), None, episode_count
+        public = [generate_raw_episodes(10**6 + seed, 16).frames[:, 4] for seed in range(500)]
+        self.public_frames = describe_frames(self.stem, np.concatenate(public))
+
+    def create_site(self, index: int) -> Site:
+        seed, count = 5000 + index, self._episode_count
+        halves = (describe_frames(self.stem, generate_raw_episodes(seed, count, half).frames) for half in range(2))
+        return Site(generate_episodes(self.stem, seed, count), *halves)
+
+    def list_earlier_episodes(self) -> list[Episodes]:
+        """Return the episodes of each site of the rounds before the attacked one."""
+        return [generate_episodes(self.stem, seed, 2048) for seed in range(REVISION_SITE_COUNT)]
+
+    def create_round(self, index: int) -> tuple[list[Episodes], list[Site]]:
+        """Return the episodes of each participant of a round, and the sites that hold their frames."""
+        sites = [self.create_site(REVISION_SITE_COUNT * index + offset) for offset in range(REVISION_SITE_COUNT)]
+        return [site.episodes for site in sites], sites
+
+
+class LogScenario:
+    """Episodes 0 and 1 of one-camera logs are public. A site trains on two of the next four."""
+
+    def __init__(self, model: ModelConfig, path: Path) -> None:
+        logs = open_logs(path)
+
+        def read_episodes(indices: tuple[int, ...]) -> tuple[Episodes, Frames]:
+            subset = replace(logs, episodes=logs.episodes[np.array(indices)])
+            reader = ClipReader(subset, self.stem.frame_size, Step(self.stem.frame_stride), 1)
+            clips = [reader.read_clip(index) for index in range(reader.clip_count)]
+            frames = np.unique(np.concatenate([clip.frames[0] for clip in clips]), axis=0)
+            return reader.cut_windows(self.stem, clips), describe_frames(self.stem, frames)
+
+        self.model, self.stem, episodes = read_public_data(replace(logs, episodes=logs.episodes[np.arange(2)]), model)
+        self.public_data, self.public_frames = PublicData(self.stem, episodes), read_episodes((0, 1))[1]
+        self._pairs = [read_episodes(pair) for pair in combinations(range(2, 6), 2)]
+
+    def create_site(self, index: int) -> Site:
+        """Sites 2i and 2i + 1 swap their training episodes and their unused ones."""
+        first, complement = self._pairs[index // 2 % 3], self._pairs[-1 - index // 2 % 3]
+        return Site(*complement, first[1]) if index % 2 else Site(*first, complement[1])
+
+    def list_earlier_episodes(self) -> list[Episodes]:
+        return [episodes for episodes, _ in self._pairs]
+
+    def create_round(self, index: int) -> tuple[list[Episodes], list[Site]]:
+        site = self.create_site(index)
+        parts = np.array_split(np.arange(site.episodes.episode_count), REVISION_SITE_COUNT)
+        return [site.episodes.select(part) for part in parts], [site]
