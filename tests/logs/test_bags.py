@@ -179,3 +179,18 @@ def test_second_camera_contributes_its_nearest_frame(tmp_path):
         "an earlier frame has the same log time": 1,
         "/wrist/image_raw has no frame at the same time": 3,
     }
+
+
+def test_numbered_episodes_are_not_a_split_bag(tmp_path):
+    write_mcap(tmp_path, IMAGES[:30] + TWISTS[:30], "episode_0")
+    write_mcap(tmp_path, IMAGES[30:] + TWISTS[30:], "episode_1")
+    assert [episode.name for episode in open_logs(tmp_path).episodes] == ["episode_0", "episode_1"]
+
+
+def test_corrupt_chunk_costs_only_its_own_frames(tmp_path):
+    path = write_mcap(tmp_path, IMAGES + TWISTS, compression=bag_writers.CompressionType.NONE)
+    path.write_bytes(path.read_bytes().replace(FRAMES[30].tobytes(), FRAMES[31].tobytes()))
+    logs = open_logs(tmp_path)
+    assert logs.read_frames(logs.episodes[0], 40, 60, (1, 1))[1][:, 0].tolist() == list(range(40, 60))
+    with pytest.raises(LogError, match=r"run_0\.mcap: CRCValidationError"):
+        logs.read_frames(logs.episodes[0], 28, 32, (1, 1))

@@ -14,13 +14,14 @@ import numpy as np
 from coframe.site.logs.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
 from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.site.logs.logs import Logs, is_match
-from coframe.site.logs.naming import format_names
+from coframe.site.logs.naming import format_names, split_words
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import ChoiceError, LogError, Recording
 from coframe.site.logs.workers import Workers
 
 _LISTED_EPISODE_COUNT = 20
 _FRAME_RATE_TOLERANCE = 1.1
+_EPISODE_WORDS = frozenset(("demo", "ep", "episode", "trial"))
 
 
 def _import_reader(module_name: str, path: Path) -> ModuleType:
@@ -47,7 +48,9 @@ def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:
     if found is None or found.module_name != BAG_MODULE:
         return None
     name = found.paths[0].name.removesuffix(".zstd")  # A killed recorder leaves its last file uncompressed.
-    return found.paths[0].parent, "".join(character for character in name if not character.isdigit())
+    # An episode's number stays in the key, because a simulator can reset between two files without a pause.
+    words = pairwise(["", *split_words(name)])
+    return found.paths[0].parent, " ".join(word for before, word in words if word.isalpha() or before in _EPISODE_WORDS)
 
 
 def _mark_split_candidates(recordings: Iterator[FoundRecording]) -> Iterator[tuple[FoundRecording, bool]]:

@@ -79,8 +79,11 @@ class Message(NamedTuple):
     data: bytes
 
     def decode(self) -> Any:
-        with attribute_errors(f"{self.path}: {self.channel.topic}"):
+        try:
             return decode_message(self.channel, self.data)
+        except Exception:  # Entering the context for each message would cost as much as decoding a small one.
+            with attribute_errors(f"{self.path}: {self.channel.topic}"):
+                raise
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,5 @@
 """The named numbers of a message. A name does not depend on the encoding or on the order within the message."""
 
-import math
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -21,11 +20,10 @@ _WRAPPER_FIELDS = ("twist", "pose", "wrench", "drive")  # TwistStamped has the n
 _FIELD_ORDER = ("position", "orientation", "linear", "angular", "velocity", "acceleration", "effort", *"xyzw")
 
 
-class Number(NamedTuple):
+class NumericField(NamedTuple):
     label: str | int  # The index, for an element of a message that is only a list without names.
     path: _Path  # The fields and indices that lead to the value.
     name_parts: _Path  # Like `path`, with names instead of indices where the message gives them.
-    value: float
 
     def is_selected_by(self, field_path: str) -> bool:
         candidates = (".".join(self.path), ".".join(self.name_parts), str(self.label))
@@ -56,7 +54,7 @@ def _label_joint(name_parts: _Path, joint: str) -> str:
     return ".".join([*parents, joint, *([] if quantity in ("position", "data", "values") else [quantity])])
 
 
-def _visit_list(items: list[Any], path: _Path, name_parts: _Path, names: Sequence[str]) -> Iterator[Number]:
+def _visit_list(items: list[Any], path: _Path, name_parts: _Path, names: Sequence[str]) -> Iterator[NumericField]:
     field = path[-1] if path else ""
     if names and items and len(items) != len(names) and field in _JOINT_FIELDS:
         raise ValueError(f"{'.'.join(path)} has {len(items)} values, expected one for each of {len(names)} names")
@@ -65,8 +63,7 @@ def _visit_list(items: list[Any], path: _Path, name_parts: _Path, names: Sequenc
         if isinstance(item, str):
             continue
         if len(items) == len(names) and isinstance(item, int | float | None):
-            label, value = _label_joint(name_parts, names[index]), math.nan if item is None else float(item)
-            yield Number(label, item_path, (*name_parts, names[index]), value)
+            yield NumericField(_label_joint(name_parts, names[index]), item_path, (*name_parts, names[index]))
         elif names and field == "points":  # Each point of a JointTrajectory has values for all joints.
             yield from _visit_value(item, item_path, name_parts[:-1], names)
         else:
@@ -76,9 +73,11 @@ def _visit_list(items: list[Any], path: _Path, name_parts: _Path, names: Sequenc
             yield from _visit_value(item, item_path, (*name_parts, name), ())
 
 
-def _visit_value(value: Any, path: _Path, name_parts: _Path, names: Sequence[str]) -> Iterator[Number]:
-    if isinstance(value, int | float | None):  # JSON writers turn NaN into null.
-        yield Number(".".join(name_parts), path, name_parts, math.nan if value is None else float(value))
+def _visit_value(value: Any, path: _Path, name_parts: _Path, names: Sequence[str]) -> Iterator[NumericField]:
+    if isinstance(value, int | float | None):
+        label = ".".join(name_parts)
+        index = label.removeprefix("data").removeprefix(".") or "0"
+        yield NumericField(int(index) if index.isdecimal() and path == name_parts else label, path, name_parts)
     elif isinstance(value, list | np.ndarray):
         yield from _visit_list(value if isinstance(value, list) else value.tolist(), path, name_parts, names)
     elif fields := get_fields(value):
@@ -90,15 +89,32 @@ def _visit_value(value: Any, path: _Path, name_parts: _Path, names: Sequence[str
                 yield from _visit_value(item, (*path, key), parts, names)
 
 
-def list_numbers(message: Any, field_paths: Sequence[str] = ()) -> list[Number]:
-    """Return the numbers below any of the dotted `field_paths`, or all numbers, without headers and time stamps."""
-    numbers = []
-    for number in _visit_value(message, (), (), ()):
-        if not field_paths or any(map(number.is_selected_by, field_paths)):
-            index = str(number.label).removeprefix("data").removeprefix(".") or "0"
-            numbers.append(number._replace(label=int(index)) if index.isdecimal() and _is_unnamed(number) else number)
-    return numbers
+def list_numeric_fields(message: Any) -> list[NumericField]:
+    """Describe each number of a message, without headers and time stamps."""
+    return list(_visit_value(message, (), (), ()))
 
 
-def _is_unnamed(number: Number) -> bool:
-    return number.path == number.name_parts and number.label == ".".join(number.path)
+def flatten_message(value: Any, shape: list[Any], numbers: list[float | None]) -> None:
+    """Append the numbers in the order of `list_numeric_fields`. Messages of equal `shape` have equal fields."""
+    if isinstance(value, int | float | None):  # JSON writers turn NaN into null.
+        shape.append(None)
+        numbers.append(value)
+    elif isinstance(value, str):
+        shape.append(value)
+    elif isinstance(value, np.ndarray):
+        shape.append(len(value))
+        numbers += value.tolist()
+    elif isinstance(value, list):
+        shape.append(len(value))
+        if set(map(type, value)) == {str}:
+            shape += value
+        else:
+            for item in value:
+                flatten_message(item, shape, numbers)
+    else:
+        shape.append(tuple(fields := get_fields(value)))
+        for key, item in fields.items():
+            if key == "layout":
+                flatten_message(item, shape, [])
+            elif key not in _METADATA_FIELDS:
+                flatten_message(item, shape, numbers)

@@ -102,14 +102,14 @@ class _EpisodeFinder:
             if field_paths and not survey.columns:  # The paths are meant for another topic.
                 survey = survey_topic(topic, kind, ())
             unmatched_paths -= survey.matched_field_paths
-            available_paths += [".".join(number.name_parts) for number in survey.columns.values()]
+            available_paths += [".".join(field.name_parts) for field in survey.columns.values()]
             if not survey.start_times:
                 raise LogError(f"{path}: the messages of {name} have no numbers other than NaN, expected the {kind}")
             if nan_labels := [label for label in survey.columns if label not in survey.start_times]:
                 self._recording.notes.append(describe_nan_columns(name, nan_labels))
-            numbers = [number for number in survey.columns.values() if number.label in survey.start_times]
-            stored_labels[name] = [number.label for number in numbers]
-            labels = tuple(number.label for number in sorted(numbers, key=lambda number: number.build_order_key()))
+            fields = [field for field in survey.columns.values() if field.label in survey.start_times]
+            stored_labels[name] = [field.label for field in fields]
+            labels = tuple(field.label for field in sorted(fields, key=lambda field: field.build_order_key()))
             signals.append(Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels))
             self._drop_frames_without_values(name, max(survey.start_times.values()))
         if topics and unmatched_paths:

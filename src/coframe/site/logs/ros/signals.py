@@ -1,10 +1,9 @@
 """A topic's numbers as functions of time. Each value holds from its message until the next value of its column."""
 
-import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import count
+from itertools import compress, count
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +13,7 @@ from coframe.site.logs.naming import VectorKind
 from coframe.site.logs.reader import LogError, Values, attribute_errors
 from coframe.site.logs.ros.bag import Message, Topic
 from coframe.site.logs.ros.container import Times
-from coframe.site.logs.ros.fields import Number, list_numbers
+from coframe.site.logs.ros.fields import NumericField, flatten_message, list_numeric_fields
 
 _SURVEY_BYTES = 16 << 20  # Read from the start of a topic, and as much again from the rest, to find its columns.
 _MAX_SURVEY_MESSAGE_COUNT = 4096  # For each of those two parts.
@@ -25,48 +24,79 @@ _MIN_STREAM_INTERVAL_COUNT = 8
 _PERIOD_QUANTILE = 0.8
 
 
-def _read_numbers(message: Message, field_paths: Sequence[str]) -> list[Number]:
-    with attribute_errors(f"{message.path}: {message.channel.topic}"):
-        return list_numbers(message.decode(), field_paths)
+class _MessageGroup(NamedTuple):
+    """Messages with the same fields. Naming the fields costs more than decoding, so it is done once for each group."""
+
+    fields: list[NumericField]
+    message_indices: list[int]
+    values: Values  # [message, field]
 
 
-def _sample_messages(topic: Topic) -> Iterator[Message]:
-    """Yield all messages of a small topic. Of a large one, yield the first, and some of evenly spaced later blocks."""
+def _group_messages(
+    messages: Sequence[Message], kind: VectorKind, field_paths: Sequence[str]
+) -> Iterator[_MessageGroup]:
+    rows_by_shape: defaultdict[tuple[object, ...], dict[int, list[float | None]]] = defaultdict(dict)
+    for index, message in enumerate(messages):
+        shape: list[object] = []
+        numbers: list[float | None] = []
+        flatten_message(message.decode(), shape, numbers)
+        rows_by_shape[tuple(shape)][index] = numbers
+    for rows in rows_by_shape.values():
+        first = messages[next(iter(rows))]
+        with attribute_errors(f"{first.path}: {first.channel.topic}"):
+            fields = list_numeric_fields(first.decode())
+        is_selected = [not field_paths or any(map(field.is_selected_by, field_paths)) for field in fields]
+        fields = list(compress(fields, is_selected))
+        _check_distinct_labels(first, fields, kind)
+        yield _MessageGroup(fields, list(rows), np.array(list(rows.values()), np.float64).compress(is_selected, axis=1))
+
+
+def _read_intact_block(topic: Topic, block: np.void) -> list[Message]:
+    try:
+        return topic.read_block(block, count())
+    except LogError:
+        if len(topic.blocks) == 1:
+            raise
+        return []  # One corrupt block must not cost the whole bag. Each clip that needs it reports it.
+
+
+def _sample_blocks(topic: Topic) -> Iterator[list[Message]]:
+    """Yield all blocks of a small topic. Of a large one, yield the first blocks and as many evenly spaced ones."""
     block_count = message_count = size = 0
     while block_count < len(topic.blocks) and size < _SURVEY_BYTES and message_count < _MAX_SURVEY_MESSAGE_COUNT:
-        messages = topic.read_block(topic.blocks[block_count], count())
-        yield from messages
+        messages = _read_intact_block(topic, topic.blocks[block_count])
+        yield messages
         size += int(topic.blocks["size"][block_count])
         block_count, message_count = block_count + 1, message_count + len(messages)
     later_blocks = topic.blocks[block_count:]
     for index in np.linspace(len(later_blocks) - 1, 0, min(block_count, len(later_blocks))).round():
-        yield from topic.read_block(later_blocks[int(index)], count())
+        yield _read_intact_block(topic, later_blocks[int(index)])
 
 
 class Survey(NamedTuple):
-    columns: dict[str | int, Number]  # The first number of each label, in the stored order.
+    columns: dict[str | int, NumericField]  # The first field of each label, in the stored order.
     start_times: dict[str | int, int]  # When each column first has a value other than NaN.
     matched_field_paths: set[str]
 
 
 def survey_topic(topic: Topic, kind: VectorKind, field_paths: Sequence[str]) -> Survey:
     survey = Survey({}, {}, set())
-    for message in _sample_messages(topic):
-        numbers = _read_numbers(message, field_paths)
-        _check_distinct_labels(message, numbers, kind)
-        for number in numbers:
-            if number.label not in survey.columns:
-                survey.columns[number.label] = number
-                survey.matched_field_paths.update(filter(number.is_selected_by, field_paths))
-            if not math.isnan(number.value) and message.time < survey.start_times.get(number.label, math.inf):
-                survey.start_times[number.label] = message.time
+    for messages in _sample_blocks(topic):
+        for group in _group_messages(messages, kind, field_paths):
+            times = np.array([messages[index].time for index in group.message_indices])
+            for field, has_number in zip(group.fields, ~np.isnan(group.values.T), strict=True):
+                survey.columns.setdefault(field.label, field)
+                survey.matched_field_paths.update(filter(field.is_selected_by, field_paths))
+                if has_number.any():
+                    start_time = int(times[has_number].min())
+                    survey.start_times[field.label] = min(start_time, survey.start_times.get(field.label, start_time))
     return survey
 
 
-def _check_distinct_labels(message: Message, numbers: Sequence[Number], kind: VectorKind) -> None:
-    if len({number.label for number in numbers}) < len(numbers):
-        [(label, _)] = Counter(number.label for number in numbers).most_common(1)
-        paths = [".".join(number.path) for number in numbers if number.label == label]
+def _check_distinct_labels(message: Message, fields: Sequence[NumericField], kind: VectorKind) -> None:
+    if len({field.label for field in fields}) < len(fields):
+        [(label, _)] = Counter(field.label for field in fields).most_common(1)
+        paths = [".".join(field.path) for field in fields if field.label == label]
         raise LogError(
             f"{message.path}: a message of {message.channel.topic} has {len(paths)} values for {label} ({paths[0]}, "
             f"{paths[1]}), expected 1; set `{kind}_field` to one part, or `{kind}` to a topic with single setpoints"
@@ -103,16 +133,14 @@ class Signal:
         indices = {label: index for index, label in enumerate(self.labels)}
         messages = list(self.topic.iterate_messages(first_time, last_time))
         values, is_set = np.zeros((len(messages), len(indices))), np.zeros((len(messages), len(indices)), bool)
-        for row, message in enumerate(messages):
-            numbers = _read_numbers(message, self.field_paths)
-            _check_distinct_labels(message, numbers, self.kind)
-            for label, _, _, value in numbers:
+        for fields, rows, group_values in _group_messages(messages, self.kind, self.field_paths):
+            for (label, _, _), column in zip(fields, group_values.T, strict=True):
                 if label in indices:
-                    values[row, indices[label]], is_set[row, indices[label]] = value, True
-                elif not math.isnan(value):
+                    values[rows, indices[label]], is_set[rows, indices[label]] = column, True
+                elif not np.isnan(column).all():
                     raise LogError(
-                        f"{message.path}: {self.topic.name} has a value for {label} at log time {message.time} ns, "
-                        f"but not in the indexed messages; set `{self.kind}_field` to the columns to read"
+                        f"{messages[rows[0]].path}: {self.topic.name} has a value for {label} after log time "
+                        f"{first_time} ns, but not in the indexed messages; select columns with `{self.kind}_field`"
                     )
         return np.array([message.time for message in messages], np.int64), values, is_set
 
