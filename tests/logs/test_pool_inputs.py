@@ -54,7 +54,7 @@ async def join_site(directory, name, *arguments):
 
 
 async def test_mismatched_sites_are_corrected_or_refused_and_the_pool_trains(tmp_path):
-    write_logs(tmp_path / "public", range(12))
+    write_logs(tmp_path / "public", range(32))
     (tmp_path / "pool.toml").write_text(POOL_CONFIGURATION)
     await run_command("pool", "init", tmp_path / "pool", "--config", tmp_path / "pool.toml")
     credentials = ("--credentials", tmp_path / "pool/admin")
