@@ -6,18 +6,16 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.audit import costs, detection, reconstruction
+from benchmarks.audit import costs, detection
 from benchmarks.audit.report import write_report
 from coframe.concurrency.processes import count_available_cores
 
-SECTIONS = ["costs", "reconstruction", *(f"detection-{name}" for name in detection.SETTINGS)]
+SECTIONS = ["costs", *(f"detection-{name}" for name in detection.SETTINGS)]
 
 
 def measure_section(section: str, pattern: str, worker_count: int) -> Iterable[msgspec.Struct]:
     if section == "costs":
         return (costs.measure_costs(*setting) for setting in costs.SETTINGS)
-    if section == "reconstruction":
-        return (row for setting in reconstruction.SETTINGS for row in reconstruction.measure_reconstruction(*setting))
     return detection.measure_rows(detection.SETTINGS[section.removeprefix("detection-")], pattern, worker_count)
 
 

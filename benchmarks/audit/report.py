@@ -11,7 +11,6 @@ from matplotlib.figure import Figure
 
 from benchmarks.audit.costs import CostRow
 from benchmarks.audit.detection import SETTINGS, DetectionRow, list_tasks
-from benchmarks.audit.reconstruction import ReconstructionRow
 
 T = TypeVar("T")
 STEP_SECTIONS = ("25%", "10%", "2%")
@@ -71,20 +70,6 @@ def format_detection(directory: Path) -> list[str]:
     ]
 
 
-def format_reconstruction(directory: Path) -> str:
-    """Show the attacker's best result over the sites and the choices of seeds."""
-    attacks = defaultdict(list)
-    for row in load_rows(directory, "reconstruction", ReconstructionRow):
-        attacks[row.attack].append(
-            [row.position_r2, row.action_r2, row.mean_correlation, row.max_correlation, row.share_above_limit]
-        )
-    header = ["Attack", "Position R²", "Action R²", "Mean frame correlation", "Highest", "Share above 0.9"]
-    return format_table(
-        header,
-        ([name, *(f"{max(values):.3f}" for values in zip(*scores, strict=True))] for name, scores in attacks.items()),
-    )
-
-
 def format_costs(directory: Path) -> str:
     header = [
         "Preset",
@@ -128,6 +113,6 @@ def plot_detection(directory: Path) -> None:
 def write_report(directory: Path) -> str:
     if load_counts(directory, "small"):
         plot_detection(directory)
-    tables = "\n\n".join([*format_detection(directory), format_reconstruction(directory), format_costs(directory)])
+    tables = "\n\n".join([*format_detection(directory), format_costs(directory)])
     (directory / "audit-tables.md").write_text(tables + "\n")
     return tables

@@ -15,9 +15,10 @@ from coframe.model.formats import Int32Array
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
 
-MODEL = ModelConfig(feature_width=32, action_feature_width=16, hidden_width=128)
+MODEL = ModelConfig(feature_width=64, action_feature_width=16, hidden_width=128, architecture=Architecture())
+VERSION_1_MODEL = ModelConfig(feature_width=32, action_feature_width=16, hidden_width=128)
 CONTEXT = bytes(range(32))
 SECRET = bytes(range(32, 64))
 
@@ -45,6 +46,10 @@ class Run:
     secret: bytes = SECRET
     has_step_records: bool = False
     thread_count: int = 1
+
+    def __post_init__(self) -> None:
+        if self.policy.version_1_counts and self.model == MODEL:
+            self.model = VERSION_1_MODEL
 
     @property
     def recipe(self) -> Recipe:

@@ -1,88 +1,121 @@
 """The circuits against the step table's own evaluator, and the soundness of their proofs."""
 
+from dataclasses import replace
+from typing import get_args
+
 import numpy as np
 import pytest
 
-from coframe.audit.circuit_proof import CircuitProver, View, find_inconsistent_view
-from coframe.audit.circuits import ACCUMULATOR_BITS, compile_circuits
-from coframe.audit.transcript import AnswerReader, encode_answer
+from coframe.audit import circuit_proof
+from coframe.audit.circuits import MIN_ACCUMULATOR_BITS, build_circuit, compile_circuits
+from coframe.audit.gate_builder import ACCUMULATOR_BITS
+from coframe.audit.seed_trees import SHARE_COUNT, SeedTrees, derive_tree_roots
 from coframe.model.formats import STEM_LIMIT
-from coframe.model.step_table import BATCH_SIZE, STEM_NAMES, Elementwise, build_step_table
+from coframe.model.step_table import BATCH_SIZE, STEM_NAMES, Elementwise, TensorSpec, build_step_table
+from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig
 from tests.audit.runs import CONTEXT, MODEL, SECRET
 
-TABLE, CIRCUITS = build_step_table(MODEL), compile_circuits(MODEL)
-UNIT_COUNT = 60
-ACCUMULATOR_LIMIT = 1 << ACCUMULATOR_BITS - 1
+RELU_MODEL = ModelConfig(64, 16, 64, Architecture(activation="relu", loss_terms=get_args(LossTerm)))
+GROUPS = ["frame", "action", "hidden0", "latent"]
+HIDDEN_SHARES = np.arange(SHARE_COUNT)  # One unit for each.
+TREES = SeedTrees.from_roots(CONTEXT, derive_tree_roots(SECRET, np.arange(SHARE_COUNT)))
 
 Columns = dict[str, np.ndarray]
 
 
-def generate_valid_columns(group: str) -> Columns:
+def generate_valid_columns(model: ModelConfig, group: str, bit_count: int) -> Columns:
     """Return [unit, row] for each tensor. Accumulators cover all magnitudes, and the rounding and saturation edges."""
-    generator, columns = np.random.default_rng(0), {}
-    for name in CIRCUITS[group].tensors:
-        shape = (UNIT_COUNT, TABLE.tensors[name].row_count)
-        if name in STEM_NAMES:
+    table, generator, columns, limit = build_step_table(model), np.random.default_rng(0), {}, 1 << bit_count - 1
+    for name, spec in table.tensors.items():
+        shape = (SHARE_COUNT, spec.row_count)
+        if spec.group == group and name in STEM_NAMES:
             columns[name] = generator.integers(-2 * STEM_LIMIT, 2 * STEM_LIMIT, shape).clip(-STEM_LIMIT, STEM_LIMIT)
-            continue
-        spread = generator.integers(-ACCUMULATOR_LIMIT, ACCUMULATOR_LIMIT - 2048, shape) >> generator.integers(
-            24, size=shape
-        )
-        edges = generator.choice([0, 1 << 26, -(1 << 26), 1 << 27, -(1 << 27)], shape)
-        edges += 1024 * generator.integers(-7, 8, shape) + generator.integers(-1, 2, shape)
-        columns[name] = np.where(generator.random(shape) < 0.5, spread, edges)
-    for operation in TABLE.operations:
+        elif spec.group == group:
+            spread = generator.integers(-limit, limit, shape) >> generator.integers(bit_count - 10, size=shape)
+            edges = generator.choice([0, 1 << 14, -(1 << 14), 1 << 26, -(1 << 26), 1 << 27, -(1 << 27)], shape)
+            edges += 1024 * generator.integers(-7, 8, shape) + generator.integers(-1, 2, shape)
+            columns[name] = np.where(generator.random(shape) < 0.5, spread, edges).clip(-limit, limit - 2049)
+    for operation in table.operations:
         if isinstance(operation, Elementwise) and operation.output in columns:
             inputs = (columns[cell.tensor][:, cell.offset : cell.offset + BATCH_SIZE] for cell in operation.cells)
             columns[operation.output][:, operation.offset : operation.offset + BATCH_SIZE] = operation.apply(*inputs)
     return columns
 
 
-def check_view(group: str, columns: Columns, view: View, flipped_field: int | None = None) -> int | None:
-    circuit, generator = CIRCUITS[group], np.random.default_rng(1)
-    shares_a = [generator.integers(1 << 32, size=column.shape, dtype=np.uint32) for column in columns.values()]
-    shares_b = [column.astype(np.uint32) - share for column, share in zip(columns.values(), shares_a, strict=True)]
-    prover = CircuitProver(circuit, CONTEXT, SECRET, np.arange(UNIT_COUNT), [shares_a, shares_b])
-    views = np.full(UNIT_COUNT, view)
-    fields = prover.open_views(views)
+def list_refused_units(
+    model: ModelConfig, group: str, bit_count: int, columns: Columns, flipped_field: int | None = None
+) -> list[int]:
+    circuit = compile_circuits(model, dict.fromkeys(build_step_table(model).matmuls, bit_count))[group]
+    cells, generator = np.hstack(list(columns.values())).astype(np.uint32), np.random.default_rng(1)
+    masks, salts = (
+        generator.integers(1 << 32, size=shape, dtype=np.uint32) for shape in (cells.shape, (len(cells), 4))
+    )
+    masks[:, :8] = [
+        0,
+        1,
+        (1 << 32) - 1,
+        1 << 31,
+        1 << 12,
+        (1 << 13) - 1,
+        (1 << 32) - (1 << 16),
+        1 << 30,
+    ]  # Long carries.
+    proof = circuit_proof.CircuitProof(circuit, CONTEXT, TREES.seeds, TREES.digests, salts, cells, masks)
+    public = circuit, CONTEXT, circuit_proof.derive_parity_matrix(CONTEXT, circuit, proof.commitments[:, 0])
+    for other_masks, is_valid in ((masks, True), (masks ^ 1, False), (masks ^ 1 << 31, False)):
+        digests = circuit_proof.compute_setup_digests(*public, TREES.seeds, TREES.digests, other_masks)
+        assert ((digests == proof.commitments[:, circuit_proof.SETUP_DIGEST]).all(axis=1) == is_valid).all()
+
+    view = proof.salts, proof.corrections, proof.padded_wires
     if flipped_field is not None:
-        [field for field in fields if field.size][flipped_field][5, -1] ^= 1
-    reader = AnswerReader(2, encode_answer(2, fields))
-    shares = shares_b if view == View.PARTY_B else shares_a
-    return find_inconsistent_view(circuit, CONTEXT, views, shares, prover.commitments, reader)
+        view[flipped_field][5, -1] ^= 1
+    trees = SeedTrees.from_openings(CONTEXT, TREES.open_trees(np.arange(SHARE_COUNT), HIDDEN_SHARES), HIDDEN_SHARES)
+    commitments = circuit_proof.compute_opened_commitments(
+        *public, trees.seeds, trees.digests, HIDDEN_SHARES, cells - masks, view
+    )
+    return np.flatnonzero((commitments != proof.commitments).any(axis=(1, 2))).tolist()
 
 
-@pytest.mark.parametrize("view", View)
-@pytest.mark.parametrize("group", CIRCUITS)
-def test_valid_columns_pass_every_view(group: str, view: View) -> None:
-    assert check_view(group, generate_valid_columns(group), view) is None
+@pytest.mark.parametrize("bit_count", [MIN_ACCUMULATOR_BITS, 24, 27, 28, ACCUMULATOR_BITS])
+@pytest.mark.parametrize("group", GROUPS)
+@pytest.mark.parametrize("model", [MODEL, RELU_MODEL], ids=["leaky", "relu"])
+def test_valid_columns_pass_with_every_hidden_share(model: ModelConfig, group: str, bit_count: int) -> None:
+    assert list_refused_units(model, group, bit_count, generate_valid_columns(model, group, bit_count)) == []
 
 
-@pytest.mark.parametrize("name", [name for name in TABLE.tensors if name not in (*TABLE.matmuls, *STEM_NAMES)])
-@pytest.mark.parametrize("error", [1, -1, 1 << 16, 1 << 31])
-def test_one_wrong_cell_fails_a_view(name: str, error: int) -> None:
-    group = TABLE.tensors[name].group
-    columns = generate_valid_columns(group)
-    columns[name][17, -1] += error
-    assert check_view(group, columns, View.PARTY_B) == 17
+@pytest.mark.parametrize("error", [1, -1, 1 << 11, 1 << 15, 1 << 16, 1 << 31])
+@pytest.mark.parametrize("name", ["hidden0", "gradient0", "latent", "decoder_input", "gradient2", "gradient7"])
+def test_one_false_cell_passes_with_one_hidden_share_only(name: str, error: int) -> None:
+    group = build_step_table(MODEL).tensors[name].group
+    columns = generate_valid_columns(MODEL, group, 24)
+    columns[name][:, -1] += error
+    assert list_refused_units(MODEL, group, 24, columns) == list(range(1, SHARE_COUNT))
 
 
 @pytest.mark.parametrize("value", [STEM_LIMIT + 1, -STEM_LIMIT - 1, 1 << 13, 1 << 31])
-@pytest.mark.parametrize("name", STEM_NAMES)
-def test_stem_cell_out_of_range_fails_a_view(name: str, value: int) -> None:
-    columns = generate_valid_columns(name)
-    columns[name][3, 9] = value
-    assert check_view(name, columns, View.PARTY_B) == 3
+def test_a_stem_feature_out_of_range_is_refused(value: int) -> None:
+    columns = generate_valid_columns(MODEL, "action", 24)
+    columns["action"][7, 3] = value
+    assert list_refused_units(MODEL, "action", 24, columns) == [7]
 
 
-def test_accumulator_out_of_range_fails_a_view() -> None:
-    columns = generate_valid_columns("hidden3")
-    columns["forward3"][4, 0], columns["hidden3"][4, 0], columns["gradient3"][4, 0] = -2 * ACCUMULATOR_LIMIT, 0, 0
-    assert check_view("hidden3", columns, View.PARTY_B) == 4
+def test_an_accumulator_beyond_its_declared_bits_is_refused() -> None:
+    columns = generate_valid_columns(MODEL, "hidden0", 25)
+    assert list_refused_units(MODEL, "hidden0", 24, columns) == list(range(1, SHARE_COUNT))
 
 
-@pytest.mark.parametrize(
-    ("view", "field"), [(view, field) for view, count in zip(View, (4, 5, 2), strict=True) for field in range(count)]
-)
-def test_every_opened_field_is_bound(view: View, field: int) -> None:
-    assert check_view("hidden4", generate_valid_columns("hidden4"), view, flipped_field=field) == 5
+@pytest.mark.parametrize("field_index", range(3))
+def test_every_field_of_a_view_is_bound(field_index: int) -> None:
+    assert list_refused_units(MODEL, "hidden0", 24, generate_valid_columns(MODEL, "hidden0", 24), field_index) == [5]
+
+
+def test_a_tensor_without_an_operation_does_not_compile() -> None:
+    table = build_step_table(MODEL)
+    with pytest.raises(ValueError, match=r"'added'.* has no definition"):
+        build_circuit(replace(table, tensors=table.tensors | {"added": TensorSpec("action", 16, 64)}), "action", ())
+
+
+def test_an_opened_tree_lacks_exactly_its_hidden_seed() -> None:
+    trees = SeedTrees.from_openings(CONTEXT, TREES.open_trees(np.arange(SHARE_COUNT), HIDDEN_SHARES), HIDDEN_SHARES)
+    assert np.array_equal((trees.seeds != TREES.seeds).any(axis=2), np.eye(SHARE_COUNT, dtype=bool))
+    assert np.array_equal(trees.digests, TREES.digests)

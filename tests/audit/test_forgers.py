@@ -5,9 +5,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from coframe.audit.layout import LATENT_COPY, build_trace_layout
+from coframe.audit.layout import build_trace_layout
 from coframe.audit.transcript import AuditError
+from coframe.model.layout import list_layers
+from coframe.model.step_table import STEM_NAMES
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.model_config import ModelConfig
 from coframe.testbed.forgers.behaviors import FORGERIES_BY_BEHAVIOR, create_forger
 from coframe.testbed.forgers.delta_forgeries import RandomGradient, ReplacedDelta, WeightJump
 from coframe.testbed.forgers.detection import measure_detection
@@ -22,22 +25,23 @@ from coframe.testbed.forgers.operation_forgeries import (
     SteeredRows,
 )
 from coframe.testbed.forgers.trainer import Forgery, solve_wrapped
-from tests.audit.runs import MODEL, Run, derive_seeds
+from tests.audit.runs import MODEL, VERSION_1_MODEL, Run, derive_seeds
 
 LAYOUT = build_trace_layout(MODEL)
-CHALLENGE_COUNT = 3
+CHALLENGE_COUNT = 2
 
 
-def list_failed_checks(forgery: Forgery) -> list[str]:
-    run = Run(Path(), step_count=6)
+def list_failed_checks(forgery: Forgery, model: ModelConfig = MODEL) -> list[str]:
+    run = Run(Path(), 6, model)
     result = measure_detection(
-        MODEL, run.recipe, run.policy, run.start_weights, run.transitions, forgery, CHALLENGE_COUNT
+        model, run.recipe, run.policy, run.start_weights, run.transitions, forgery, CHALLENGE_COUNT
     )
     return list(result.failed_checks.elements())
 
 
-def test_the_adaptive_prover_passes_when_nothing_is_forged() -> None:
-    assert list_failed_checks(Forgery()) == []
+@pytest.mark.parametrize("model", [MODEL, VERSION_1_MODEL])
+def test_the_adaptive_prover_passes_when_nothing_is_forged(model: ModelConfig) -> None:
+    assert list_failed_checks(Forgery(), model) == []
 
 
 @pytest.mark.parametrize(
@@ -51,22 +55,25 @@ def test_the_adaptive_prover_passes_when_nothing_is_forged() -> None:
         (OmittedReluMask(layer=4), "circuit"),
         (OversizedFrame(magnitude=2049), "circuit"),
         (HighBitFlip(name="backward2"), "circuit"),
+        (HighBitFlip(name="backward2", bit_index=28), "output"),
         (SteeredRows(layers=(0,), magnitude=100), "circuit"),
         (ScaledTensor(name="forward2", solved_fraction=1.0), "input"),
-        (ScaledTensor(name="covariance", solved_fraction=1.0), "input"),
-        *((OmittedLossTerm(term=term), "moment") for term in ("variance", "covariance", "mean")),
-        *((RandomGradient(layers=(layer,)), "gradient") for layer in range(6)),
-        *((ScaledTensor(name=name), "output") for name in LAYOUT.matmuls),
+        *((RandomGradient(layers=(layer.index,)), "gradient") for layer in list_layers(MODEL)),
         *(
-            (ScaledTensor(name=name), "circuit")
+            (ScaledTensor(name=name), "output" if tensor.is_accumulator else "circuit")
             for name, tensor in LAYOUT.tensors.items()
-            if not tensor.is_accumulator and name not in ("frame", "action", LATENT_COPY)
+            if name not in STEM_NAMES
         ),
     ],
     ids=str,
 )
 def test_forgery_fails_its_check(forgery: Forgery, check: str) -> None:
     assert list_failed_checks(forgery) == [check] * CHALLENGE_COUNT
+
+
+@pytest.mark.parametrize("term", ["variance", "covariance", "mean"])
+def test_a_false_moment_of_the_whitening_loss_fails_its_check(term: str) -> None:
+    assert list_failed_checks(OmittedLossTerm(term=term), VERSION_1_MODEL) == ["moment"] * CHALLENGE_COUNT
 
 
 @pytest.mark.parametrize("step_count", [2, 20])

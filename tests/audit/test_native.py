@@ -72,3 +72,30 @@ def test_invalid_buffers_raise_value_error() -> None:
     for call in calls:
         with pytest.raises(ValueError, match="expected"):
             call()
+
+
+@settings(derandomize=True, deadline=None)
+@given(arrays(np.int32, array_shapes(min_dims=2, max_dims=2, max_side=70)))
+def test_rice_rows_round_trip_and_no_prefix_decodes(rows: np.ndarray) -> None:
+    data, decoded = _native.encode_rice_rows(rows), np.empty_like(rows)
+    assert _native.decode_rice_rows(memoryview(data + b"\xff" * 9), decoded) == len(data)
+    assert np.array_equal(decoded, rows)
+    assert _native.decode_rice_rows(memoryview(data[:-1]), decoded) == -1
+
+
+@settings(derandomize=True, deadline=None, max_examples=500)
+@given(st.integers(0, 32), st.binary(max_size=12), st.integers(1, 4))
+def test_only_canonical_rice_rows_decode(shift: int, codes: bytes, length: int) -> None:
+    data, rows = bytes([shift]) + codes, np.empty((1, length), np.int32)
+    size = _native.decode_rice_rows(memoryview(data), rows)
+    assert size == -1 or _native.encode_rice_rows(rows) == data[:size]
+
+
+def test_packed_tensors_round_trip_at_every_bit_width(simd_level: int) -> None:
+    generator = np.random.default_rng(0)
+    cells = (generator.integers(-(1 << 15), 1 << 15, (128, 48)) >> np.arange(48) % 16).astype(np.int16)
+    cells[:, 40] = -7
+    data, unpacked = np.frombuffer(_native.pack_tensor(cells), np.uint8), np.empty_like(cells)
+    assert _native.unpack_tensor(data, unpacked) == len(data) < 0.6 * cells.nbytes
+    assert np.array_equal(unpacked, cells)
+    assert _native.unpack_tensor(data[:-1], unpacked) == 0

@@ -1,5 +1,6 @@
 from dataclasses import replace
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 import pytest
@@ -7,18 +8,23 @@ import pytest
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.audit.transcript import HEADER_SIZE, AuditError
 from coframe.model.layout import split_layers
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
+from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY, VERSION_1_AUDIT_POLICY, AuditPolicy
 from coframe.protocol.errors import Reason
-from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig
 from tests.audit.runs import MODEL, Run, derive_seeds
 
 SEEDS = derive_seeds("verifier")
-MINIMAL_POLICY = AuditPolicy(*[1] * len(AuditPolicy.__struct_fields__))
+MODELS = [
+    MODEL,
+    ModelConfig(16, 48, 64),
+    ModelConfig(64, 16, 576, Architecture(encoder_depth=1, predictor_depth=3, decoder_depth=0, predictor_width=64)),
+    ModelConfig(128, 16, 64, Architecture(0, 0, 2, activation="relu", loss_terms=get_args(LossTerm))),
+]
 
 
-@pytest.fixture(scope="module")
-def run(tmp_path_factory: pytest.TempPathFactory) -> Run:
-    return Run(tmp_path_factory.mktemp("trace"))
+@pytest.fixture(scope="module", params=[VERSION_1_AUDIT_POLICY, AuditPolicy()], ids=["version 1", "version 2"])
+def run(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Run:
+    return Run(tmp_path_factory.mktemp("trace"), policy=request.param)
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +46,7 @@ def replace_answer(answers: list[bytes], index: int, answer: bytes) -> list[byte
 
 
 @pytest.mark.parametrize("step_count", [1, 2, 50])
-@pytest.mark.parametrize("model", [MODEL, ModelConfig(16, 48, 64), ModelConfig(64, 16, 576)], ids=str)
+@pytest.mark.parametrize("model", MODELS)
 def test_honest_audit_passes_and_both_trace_stores_agree(tmp_path: Path, model: ModelConfig, step_count: int) -> None:
     replayed = Run(tmp_path / "replayed", step_count, model)
     stored = replace(replayed, directory=tmp_path / "stored", has_step_records=True, thread_count=2)
@@ -51,9 +57,22 @@ def test_honest_audit_passes_and_both_trace_stores_agree(tmp_path: Path, model: 
         assert len(answer) <= get_answer_size_limit(model, replayed.recipe, replayed.policy, index)
 
 
+def test_a_trace_of_only_the_large_layers_gives_the_same_answers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    complete = Run(tmp_path / "complete", model=ModelConfig(64, 16, 256, Architecture()), has_step_records=True)
+    answers = complete.answer_all(SEEDS)
+    monkeypatch.setattr("coframe.audit.trace.MAX_COMPLETE_RECORDS_SIZE", 0)
+    assert replace(complete, directory=tmp_path / "partial").answer_all(SEEDS) == answers
+    assert 2 * (tmp_path / "partial/tensors.bin").stat().st_size < (tmp_path / "complete/tensors.bin").stat().st_size
+
+
 @pytest.mark.parametrize("seed_index", range(12))
-def test_honest_audit_passes_with_one_check_of_each_kind(tmp_path: Path, seed_index: int) -> None:
-    run, seeds = Run(tmp_path, policy=MINIMAL_POLICY, has_step_records=seed_index % 2 == 1), derive_seeds(seed_index)
+def test_honest_audit_passes_with_two_checks_of_each_kind(tmp_path: Path, seed_index: int) -> None:
+    run, seeds = (
+        Run(tmp_path, policy=MINIMAL_AUDIT_POLICY, has_step_records=seed_index % 2 == 1),
+        derive_seeds(seed_index),
+    )
     assert get_failed_check(run, run.answer_all(seeds), seeds) is None
 
 
@@ -63,7 +82,7 @@ def test_other_delta_is_refused(run: Run, answers: list[bytes]) -> None:
 
 
 def test_other_starting_weights_are_refused(run: Run, answers: list[bytes]) -> None:
-    assert get_failed_check(run, answers, start_layers=split_layers(MODEL, run.start_weights + 4096)) == "merkle"
+    assert get_failed_check(run, answers, start_layers=split_layers(run.model, run.start_weights + 4096)) == "merkle"
 
 
 @pytest.mark.parametrize("override", [{"trace_root": "0" * 64}, {"context": bytes(32)}], ids=["root", "context"])
@@ -79,9 +98,9 @@ def test_answers_to_another_seed_are_refused(run: Run, answers: list[bytes], ind
 def test_answers_from_another_sharing_of_the_same_run_are_refused(
     run: Run, answers: list[bytes], tmp_path: Path
 ) -> None:
-    other = Run(tmp_path, secret=bytes(32)).answer_all(SEEDS)
+    other = Run(tmp_path, policy=run.policy, secret=bytes(32)).answer_all(SEEDS)
     checks = [get_failed_check(run, replace_answer(answers, index, other[index])) for index in range(EXCHANGE_COUNT)]
-    assert checks == ["input", "circuit", "merkle"]
+    assert checks == ["input" if run.policy.version_1_counts else "merkle", "circuit", "merkle"]
 
 
 @pytest.mark.parametrize("index", range(EXCHANGE_COUNT))

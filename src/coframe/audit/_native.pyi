@@ -17,6 +17,7 @@ def commit_step(
     is_leaf_needed: _Array,
     tensors: tuple[_Array, ...],
     strips: tuple[_Array, ...],
+    masks: tuple[_Array, ...],
     leaves: _Array,
     blinding: _Array,
     thread_index: int,
@@ -67,6 +68,27 @@ def pack_rows(rows: _Array, /) -> bytes:
 
 def unpack_rows(data: memoryview, rows: _Array, /) -> int:
     """Fill `rows`. Return the number of bytes consumed, or -1 if `data` is truncated or not canonical."""
+
+def sum_shares(key: bytes, seeds: _Array, labels: _Array, sums: _Array, weighted_sums: _Array, /) -> None:
+    """Sum share k, and k times share k, of each mask. The outputs are [mask // 16, word, mask % 16]."""
+
+def compute_parities(matrix: _Array, rows: _Array, parities: _Array, /) -> None:
+    """Set bit j of `parities[i]` to the parity of `matrix[j] & rows[i]`."""
+
+def advance_momenta(gradients: _Array, momenta: _Array, /) -> None:
+    """Compute row t + 1 of `momenta` from its row t and from row t of `gradients`."""
+
+def encode_rice_rows(rows: _Array, /) -> bytes:
+    """Rice-code each int32 row with its own parameter."""
+
+def decode_rice_rows(data: memoryview, rows: _Array, /) -> int:
+    """Fill `rows`. Return the number of bytes consumed, or -1 if `data` is truncated or not canonical."""
+
+def pack_tensor(cells: _Array, /) -> bytes:
+    """Bit-pack each run of 64 rows of each int16 column, relative to its minimum."""
+
+def unpack_tensor(data: _Array, cells: _Array, /) -> int:
+    """Fill `cells`. Return the number of bytes consumed, or 0 if `data` is truncated or invalid."""
 
 def limit_simd_level(level: int, /) -> int:
     """Use at most 0 (portable), 1 (AVX2) or 2 (AVX-512), and return the level in use. All give identical bits."""

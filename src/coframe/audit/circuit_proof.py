@@ -1,182 +1,171 @@
-"""A zero-knowledge proof that a circuit's outputs are zero, by two-party computation "in the head".
+"""A zero-knowledge proof that a circuit's constraints hold, by multi-party computation "in the head".
 
-The prover simulates party A and party B, who each hold one share of the columns, and a dealer who gives them
-multiplication triples. Every input and AND gate has a mask, XOR-shared between the parties' random tapes, and only
-masked values are broadcast. The prover commits to both tapes and to the broadcasts; the verifier then recomputes one
-view of the three. A false statement makes at least one view inconsistent, and no single view depends on the columns.
+Each seed of a unit's tree is one party, with a random tape. The XOR of the tapes gives a *pad* for each secret wire,
+and the prover commits to the padded wires. With L, R, O for padded wires and l, r, o for their pads, a constraint is
 
-Arrays are [instance, wire], with the wires in this order: inputs of A, inputs of B, AND gates.
+    (L & R ^ O)  ^  (L & r ^ R & l)  ^  (l & r ^ o)  =  0.
+
+The first part is public, and each party computes its share of the second. The third depends only on the seeds, and the
+prover supplies it as a *correction*. All constraints are hashed to PARITY_WORDS words by a linear map that is derived
+from the commitments to the padded wires, so a constraint costs no bytes.
+
+The verifier then either opens the column with all parties but one, or gets all seeds and checks the correction and the
+padded mask wires. Neither view depends on the column. Arrays are [instance, wire].
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from enum import IntEnum
-from typing import NamedTuple
-
 import numpy as np
-from numpy.typing import NDArray
 
 from coframe.audit import _native
-from coframe.audit.circuits import Circuit
-from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS, Words, hash_rows
-from coframe.audit.transcript import AnswerReader
+from coframe.audit.circuits import BORROW, MASK, MASKED, VALUE, Circuit
+from coframe.audit.gate_builder import Wires, slice_bits
+from coframe.audit.hashing import DIGEST_WORDS, Words, hash_rows
+from coframe.audit.seed_trees import SHARE_BITS, Label, expand_seeds
 from coframe.model.formats import Int64Array
 from coframe.protocol.encoding import derive_bytes
 
-Wires = NDArray[np.uint64]
-
-COMMITMENT_SHAPE = (3, DIGEST_WORDS)  # The tape of A, the tape of B, the broadcasts.
-_BROADCAST_INDEX = 2
-
-
-class View(IntEnum):
-    PARTY_A = 0
-    PARTY_B = 1
-    DEALER = 2
+PARITY_WORDS = 3  # A prover needs 2**96 commitments to find one whose linear map hides a false constraint.
+WIRES_DIGEST, SETUP_DIGEST, MESSAGES_DIGEST = range(3)
+COMMITMENT_SHAPE = (3, DIGEST_WORDS)
+_MESSAGE_PAD_WIRES = 2
 
 
-class _Propagation(NamedTuple):
-    left: Wires  # The operands of each AND gate.
-    right: Wires
-    outputs: Wires
+def derive_parity_matrix(context: bytes, circuit: Circuit, wire_digests: Words) -> Wires:
+    shape = (32 * PARITY_WORDS, circuit.constraints.shape[1])
+    parts = context, circuit.bit_counts.tobytes(), wire_digests.tobytes()
+    return np.frombuffer(derive_bytes("audit parities", *parts, length=8 * shape[0] * shape[1]), np.uint64).reshape(
+        shape
+    )
 
 
-@dataclass(frozen=True)
-class _Tape:
-    """One party's shares of the masks, and of the product of each AND gate's operand masks."""
-
-    masks: Wires
-    derived_masks: _Propagation
-    products: Wires
+def _hash_constraints(matrix: Wires, values: Wires) -> Words:
+    parities = np.empty((len(values), PARITY_WORDS), np.uint32)
+    _native.compute_parities(matrix, values, parities)
+    return parities
 
 
-def _propagate_wires(circuit: Circuit, wires: Wires, has_constants: bool, is_evaluating: bool = False) -> _Propagation:
-    widths = (circuit.and_count, circuit.and_count, len(circuit.output_wires))
-    result = _Propagation(*(np.empty((len(wires), width), np.uint64) for width in widths))
-    _native.propagate_wires(circuit.gates, circuit.output_wires, has_constants, is_evaluating, wires, *result)
-    return result
+def _propagate_wires(
+    circuit: Circuit, free_wires: Wires, operand_count: int, has_constants: bool, is_evaluating: bool = False
+) -> Wires:
+    """Return [operand, instance, constraint] for the first `operand_count` of left, right and result."""
+    wires, count = circuit.constraints[:operand_count], len(free_wires)
+    outputs, unused = np.empty((count, wires.size), np.uint64), np.empty((count, circuit.and_count), np.uint64)
+    _native.propagate_wires(
+        circuit.gates, wires.reshape(-1), has_constants, is_evaluating, free_wires, unused, unused, outputs
+    )
+    return outputs.reshape(count, *wires.shape).transpose(1, 0, 2)
 
 
-def _get_input_slice(circuit: Circuit, party: int) -> slice:
-    return slice(party * circuit.share_bit_count, (party + 1) * circuit.share_bit_count)
+def _build_public_wires(circuit: Circuit, masked_cells: Words) -> Wires:
+    cells = masked_cells + circuit.addends
+    upper_bits = cells >> circuit.bit_counts
+    wires = np.zeros((len(cells), circuit.free_wire_count), np.uint64)
+    wires[:, circuit.get_section(MASKED)] = slice_bits(cells)
+    wires[:, circuit.get_section(BORROW)] = slice_bits((-upper_bits ^ ~upper_bits) << circuit.bit_counts)
+    return wires
 
 
-def _get_gate_slice(circuit: Circuit) -> slice:
-    return slice(2 * circuit.share_bit_count, None)
+class _Tapes:
+    """The XOR of all parties' tapes, and for each bit of the party index the XOR over the parties that have it set.
+
+    These are SHARE_BITS two-party sharings of the same pads. A hidden party leaves one half of each known.
+    """
+
+    def __init__(self, circuit: Circuit, context: bytes, seeds: Words) -> None:
+        self._circuit, self._wire_count = circuit, len(circuit.secret_wires)
+        word_count = 2 * (self._wire_count + _MESSAGE_PAD_WIRES)
+        tapes = expand_seeds(context, seeds.transpose(1, 0, 2), Label.TAPE, word_count).view(np.uint64)
+        self.halves: list[Wires] = []
+        while len(tapes) > 1:
+            tapes, upper = tapes[: len(tapes) // 2], tapes[len(tapes) // 2 :]
+            self.halves.insert(0, np.bitwise_xor.reduce(upper))
+            tapes ^= upper
+        self.total: Wires = tapes[0].copy()
+        self.pads = self.total[:, : self._wire_count]
+
+    def _get_message_pads(self, tape: Wires) -> Words:
+        return tape[:, self._wire_count :].view(np.uint32)[:, :PARITY_WORDS]
+
+    def compute_message(self, tape: Wires, matrix: Wires, padded_operands: Wires) -> Words:
+        """Return the share of the constraints' second part that belongs to the parties of `tape`."""
+        wires = np.zeros((len(tape), self._circuit.free_wire_count), np.uint64)
+        wires[:, self._circuit.secret_wires] = tape[:, : self._wire_count]
+        left, right = _propagate_wires(self._circuit, wires, 2, has_constants=False)
+        values = padded_operands[0] & right ^ padded_operands[1] & left
+        return _hash_constraints(matrix, values) ^ self._get_message_pads(tape)
+
+    def compute_setup(self, masks: Words, matrix: Wires) -> tuple[Wires, Words]:
+        """Return the padded mask wires and the correction. An upper mask wire is its own pad, and so padded to 0."""
+        circuit = self._circuit
+        wires = np.zeros((len(masks), circuit.free_wire_count), np.uint64)
+        wires[:, circuit.get_section(MASK)] = slice_bits(masks)
+        padded_masks = wires.take(circuit.mask_wires, axis=1) ^ self.pads[:, : len(circuit.mask_wires)]
+        wires[:, circuit.secret_wires] = self.pads
+        left, right, result = _propagate_wires(circuit, wires, 3, has_constants=False)
+        return padded_masks, _hash_constraints(matrix, left & right ^ result) ^ self._get_message_pads(self.total)
 
 
-def _allocate_wires(circuit: Circuit, instance_count: int) -> Wires:
-    return np.zeros((instance_count, 2 * circuit.share_bit_count + circuit.and_count), np.uint64)
-
-
-def _slice_bits(circuit: Circuit, party: int, cells: Words) -> Wires:
-    if party == View.PARTY_A:
-        cells = cells + circuit.roundings
-    planes = np.empty((len(cells), cells.shape[1] // 2), np.uint64)
-    _native.transpose_bits(cells, planes)
-    return planes
-
-
-def _expand_tape(circuit: Circuit, context: bytes, party: int, seeds: Words) -> _Tape:
-    """Party B's `products` are empty: the dealer's correction replaces them."""
-    input_count, mask_count = circuit.share_bit_count, circuit.share_bit_count + circuit.and_count
-    word_count = 2 * (mask_count + (circuit.and_count if party == View.PARTY_A else 0))
-    words = hash_rows(derive_bytes("audit tape", context), seeds, word_count=word_count).view(np.uint64)
-    masks = _allocate_wires(circuit, len(seeds))
-    masks[:, _get_input_slice(circuit, party)] = words[:, :input_count]
-    masks[:, _get_gate_slice(circuit)] = words[:, input_count:mask_count]
-    return _Tape(masks, _propagate_wires(circuit, masks, has_constants=False), words[:, mask_count:])
-
-
-def _compute_correction(tape_a: _Tape, tape_b: _Tape) -> Wires:
-    masks_a, masks_b = tape_a.derived_masks, tape_b.derived_masks
-    return (masks_a.left ^ masks_b.left) & (masks_a.right ^ masks_b.right) ^ tape_a.products
-
-
-def _hash_broadcasts(circuit: Circuit, context: bytes, party: int, tape: _Tape, salts: Words, masked: Wires) -> Words:
-    """Hash the masked wires with the messages of party A. If the outputs are zero, B's view implies those too."""
-    operands, masks, gates = _propagate_wires(circuit, masked, True), tape.derived_masks, _get_gate_slice(circuit)
-    gate_messages = operands.left & masks.right ^ operands.right & masks.left ^ tape.products ^ tape.masks[:, gates]
-    output_messages = masks.outputs
-    if party == View.PARTY_B:
-        gate_messages ^= operands.left & operands.right ^ masked[:, gates]
-        output_messages = output_messages ^ operands.outputs
-    return hash_rows(context, salts, masked, gate_messages, output_messages)
-
-
-class CircuitProver:
-    """Proves one circuit for the units `keys`. A share is the example rows of each tensor in `circuit.tensors`."""
+class CircuitProof:
+    """The prover's side for several units. `cells` and `masks` have the rows of all tensors of the circuit's group."""
 
     def __init__(
-        self, circuit: Circuit, context: bytes, secret: bytes, keys: Int64Array, shares: Sequence[Sequence[Words]]
+        self,
+        circuit: Circuit,
+        context: bytes,
+        seeds: Words,
+        tree_digests: Words,
+        salts: Words,
+        cells: Words,
+        masks: Words,
     ) -> None:
-        self._circuit = circuit
-        nonces = hash_rows(derive_bytes("audit circuit secret", secret), keys[:, None], word_count=3 * SEED_WORDS)
-        seeds_a, seeds_b, self._salts = np.hsplit(nonces, 3)
-        self._seeds = (seeds_a, seeds_b)
-        tape_a, tape_b = (_expand_tape(circuit, context, party, self._seeds[party]) for party in (0, 1))
-        self._correction = _compute_correction(tape_a, tape_b)
-        self._masked = _allocate_wires(circuit, len(keys))
-        for party, party_shares in enumerate(shares):
-            self._masked[:, _get_input_slice(circuit, party)] = _slice_bits(
-                circuit, party, np.concatenate(party_shares, axis=1)
-            )
-        _propagate_wires(circuit, self._masked, has_constants=True, is_evaluating=True)
-        self._masked ^= tape_a.masks ^ tape_b.masks
-        digests = [
-            hash_rows(context, seeds_a),
-            hash_rows(context, seeds_b, self._correction),
-            _hash_broadcasts(circuit, context, View.PARTY_A, tape_a, self._salts, self._masked),
-        ]
-        self.commitments: Words = np.stack(digests, axis=1)
+        tapes, wires = _Tapes(circuit, context, seeds), _build_public_wires(circuit, cells - masks)
+        plain_wires = wires.copy()
+        plain_wires[:, circuit.get_section(MASK)] = slice_bits(masks)
+        plain_wires[:, circuit.get_section(VALUE)] = slice_bits(cells + circuit.addends)
+        _propagate_wires(circuit, plain_wires, 0, has_constants=True, is_evaluating=True)
+        self.salts, self.padded_wires = salts, plain_wires.take(circuit.secret_wires, axis=1) ^ tapes.pads
+        wire_digests = hash_rows(context, salts, self.padded_wires)
 
-    def open_views(self, views: Int64Array) -> list[NDArray[np.unsignedinteger]]:
-        """Return the fields that `find_inconsistent_view` reads. Two views of one instance disclose its columns."""
-        fields: list[NDArray[np.unsignedinteger]] = []
-        for party in (View.PARTY_A, View.PARTY_B):
-            selection = views == party
-            fields += [self._seeds[party][selection], self._salts[selection]]
-            fields += [self._masked[selection, _get_input_slice(self._circuit, 1 - party)]]
-            fields += [self._masked[selection, _get_gate_slice(self._circuit)]]
-        fields.append(self._correction[views == View.PARTY_B])
-        return fields + [seeds[views == View.DEALER] for seeds in self._seeds]
+        matrix = derive_parity_matrix(context, circuit, wire_digests)
+        padded_masks, self.corrections = tapes.compute_setup(masks, matrix)
+        wires[:, circuit.secret_wires] = self.padded_wires
+        operands = _propagate_wires(circuit, wires, 2, has_constants=True)
+        messages = [tapes.compute_message(half, matrix, operands) for half in tapes.halves]
+        setup_digests = hash_rows(context, tree_digests, padded_masks, self.corrections)
+        self.commitments: Words = np.stack([wire_digests, setup_digests, hash_rows(context, salts, *messages)], axis=1)
 
 
-def get_view_size_limit(circuit: Circuit) -> int:
-    return 4 * 2 * SEED_WORDS + 8 * (circuit.share_bit_count + 2 * circuit.and_count)
+def compute_setup_digests(
+    circuit: Circuit, context: bytes, matrix: Wires, seeds: Words, tree_digests: Words, masks: Words
+) -> Words:
+    """Return the setup digests that the disclosed `seeds` imply."""
+    return hash_rows(context, tree_digests, *_Tapes(circuit, context, seeds).compute_setup(masks, matrix))
 
 
-def find_inconsistent_view(
+def compute_opened_commitments(
     circuit: Circuit,
     context: bytes,
-    views: Int64Array,
-    shares: Sequence[Words],
-    commitments: Words,
-    reader: AnswerReader,
-) -> int | None:
-    """Return the first instance whose opened view contradicts `commitments`. `shares` are those of the opened party."""
-    cells, digests = np.concatenate(shares, axis=1), commitments.copy()
-    for party in (View.PARTY_A, View.PARTY_B):
-        indices = np.flatnonzero(views == party)
-        seeds, salts = (reader.read_words(len(indices), SEED_WORDS) for _ in range(2))
-        tape, masked = _expand_tape(circuit, context, party, seeds), _allocate_wires(circuit, len(indices))
-        own_inputs = _get_input_slice(circuit, party)
-        masked[:, own_inputs] = _slice_bits(circuit, party, cells[indices]) ^ tape.masks[:, own_inputs]
-        masked[:, _get_input_slice(circuit, 1 - party)] = reader.read_wires(len(indices), circuit.share_bit_count)
-        masked[:, _get_gate_slice(circuit)] = reader.read_wires(len(indices), circuit.and_count)
-        if party == View.PARTY_A:
-            digests[indices, party] = hash_rows(context, seeds)
-        else:
-            tape = _Tape(tape.masks, tape.derived_masks, reader.read_wires(len(indices), circuit.and_count))
-            digests[indices, party] = hash_rows(context, seeds, tape.products)
-        digests[indices, _BROADCAST_INDEX] = _hash_broadcasts(circuit, context, party, tape, salts, masked)
-
-    indices = np.flatnonzero(views == View.DEALER)
-    seeds_a, seeds_b = (reader.read_words(len(indices), SEED_WORDS) for _ in range(2))
-    correction = _compute_correction(
-        _expand_tape(circuit, context, View.PARTY_A, seeds_a), _expand_tape(circuit, context, View.PARTY_B, seeds_b)
-    )
-    digests[indices, View.PARTY_A] = hash_rows(context, seeds_a)
-    digests[indices, View.PARTY_B] = hash_rows(context, seeds_b, correction)
-    mismatches = np.flatnonzero((digests != commitments).any(axis=(1, 2)))
-    return int(mismatches[0]) if len(mismatches) else None
+    matrix: Wires,
+    seeds: Words,
+    tree_digests: Words,
+    hidden_shares: Int64Array,
+    masked_cells: Words,
+    view: tuple[Words, Words, Wires],
+) -> Words:
+    """Return the commitments that a view (salts, corrections, padded wires) implies if all constraints hold."""
+    salts, corrections, padded_wires = view
+    tapes, wires = _Tapes(circuit, context, seeds), _build_public_wires(circuit, masked_cells)
+    wires[:, circuit.secret_wires] = padded_wires
+    operands = _propagate_wires(circuit, wires, 3, has_constants=True)
+    total = _hash_constraints(matrix, operands[0] & operands[1] ^ operands[2]) ^ corrections
+    messages = []
+    for bit in range(SHARE_BITS):
+        # The message of the half with the hidden party follows from the other half and the total.
+        is_hidden = (hidden_shares[:, None] >> bit & 1).astype(bool)
+        known_half = tapes.halves[bit] ^ tapes.total * is_hidden
+        messages.append(tapes.compute_message(known_half, matrix, operands) ^ total * is_hidden)
+    digests = [
+        hash_rows(context, salts, padded_wires),
+        hash_rows(context, tree_digests, padded_wires[:, : len(circuit.mask_wires)], corrections),
+        hash_rows(context, salts, *messages),
+    ]
+    return np.stack(digests, axis=1)

@@ -3,15 +3,15 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
+from msgspec.structs import replace
 
+from coframe.audit.committed_run import MAX_REPLAYED_PARAMETER_COUNT, TrainerFactory
 from coframe.audit.disclosure import DisclosureError
 from coframe.audit.hashing import DIGEST_WORDS
-from coframe.audit.layout import build_trace_layout
-from coframe.audit.merkle import compute_trace_root, count_subtrees
-from coframe.audit.stored_trace import build_record_type, write_step_record
-from coframe.audit.trace import StepCommitter, TrainerFactory
+from coframe.audit.merkle import compute_trace_root
+from coframe.audit.trace import get_records_size, select_stored_layers, write_trace
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
+from coframe.audit.version1 import trace as version1
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count
@@ -21,8 +21,6 @@ from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.model_config import ModelConfig, Recipe
 
-# Up to this size, a prover trains again for each answer instead of storing 100 to 1,000 times the model's bytes.
-MAX_REPLAYED_PARAMETER_COUNT = 1 << 18
 _SMALL_FILES_SIZE = 1 << 16
 
 
@@ -34,12 +32,15 @@ class TrainedDelta:
 
 def get_trace_size(model: ModelConfig, recipe: Recipe, policy: AuditPolicy) -> int:
     """Return an upper bound on the bytes that `train_and_commit` and `Prover` write."""
-    if get_parameter_count(model) > MAX_REPLAYED_PARAMETER_COUNT:
-        step_size = build_record_type(build_trace_layout(model)).itemsize
+    has_step_records = get_parameter_count(model) > MAX_REPLAYED_PARAMETER_COUNT
+    if policy.version_1_counts:
+        records_size = version1.get_records_size(model, recipe, has_step_records)
     else:
-        step_size = BATCH_SIZE * (4 * model.feature_width + 2 * model.action_feature_width + 16)
-        step_size += 4 * DIGEST_WORDS * count_subtrees(build_trace_layout(model).leaf_count)
-    return _SMALL_FILES_SIZE + 4 * get_parameter_count(model) + recipe.local_steps * (step_size + 4 * DIGEST_WORDS)
+        records_size = has_step_records * get_records_size(
+            model, recipe, frozenset(select_stored_layers(model, recipe))
+        )
+    step_size = BATCH_SIZE * (4 * model.feature_width + 2 * model.action_feature_width + 16) + 4 * DIGEST_WORDS
+    return _SMALL_FILES_SIZE + 4 * get_parameter_count(model) + recipe.local_steps * step_size + records_size
 
 
 def train_and_commit(
@@ -69,25 +70,16 @@ def train_and_commit(
     if has_step_records is None:
         has_step_records = get_parameter_count(model) > MAX_REPLAYED_PARAMETER_COUNT
     secret = derive_bytes("trace secret", secret, context)
-    committer = StepCommitter(model, secret, context, thread_count)
-    step_roots = np.empty((recipe.local_steps, DIGEST_WORDS), np.uint32)
-
-    with files.create_file(files.records_path if has_step_records else files.subtree_roots_path) as file:
-
-        def observe_step(trainer: Trainer) -> None:
-            committer.commit_step(trainer)
-            step_roots[trainer.step] = committer.nodes[-1]
-            if has_step_records:
-                write_step_record(file, trainer, committer)
-            else:
-                file.write(committer.subtree_roots.data)
-
-        weights = create_trainer(model, recipe, start_weights, thread_count).run(transitions, observe_step)
-
-    if not has_step_records:
-        files.save_transitions(transitions)
+    manifest = TraceManifest(model, recipe, policy, secret.hex(), context.hex(), has_step_records)
+    trainer = create_trainer(model, recipe, start_weights, thread_count)
+    if policy.version_1_counts:
+        step_roots = version1.write_trace(files, manifest, trainer, transitions)
+    else:
+        stored_layers = select_stored_layers(model, recipe) if has_step_records else ()
+        manifest = replace(manifest, stored_layers=stored_layers, version=2)
+        step_roots = write_trace(files, manifest, trainer, transitions)
     files.save_array("start_weights", start_weights)
     files.save_array("step_roots", step_roots)
-    files.save_manifest(TraceManifest(model, recipe, policy, secret.hex(), context.hex(), has_step_records))
-    weights -= start_weights
-    return TrainedDelta(weights, compute_trace_root(context, step_roots))
+    files.save_manifest(manifest)
+    trainer.weights -= start_weights
+    return TrainedDelta(trainer.weights, compute_trace_root(context, step_roots))

@@ -10,6 +10,7 @@ from coframe.model.formats import Int64Array
 from coframe.protocol.encoding import derive_bytes
 
 Words = NDArray[np.uint32]
+BoolArray = NDArray[np.bool_]
 
 # A collision costs 2**80 hashes. It must be found within one round, because the key depends on the round record.
 DIGEST_WORDS = 5
@@ -24,6 +25,17 @@ def hash_rows(key: bytes, *parts: NDArray[Any], word_count: int = DIGEST_WORDS) 
     output = np.empty((len(rows), word_count), np.uint32)
     _native.hash_rows(key, rows, output)
     return output
+
+
+def multiply_rows(left: Words, right: Words) -> Words:
+    """Return the dot product of each pair of rows, modulo 2**32."""
+    products: Words = np.einsum("ij,ij->i", left, right)
+    return products
+
+
+def sort_distinct(values: Int64Array) -> Int64Array:
+    values = np.sort(values)  # np.unique hashes before it sorts, and is several times slower.
+    return values[np.concatenate([[True], values[1:] != values[:-1]])] if len(values) else values
 
 
 def draw_words(seed: bytes, label: str, count: int) -> Words:

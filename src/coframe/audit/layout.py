@@ -20,8 +20,11 @@ BLINDING_ROW_COUNT = 2  # One for each matmul that reads a tensor; `latent` feed
 MAX_ROW_COUNT = 2 * BATCH_SIZE
 LEAF_MASK = (1 << 32) - 1
 
-# A product of a column with itself cannot be checked on one share, so moments use a second sharing of `latent`.
+# Format version 1 cannot check the product of a column with itself, so its moments use a second sharing of `latent`.
 LATENT_COPY = "latent_copy"
+
+# Above this ratio of inputs to outputs, most opened columns of an operand are opened without the rest of their unit.
+_SEPARATE_SECTION_RATIO = 8
 
 _Weight = TypeVar("_Weight", np.int16, np.int32)
 
@@ -52,7 +55,7 @@ class TensorLayout(LeafRange):
     row_count: int
     is_accumulator: bool
     source: str  # The tensor that supplies the cells and the blinding rows: `name`, except in LATENT_COPY.
-    group: str  # In each step, all columns of one unit of a group open the same share.
+    group: str  # In each step, all columns of one unit of a group are opened with the same choice of shares.
 
     @property
     def column_length(self) -> int:
@@ -103,11 +106,28 @@ class TraceLayout:
     leaf_count: int
     mixture_length: int
     tree_positions: Int32Array  # The position of each leaf in the tree.
+    position_count: int
 
     def locate_leaves(self, keys: Int64Array) -> Int64Array:
         """Replace the leaf in each key by its position in the tree."""
         located: Int64Array = keys & ~LEAF_MASK | self.tree_positions[keys & LEAF_MASK]
         return located
+
+    @property
+    def moment_matmul(self) -> MatmulLayout | None:
+        """The matmul whose strips a `Moment` operation computes, if the loss has one."""
+        return next((matmul for matmul in self.matmuls.values() if matmul.layer is None), None)
+
+    def find_tensor(self, key: int) -> TensorLayout:
+        return next(tensor for tensor in reversed(self.tensors.values()) if tensor.leaf_offset <= key & LEAF_MASK)
+
+    def get_strip_columns(self, strip_keys: dict[str, Int64Array]) -> dict[str, Int64Array]:
+        """Return the keys of the accumulator columns that the strips of each matmul produce."""
+        offsets = {name: self.tensors[name].leaf_offset - self.matmuls[name].leaf_offset for name in strip_keys}
+        return {name: keys + offsets[name] for name, keys in strip_keys.items()}
+
+    def list_group_tensors(self, group: str) -> list[TensorLayout]:
+        return [tensor for tensor in self.tensors.values() if tensor.group == group]
 
     def list_operand_leaves(self) -> Int32Array:
         """Return the leaf of the column behind each mixture entry."""
@@ -115,34 +135,39 @@ class TraceLayout:
         return np.concatenate([tensor.leaf_offset + np.arange(tensor.width, dtype=np.int32) for tensor in operands])
 
 
-def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulLayout]) -> Int32Array:
+def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulLayout], version: int) -> Int32Array:
     """Order the tree by group, then unit, then leaf, because leaves that are opened together then share a path.
 
     The operands of narrowing matmuls get many checks of their own, so each is a separate section after the groups.
+    In version 2 a strip has the position of its accumulator column, because one digest covers both.
     """
-    narrowing = [matmul for matmul in matmuls.values() if matmul.layer is not None and matmul.width == LATENT_WIDTH]
+    narrowing = [item for item in matmuls.values() if item.operand_width >= _SEPARATE_SECTION_RATIO * item.width]
+    if version == 1:
+        narrowing = [item for item in matmuls.values() if item.layer is not None and item.width == LATENT_WIDTH]
     separate_names = [matmul.operands[0][0].name for matmul in narrowing]
     group_names = list(dict.fromkeys(tensor.group for tensor in tensors.values()))
     sections: list[int] = []
     units: list[int] = []
-    for name in (*tensors, *matmuls):
+    for name in (*tensors, *(matmuls if version == 1 else ())):
         is_separate = name in separate_names
         section = (
             len(group_names) + separate_names.index(name) if is_separate else group_names.index(tensors[name].group)
         )
         sections += [section] * tensors[name].width
         units += range(tensors[name].width)
-    return np.argsort(np.lexsort((units, sections))).astype(np.int32)
+    positions = np.argsort(np.lexsort((units, sections))).astype(np.int32)
+    shared = [positions[tensors[name].leaf_offset :][: tensors[name].width] for name in matmuls if version > 1]
+    return np.concatenate([positions, *shared])
 
 
 @cache
-def build_trace_layout(model: ModelConfig) -> TraceLayout:
-    """Number the leaves: the columns of the step table's tensors, those of LATENT_COPY, then each matmul's strips."""
+def build_trace_layout(model: ModelConfig, version: int = 2) -> TraceLayout:
+    """Number the leaves: the columns of the step table, in version 1 those of LATENT_COPY, then the strips."""
     table = build_step_table(model)
     tensors: dict[str, TensorLayout] = {}
     groups: dict[str, TensorLayout] = {}
     leaf_count = 0
-    for name in (*table.tensors, LATENT_COPY):
+    for name in (*table.tensors, *[LATENT_COPY] * (version == 1)):
         source = "latent" if name == LATENT_COPY else name
         spec = table.tensors[source]
         group = name if name == LATENT_COPY else spec.group
@@ -170,6 +195,9 @@ def build_trace_layout(model: ModelConfig) -> TraceLayout:
         leaf_count += tensors[name].width
         mixture_length += sum(widths)
     activation_names = tuple(name for name in table.tensors if name not in table.matmuls)
+    if readers := [name for name, matmul in matmuls.items() if matmul.blinding_index >= BLINDING_ROW_COUNT]:
+        raise ValueError(f"the operand of {readers[0]} feeds more than {BLINDING_ROW_COUNT} matmuls")
+    positions = _arrange_leaves(tensors, matmuls, version)
     return TraceLayout(
         tensors,
         matmuls,
@@ -178,5 +206,6 @@ def build_trace_layout(model: ModelConfig) -> TraceLayout:
         column_count,
         leaf_count,
         mixture_length,
-        _arrange_leaves(tensors, matmuls),
+        positions,
+        int(positions.max()) + 1,
     )

@@ -64,6 +64,16 @@ def list_proof_nodes(keys: Int64Array, leaf_count: int) -> Int64Array:
     return np.concatenate([level.missing_keys for level in _iterate_levels(keys, leaf_count)])
 
 
+def list_sibling_nodes(keys: Int64Array, leaf_count: int) -> Int64Array:
+    """Return the sorted nodes from which a proof for any subset of the sorted, distinct leaves `keys` can be made."""
+    siblings = []
+    for offset in get_level_offsets(leaf_count)[:-1]:
+        siblings.append((keys ^ 1) + offset)
+        keys = keys & ~LEAF_MASK | (keys & LEAF_MASK) >> 1
+        keys = keys[np.diff(keys, prepend=-1) > 0]
+    return np.sort(np.concatenate(siblings))
+
+
 def compute_step_roots(
     context: bytes, keys: Int64Array, digests: Words, leaf_count: int, read_nodes: Callable[[int], Words]
 ) -> Words:

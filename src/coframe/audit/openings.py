@@ -1,18 +1,16 @@
 """The columns, strips and Merkle nodes that a check plan needs, copied from a trace one step at a time."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.audit import _native
-from coframe.audit.challenge import CheckPlan
 from coframe.audit.hashing import DIGEST_WORDS, Words
-from coframe.audit.layout import LEAF_MASK, get_steps
-from coframe.audit.merkle import list_proof_nodes
+from coframe.audit.layout import LEAF_MASK, MatmulLayout, TraceLayout, get_steps
 from coframe.model.formats import Int16Array, Int32Array, Int64Array
-from coframe.model.kernels import PANEL_WIDTH
+from coframe.model.kernels import PANEL_WIDTH, PackedMatrix
 from coframe.protocol.errors import IntegrityError
 
 _NODE_SOURCE, _BLINDING_SOURCE, _FIRST_TENSOR_SOURCE = range(3)
@@ -20,31 +18,37 @@ _ABSENT = np.empty(0, np.int32)
 
 
 class Openings:
-    """Rows follow the plan's keys. A column has its example rows and its first blinding row, in the clear."""
+    """Rows follow the sorted keys. A column has its example rows and its first blinding row, in the clear."""
 
-    def __init__(self, plan: CheckPlan, step_roots: Words) -> None:
-        self.plan, self.layout, self._step_roots = plan, plan.layout, step_roots
-        tensors, matmuls = plan.layout.tensors.values(), plan.layout.matmuls.values()
-        proof_keys = list_proof_nodes(np.sort(plan.locate_opened_leaves()), plan.layout.leaf_count)
-        word_count = len(proof_keys) * DIGEST_WORDS
-        word_count += sum(len(plan.column_keys[tensor.name]) * tensor.column_length for tensor in tensors)
-        word_count += sum(len(plan.strip_keys[matmul.name]) * matmul.strip_word_count for matmul in matmuls)
+    def __init__(
+        self,
+        layout: TraceLayout,
+        column_keys: Mapping[str, Int64Array],
+        strip_keys: Mapping[str, Int64Array],
+        node_keys: Int64Array,
+        step_roots: Words,
+    ) -> None:
+        self.layout, self.column_keys, self.strip_keys, self._step_roots = layout, column_keys, strip_keys, step_roots
+        tensors, matmuls = layout.tensors.values(), layout.matmuls.values()
+        word_count = len(node_keys) * DIGEST_WORDS
+        word_count += sum(len(column_keys[tensor.name]) * tensor.column_length for tensor in tensors)
+        word_count += sum(len(strip_keys[matmul.name]) * matmul.strip_word_count for matmul in matmuls)
         self._words, self._used_word_count = np.empty(word_count, np.int32), 0
         self._job_parts: list[tuple[Int64Array, Int32Array]] = []
 
-        proof, outputs = self._allocate_rows(len(proof_keys), DIGEST_WORDS)
-        self.proof: Words = proof.view(np.uint32)
-        self._add_jobs(proof_keys, (_NODE_SOURCE, 4, 1, DIGEST_WORDS), (proof_keys & LEAF_MASK) * DIGEST_WORDS, outputs)
+        nodes, outputs = self._allocate_rows(len(node_keys), DIGEST_WORDS)
+        self.nodes: Words = nodes.view(np.uint32)
+        self._add_jobs(node_keys, (_NODE_SOURCE, 4, 1, DIGEST_WORDS), (node_keys & LEAF_MASK) * DIGEST_WORDS, outputs)
         self.columns: dict[str, Int32Array] = {}
         for source, tensor in enumerate(tensors, _FIRST_TENSOR_SOURCE):
-            keys, item_size = plan.column_keys[tensor.name], 4 if tensor.is_accumulator else 2
+            keys, item_size = column_keys[tensor.name], 4 if tensor.is_accumulator else 2
             self.columns[tensor.name], outputs = self._allocate_rows(len(keys), tensor.column_length)
             self._add_jobs(keys, (source, item_size, tensor.width, tensor.row_count), tensor.get_units(keys), outputs)
             self._add_jobs(keys, (_BLINDING_SOURCE, 4, 1, 1), keys & LEAF_MASK, outputs + tensor.row_count)
         self.strips: dict[str, Int16Array] = {}
         self.start_strips: dict[str, Int16Array] = {}  # The same units before step 0, if the trace has read them.
         for source, matmul in enumerate(matmuls, _FIRST_TENSOR_SOURCE + len(tensors)):
-            keys, pair_count = plan.strip_keys[matmul.name], matmul.strip_word_count
+            keys, pair_count = strip_keys[matmul.name], matmul.strip_word_count
             pairs, outputs = self._allocate_rows(len(keys), pair_count)
             self.strips[matmul.name] = pairs.view(np.int16)[:, : matmul.strip_length]
             panels, lanes = np.divmod(matmul.get_units(keys), PANEL_WIDTH)
@@ -84,13 +88,23 @@ class Openings:
         nodes: Words,
         blinding: Words,
         tensors: Mapping[str, NDArray[Any]],
-        packed_strips: Mapping[str, Int16Array],
+        strips: Mapping[str, PackedMatrix],
     ) -> None:
         """The caller fills the rows of any tensor or matmul that it leaves out."""
         actual, expected = nodes[-1].tobytes(), self._step_roots[step].tobytes()
         if actual != expected:
             raise IntegrityError(f"step {step} of the trace has the root {actual.hex()}, expected {expected.hex()}")
         sources = [tensors.get(tensor.source, _ABSENT) for tensor in self.layout.tensors.values()]
-        sources += [packed_strips.get(name, _ABSENT) for name in self.layout.matmuls]
+        sources += [strips[name].data if name in strips else _ABSENT for name in self.layout.matmuls]
         jobs = self._jobs[self._job_bounds[step] : self._job_bounds[step + 1]]
         _native.copy_items((nodes, blinding, *sources), jobs, self._words)
+
+    def subtract_start_strips(self, matmul: MatmulLayout, start_layers: Sequence[Int32Array]) -> Int16Array:
+        """Return the strips of `matmul` as an answer sends them: weights are relative to their starting values."""
+        strips, start_strips = self.strips[matmul.name], self.start_strips.get(matmul.name)
+        if matmul.layer is None:
+            return strips
+        if start_strips is None:
+            units = matmul.get_units(self.strip_keys[matmul.name])
+            start_strips = matmul.select_strips(start_layers[matmul.layer], units, np.int16)
+        return strips - start_strips

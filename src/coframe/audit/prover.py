@@ -6,14 +6,16 @@ from pathlib import Path
 
 import numpy as np
 
+from coframe.audit.committed_run import CommittedRun, ExchangeCache, TrainerFactory
 from coframe.audit.disclosure import DisclosureError
 from coframe.audit.hashing import DIGEST_WORDS
-from coframe.audit.responder import CommittedRun, Responder
-from coframe.audit.stored_trace import StoredTrace
-from coframe.audit.trace import ReplayedTrace, StepCommitter, Trace, TrainerFactory
+from coframe.audit.responder import Responder
+from coframe.audit.trace import DirectoryTrace, Trace
 from coframe.audit.trace_directory import TraceDirectory
-from coframe.model.layout import get_parameter_count, split_layers
-from coframe.model.trainer import Observer, Trainer
+from coframe.audit.version1.responder import Responder as Version1Responder
+from coframe.audit.version1.trace import open_trace
+from coframe.model.layout import get_parameter_count
+from coframe.model.trainer import Trainer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 
 
@@ -30,7 +32,7 @@ class Prover:
     ) -> None:
         self._files, self._thread_count = TraceDirectory(directory), thread_count
         self._create_trainer, self._create_responder = create_trainer, create_responder
-        self._responder: Responder | None = None
+        self._responder: ExchangeCache | None = None
         self._lock = threading.Lock()
 
     def answer(self, exchange_index: int, seed: bytes) -> bytes:
@@ -47,30 +49,19 @@ class Prover:
             # The seed is durable before any answer exists: a second seed could open the other share of a column.
             if (recorded := self._files.record_seed(exchange_index, seed)) != seed:
                 raise DisclosureError(f"exchange {exchange_index} has the seed {seed.hex()}, expected {recorded.hex()}")
-            answer = responder.answer([*seeds[:exchange_index], seed])
+            answer = responder.compute_answer([*seeds[:exchange_index], seed])
             if exchange_index == EXCHANGE_COUNT - 1:
                 self._responder = None
             return answer
 
-    def _load_responder(self) -> Responder:
+    def _load_responder(self) -> ExchangeCache:
         files, manifest = self._files, self._files.load_manifest()
         model, recipe = manifest.model, manifest.recipe
         secret, context = bytes.fromhex(manifest.secret), bytes.fromhex(manifest.context)
         start_weights = files.map_array("start_weights", np.int32, (get_parameter_count(model),))
         step_roots = files.map_array("step_roots", np.uint32, (recipe.local_steps, DIGEST_WORDS))
-        start_layers = split_layers(model, start_weights)
-
-        def run_training(observer: Observer) -> None:
-            self._create_trainer(model, recipe, start_weights, self._thread_count).run(
-                files.load_transitions(model), observer
-            )
-
-        trace: Trace
-        if manifest.has_step_records:
-            trace = StoredTrace(model, recipe, context, start_layers, files.records_path, self._thread_count)
-        else:
-            committer = StepCommitter(model, secret, context, self._thread_count)
-            shape = (recipe.local_steps, *committer.subtree_roots.shape)
-            trace = ReplayedTrace(run_training, committer, files.map_array("subtree_roots", np.uint32, shape))
-        run = CommittedRun(model, recipe, manifest.policy, secret, context, start_layers, step_roots)
-        return self._create_responder(run, trace)
+        run = CommittedRun(model, recipe, manifest.policy, secret, context, start_weights, step_roots)
+        arguments = files, manifest, run, self._create_trainer, self._thread_count
+        if counts := manifest.policy.version_1_counts:
+            return Version1Responder(run, counts, open_trace(*arguments))
+        return self._create_responder(run, DirectoryTrace(*arguments))

@@ -1,199 +1,176 @@
-"""Computes the three answers from a trace. It has no disclosure guard: a site uses it only through `Prover`."""
+"""Computes the three answers from a trace."""
 
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.audit import _native
-from coframe.audit.challenge import Challenge, CheckPlan, CircuitChecks, Claim, ShareChoice, StepSample
-from coframe.audit.circuit_proof import CircuitProver
-from coframe.audit.hashing import Words, hash_rows
-from coframe.audit.layout import TensorLayout, build_trace_layout
+from coframe.audit.challenge import Challenge, StepSample
+from coframe.audit.circuit_proof import CircuitProof
+from coframe.audit.circuits import compile_circuits, count_accumulator_bits
+from coframe.audit.columns import ColumnSet
+from coframe.audit.committed_run import CommittedRun, ExchangeCache
+from coframe.audit.hashing import SEED_WORDS, Words, hash_rows, multiply_rows
+from coframe.audit.histories import reduce_gradients
+from coframe.audit.layout import MAX_ROW_COUNT, build_trace_layout
+from coframe.audit.leaves import derive_leaf_secrets
+from coframe.audit.merkle import list_proof_nodes, list_sibling_nodes
 from coframe.audit.openings import Openings
-from coframe.audit.shares import Shares, compute_product_terms, derive_leaf_secrets, expand_seeds, multiply_rows
+from coframe.audit.plan import BIAS_KEY, CheckPlan, OpeningChoice
+from coframe.audit.seed_trees import SeedTrees, derive_tree_roots
 from coframe.audit.short_calls import serialize_short_calls
+from coframe.audit.summaries import StepSummaries
 from coframe.audit.trace import Trace
-from coframe.audit.transcript import encode_answer, pack_rows
-from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array
-from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.audit.transcript import encode_answer, encode_rows
+from coframe.model.formats import BIAS_INPUT
+from coframe.model.trainer import Trainer
+from coframe.protocol.encoding import derive_bytes
+
+Fields = dict[str, list[NDArray[Any] | bytes]]  # The names serve only the size breakdown of the benchmarks.
 
 
-@dataclass(frozen=True)
-class CommittedRun:
-    """Everything but the trace that a prover needs."""
-
-    model: ModelConfig
-    recipe: Recipe
-    policy: AuditPolicy
-    secret: bytes
-    context: bytes
-    start_layers: Sequence[Int32Array]
-    step_roots: Words
-
-
-@dataclass(frozen=True)
-class _SplitColumns:
-    share_a: Shares
-    share_b: Shares
-    digests_a: Words
-
-
-def _build_product_jobs(challenge: Challenge) -> Int32Array:
-    """Return one product_job_t of `native/kernels.h` for each history cell."""
-    layout, jobs = challenge.layout, []
-    for (layer, cell), row in np.ndenumerate(challenge.cell_rows):
-        left = (-1, 0)
-        for tensor, offset in layout.matmuls[f"forward{layer}"].operands:
-            if offset <= row < offset + tensor.width:
-                left = (layout.activation_names.index(tensor.name), int(row) - offset)
-        jobs.append([*left, layout.activation_names.index(f"gradient{layer}"), challenge.cell_columns[layer, cell]])
-    return np.array(jobs, np.int32)
-
-
-class Responder:
-    """Caches its work from one exchange to the next. A forger overrides the `claim_*` methods."""
+class Responder(ExchangeCache):
+    """A forger overrides `summarize_step` and `claim_products`."""
 
     def __init__(self, run: CommittedRun, trace: Trace) -> None:
+        super().__init__()
         self.run, self.trace, self.layout = run, trace, build_trace_layout(run.model)
-        self._seeds: list[bytes] = []
 
-    def answer(self, seeds: Sequence[bytes]) -> bytes:
-        """Return the answer to the last of `seeds`, which lists the seeds of all exchanges so far."""
-        for index, (seed, prepare) in enumerate(
-            zip(seeds, (self._prepare_claims, self._prepare_openings), strict=False)
-        ):
-            if self._seeds[index : index + 1] != [seed]:
-                del self._seeds[index:]
-                prepare(seed)
-                self._seeds.append(seed)
+    def compute_answer(self, seeds: Sequence[bytes]) -> bytes:
+        fields = self.compute_fields(seeds)
+        return encode_answer(2, len(seeds) - 1, [part for parts in fields.values() for part in parts])
+
+    def compute_fields(self, seeds: Sequence[bytes]) -> Fields:
+        self.prepare_exchanges(seeds)
         if len(seeds) == 1:
-            return encode_answer(0, [self.histories, self.mixtures])
+            digests = hash_rows(self.run.context, self.mixtures)
+            return {"histories": [encode_rows(self.histories.T)], "mixture digests": [digests]}
         with serialize_short_calls():
-            if len(seeds) == 2:
-                return encode_answer(1, self._announce_terms())
-            fields = self._open_shares(ShareChoice(self.plan, seeds[2]))
-        return encode_answer(2, [*fields, *self._pack_strips(), self.openings.proof])
+            return self._announce_terms() if len(seeds) == 2 else self._open_draws(OpeningChoice(self.plan, seeds[2]))
 
-    def claim_histories(self, histories: Int32Array) -> Int32Array:
-        return histories
+    def summarize_step(self, summaries: StepSummaries, trainer: Trainer) -> None:
+        summaries.add_step(trainer.step, tuple([trainer.tensors[name] for name in self.layout.activation_names]))
 
-    def claim_mixtures(self, mixtures: Words) -> Words:
-        return mixtures
+    def claim_products(self, products: Words) -> Words:
+        return products
 
-    def claim_moments(self, moments: Words) -> Words:
-        return moments
-
-    def _prepare_claims(self, seed: bytes) -> None:
-        layout = self.layout
+    def prepare_claims(self, seed: bytes) -> None:
         self.challenge = challenge = Challenge(self.run.model, self.run.recipe, self.run.policy, seed)
-        product_jobs = _build_product_jobs(challenge)
-        mixture_jobs = np.array(
-            [
-                (layout.activation_names.index(tensor.name), matmul.row_count, matmul.mixture_offset + offset)
-                for matmul in layout.matmuls.values()
-                for tensor, offset in matmul.operands
-            ],
-            np.int32,
-        )
-        # The audited steps depend on all histories, so one pass computes the mixtures of every step.
-        histories = np.empty((challenge.step_count, len(product_jobs)), np.int32)
-        mixtures = np.empty((challenge.step_count, layout.mixture_length), np.uint32)
-
-        def summarize_step(step: int, tensors: tuple[Int16Array, ...]) -> None:
-            mixture_arguments = (mixture_jobs, challenge.coefficients[step], mixtures[step])
-            _native.summarize_step(tensors, *mixture_arguments, product_jobs, BIAS_INPUT, histories[step])
-
-        self.trace.visit_activations(summarize_step)
-        self.histories = self.claim_histories(histories.reshape(challenge.history_shape))
+        summaries = StepSummaries(self.layout, challenge.cells, challenge.coefficients)
+        self.trace.visit_steps(lambda trainer: self.summarize_step(summaries, trainer))
+        self.histories = reduce_gradients(summaries.gradients)
         self.sample = StepSample(challenge, self.histories)
-        self.mixtures = self.claim_mixtures(self._blind_mixtures(mixtures[self.sample.audited_steps]))
+        self.mixtures = summaries.blind_mixtures(self.run.secret, self.sample.distinct_steps)
 
-    def _blind_mixtures(self, mixtures: Words) -> Words:
-        leaves = self.layout.list_operand_leaves().astype(np.int64)
-        for step, mixture in zip(self.sample.audited_steps, mixtures, strict=True):
-            blinding_rows = derive_leaf_secrets(self.run.secret, step << 32 | leaves).blinding_rows
-            for matmul in self.layout.matmuls.values():
-                mixture[matmul.mixture_slice] += blinding_rows[matmul.mixture_slice, matmul.blinding_index]
-        return mixtures
-
-    def _prepare_openings(self, seed: bytes) -> None:
+    def prepare_openings(self, seed: bytes) -> None:
+        """Read what any third seed can open."""
+        layout = self.layout
         with serialize_short_calls():
-            self.plan = CheckPlan(self.challenge, self.sample, seed)
-            self.openings = Openings(self.plan, self.run.step_roots)
+            self.plan = plan = CheckPlan(self.challenge, self.sample, seed)
+            all_draws = np.ones(len(self.sample.drawn_steps), bool)
+            strip_keys = plan.select_strips(all_draws)
+            keys = [plan.select_columns(all_draws).keys, *layout.get_strip_columns(strip_keys).values()]
+            self._columns = columns = ColumnSet(layout, self.challenge.tree_ranges, np.concatenate(keys))
+            self._node_keys = list_sibling_nodes(np.sort(layout.locate_leaves(columns.keys)), layout.position_count)
+            column_keys = {name: np.sort(columns.keys[part]) for name, part in columns.slices.items()}
+            self.openings = Openings(layout, column_keys, strip_keys, self._node_keys, self.run.step_roots)
         self.trace.fill_openings(self.openings)
         with serialize_short_calls():
-            self._columns = {name: self._split_columns(tensor) for name, tensor in self.layout.tensors.items()}
-            self._circuit_provers = [self._prove_circuits(checks) for checks in self.plan.circuit_checks]
+            self._mask_columns()
+            self._prove_circuits()
 
-    def _prove_circuits(self, checks: CircuitChecks) -> CircuitProver:
-        shares: list[list[Words]] = [[], []]
-        for tensor in (self.layout.tensors[name] for name in checks.circuit.tensors):
-            indices = self.plan.locate_columns(tensor, checks.list_column_keys(tensor))
-            shares[0].append(self._columns[tensor.name].share_a.values[indices, : tensor.row_count])
-            shares[1].append(self._columns[tensor.name].share_b.values[indices, : tensor.row_count])
-        return CircuitProver(checks.circuit, self.run.context, self.run.secret, checks.keys, shares)
-
-    def _split_columns(self, tensor: TensorLayout) -> _SplitColumns:
-        keys, values = self.plan.column_keys[tensor.name], self.openings.columns[tensor.name].view(np.uint32)
-        source_keys = keys + (self.layout.tensors[tensor.source].leaf_offset - tensor.leaf_offset)
-        values[:, tensor.row_count + 1 :] = derive_leaf_secrets(self.run.secret, source_keys).blinding_rows[:, 1:]
-        secrets = derive_leaf_secrets(self.run.secret, keys)
-        digests_a, share_a = expand_seeds(self.run.context, secrets.seeds, tensor.column_length)
-        values -= share_a  # In place: the column becomes share B.
-        return _SplitColumns(Shares(secrets.seeds, share_a), Shares(secrets.salts, values), digests_a)
-
-    def _announce_terms(self) -> list[NDArray[Any]]:
-        """Announce every term of each check but the last, which the claimed total implies."""
-        plan, fields = self.plan, []
-        moments = np.zeros(len(plan.moment_keys), np.uint32)
-        for linear in plan.linear_checks:
-            columns, indices = self._columns[linear.tensor.name], plan.locate_columns(linear.tensor, linear.keys)
-            fields.append(multiply_rows(columns.share_a.values[indices], linear.coefficients))
-            if linear.claim is Claim.MOMENT:
-                moments[linear.claim_indices] = fields[-1] + multiply_rows(
-                    columns.share_b.values[indices], linear.coefficients
-                )
-        for product in plan.product_checks:
-            left, right = (
-                [share.select_rows(plan.locate_columns(tensor, keys)) for share in (columns.share_a, columns.share_b)]
-                for tensor, keys, columns in [
-                    (product.left, product.left_keys, self._columns[product.left.name]),
-                    (product.right, product.right_keys, self._columns[product.right.name]),
-                ]
-            )
-            arguments = (self.run.context, product.check_ids, product.right.row_count)
-            terms = [
-                compute_product_terms(*arguments, left[is_left_b], is_left_b, right[is_right_b], is_right_b)
-                for is_left_b in (False, True)
-                for is_right_b in (False, True)
+    def _mask_columns(self) -> None:
+        columns, openings, run = self._columns, self.openings, self.run
+        self._values = columns.join_tensors(
+            [
+                openings.columns[name][openings.column_keys[name].searchsorted(columns.keys[part])].view(np.uint32)
+                for name, part in columns.slices.items()
             ]
-            fields += terms[:3]
-            if product.claim is Claim.MOMENT:
-                moments[product.claim_indices] = np.sum(terms, axis=0, dtype=np.uint32)
-        return [self.claim_moments(moments), *fields, *(prover.commitments for prover in self._circuit_provers)]
+        )
+        secrets = derive_leaf_secrets(run.secret, columns.keys)
+        self._salts, self._values[:, MAX_ROW_COUNT + 1 :] = secrets.salts, secrets.blinding_rows[:, 1:]
+        self._trees = SeedTrees.from_roots(run.context, derive_tree_roots(run.secret, columns.trees))
+        self._masks, self._offsets = columns.expand_masks(run.context, self._trees)
 
-    def _open_shares(self, choice: ShareChoice) -> list[NDArray[Any]]:
-        fields: list[NDArray[Any]] = [self.run.step_roots]
-        for name, columns in self._columns.items():
-            is_share_b, share_a, share_b = choice.is_share_b[name], columns.share_a, columns.share_b
-            is_share_a = ~is_share_b
-            digests_b = hash_rows(self.run.context, share_b.nonces[is_share_a], share_b.values[is_share_a])
-            fields += [share_a.nonces[is_share_a], digests_b, columns.digests_a[is_share_b]]
-            fields.append(np.concatenate([share_b.nonces[is_share_b], share_b.values[is_share_b]], axis=1))
-        for prover, views in zip(self._circuit_provers, choice.views, strict=True):
-            fields += prover.open_views(views)
-        return fields + [derive_leaf_secrets(self.run.secret, keys).salts for keys in self.plan.strip_keys.values()]
+    def _prove_circuits(self) -> None:
+        columns, salt_key = self._columns, derive_bytes("audit circuit salts", self.run.secret)
+        self.accumulator_bits, self._proofs = {}, {}
+        for name in self.layout.matmuls:
+            tensor = self.layout.tensors[name]
+            checks = self.plan.unit_checks[tensor.group]
+            cells = self._values[columns.locate_keys(tensor.build_keys(checks.steps, checks.units)), :MAX_ROW_COUNT]
+            self.accumulator_bits[name] = count_accumulator_bits(cells.view(np.int32))
+        for group, circuit in compile_circuits(self.run.model, self.accumulator_bits).items():
+            checks = self.plan.unit_checks[group]
+            tree_rows = columns.trees.searchsorted(checks.trees)
+            self._proofs[group] = CircuitProof(
+                circuit,
+                self.run.context,
+                self._trees.seeds[tree_rows],
+                self._trees.digests[tree_rows],
+                hash_rows(salt_key, checks.trees[:, None], word_count=SEED_WORDS),
+                columns.gather_units(self._values, group, checks.steps, checks.units),
+                columns.gather_units(self._masks, group, checks.steps, checks.units),
+            )
 
-    def _pack_strips(self) -> Iterator[bytes]:
-        for name, matmul in self.layout.matmuls.items():
-            strips = self.openings.strips[name]
-            if name in self.openings.start_strips:
-                strips = strips - self.openings.start_strips[name]
-            elif matmul.layer is not None:
-                units = matmul.get_units(self.plan.strip_keys[name])
-                strips = strips - matmul.select_strips(self.run.start_layers[matmul.layer], units, np.int16)
-            yield pack_rows(strips)
+    def _announce_terms(self) -> Fields:
+        checks = self.plan.mixture_checks
+        offsets = self._offsets.take(self._columns.locate_keys(checks.keys), axis=0)
+        return {
+            "accumulator bits": [np.array(list(self.accumulator_bits.values()), np.uint32)],
+            "terms": [multiply_rows(offsets, checks.build_coefficients(self.challenge)), *self._list_product_terms()],
+            "circuit commitments": [proof.commitments for proof in self._proofs.values()],
+        }
+
+    def _list_product_terms(self) -> list[Words]:
+        """Return the coefficients of g * h, g, h and 1 in the product of two tags with the hidden shares g and h."""
+        columns, checks, context = self._columns, self.plan.product_checks, self.run.context
+        left_rows, right_rows = columns.locate_keys(checks.left_keys), columns.locate_keys(checks.right_keys)
+        left, left_offsets = self._values[left_rows, :MAX_ROW_COUNT], self._offsets[left_rows, :MAX_ROW_COUNT]
+        right, right_offsets = self._values[right_rows, :MAX_ROW_COUNT], self._offsets[right_rows, :MAX_ROW_COUNT]
+        is_bias = checks.left_keys == BIAS_KEY
+        left[is_bias], left_offsets[is_bias] = BIAS_INPUT, 0
+        left_mask, left_offset = columns.expand_product_masks(context, self._trees, checks.left_keys, 0)
+        right_keys = np.where(is_bias, BIAS_KEY, checks.right_keys)
+        right_mask, right_offset = columns.expand_product_masks(context, self._trees, right_keys, 1)
+        return [
+            self.claim_products(multiply_rows(left, right)),
+            multiply_rows(left, right_offsets) + left_mask,
+            multiply_rows(left_offsets, right) + right_mask,
+            multiply_rows(left_offsets, right_offsets) + left_offset + right_offset,
+        ]
+
+    def _open_draws(self, choice: OpeningChoice) -> Fields:
+        columns, openings, run, layout = self._columns, self.openings, self.run, self.layout
+        rows, trees = columns.locate_keys(choice.columns.keys), choice.columns.trees
+        masked = self._values - self._masks
+        digests = columns.hash_columns(run.context, self._trees, self._salts, columns.split_tensors(masked))
+        fields: Fields = {
+            "step roots": [run.step_roots],
+            "mixtures": [self.mixtures[self.sample.distinct_steps.searchsorted(choice.steps)]],
+            "seeds and salts": [
+                self._trees.open_trees(columns.trees.searchsorted(trees), choice.get_hidden_shares(trees)),
+                self._salts[rows],
+            ],
+            "columns": [*choice.columns.split_tensors(masked.take(rows, axis=0))],
+            "circuit views": [],
+            "strips": [
+                derive_leaf_secrets(run.secret, np.concatenate(list(choice.strip_keys.values()))).salts,
+                digests[columns.locate_keys(choice.strip_column_keys[~choice.is_strip_column_opened])],
+            ],
+        }
+        for group, proof in self._proofs.items():
+            checks = self.plan.unit_checks[group]
+            is_opened = choice.is_draw_opened[checks.draws]
+            fields["circuit views"] += [
+                part[is_opened] for part in (proof.salts, proof.corrections, proof.padded_wires)
+            ]
+            fields["circuit views"].append(derive_tree_roots(run.secret, checks.trees[~is_opened]))
+        for name, matmul in layout.matmuls.items():
+            strips = openings.subtract_start_strips(matmul, run.start_layers)
+            fields["strips"].append(
+                encode_rows(strips[openings.strip_keys[name].searchsorted(choice.strip_keys[name])])
+            )
+        proof_keys = list_proof_nodes(np.sort(choice.leaf_positions), layout.position_count)
+        return fields | {"Merkle nodes": [openings.nodes[self._node_keys.searchsorted(proof_keys)]]}

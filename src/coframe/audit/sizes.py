@@ -1,64 +1,62 @@
 """Upper bounds on what one audit opens and on the size of its answers, whatever the seeds."""
 
-from dataclasses import dataclass
 from functools import lru_cache
 
-from coframe.audit.challenge import BLOCK_CELL_COUNT, BLOCK_SIDE, MOMENTS_PER_CHECK, get_input_checks_per_step
-from coframe.audit.circuit_proof import COMMITMENT_SHAPE, get_view_size_limit
+from coframe.audit.challenge import BLOCK_CELL_COUNT, BLOCK_SIDE, count_scattered_cells
+from coframe.audit.circuit_proof import COMMITMENT_SHAPE, PARITY_WORDS
 from coframe.audit.circuits import compile_circuits
+from coframe.audit.columns import COLUMN_WORDS
+from coframe.audit.gate_builder import ACCUMULATOR_BITS
 from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS
-from coframe.audit.layout import BLINDING_ROW_COUNT, MAX_ROW_COUNT, build_trace_layout
+from coframe.audit.histories import HISTORY_SHIFT
+from coframe.audit.layout import build_trace_layout
+from coframe.audit.masks import get_input_check_count
 from coframe.audit.merkle import get_level_offsets
-from coframe.audit.transcript import HEADER_SIZE
-from coframe.model.layout import LAYER_COUNT
+from coframe.audit.plan import MOMENTS_PER_STRIP, OUTLIER_TIE_DIVISOR
+from coframe.audit.seed_trees import OPENING_WORDS
+from coframe.audit.transcript import HEADER_SIZE, AuditBounds
+from coframe.audit.version1 import sizes as version1
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 
-@dataclass(frozen=True)
-class AuditBounds:
-    history_cell_count: int
-    moment_count: int
-    weight_strip_count: int
-    covariance_strip_count: int
-    column_count: int
-    answer_sizes: tuple[int, int, int]
+def _count_rice_words(row_count: int, row_length: int, bit_count: int) -> int:
+    return row_count * ((row_length * (bit_count + 2) + 15) // 32 + 1)
 
 
 @lru_cache(maxsize=64)
 def compute_audit_bounds(model: ModelConfig, recipe: Recipe, policy: AuditPolicy) -> AuditBounds:
-    layout, circuits = build_trace_layout(model), compile_circuits(model).values()
-    drawn_step_count = policy.uniform_step_count + policy.weighted_step_count
-    output_count = drawn_step_count * policy.output_checks_per_step
-    history_cell_count = LAYER_COUNT * policy.history_blocks_per_layer * BLOCK_CELL_COUNT
-    moment_count = policy.moment_check_count * MOMENTS_PER_CHECK
-    circuit_count = policy.uniform_circuit_count + policy.weighted_circuit_count
-    product_count = policy.gradient_check_count * BLOCK_CELL_COUNT + moment_count
+    if counts := policy.version_1_counts:
+        return version1.compute_audit_bounds(model, recipe, counts)
+    layout = build_trace_layout(model)
+    matmuls, tensors = layout.matmuls.values(), layout.tensors.values()
+    circuits = compile_circuits(model, dict.fromkeys(layout.matmuls, ACCUMULATOR_BITS)).values()
+    draw_count = policy.step_draw_count + policy.outlier_draw_count
+    opened_count = -(-draw_count // 2)
+    tie_count = policy.strip_tie_count + -(-policy.outlier_draw_count // OUTLIER_TIE_DIVISOR)
+    strip_count, has_moments = opened_count + tie_count, layout.moment_matmul is not None
 
-    linear_count, strip_counts, strip_size = 0, [0, 0], 0
-    for matmul in layout.matmuls.values():
-        is_covariance = matmul.layer is None  # Its input checks also cover LATENT_COPY.
-        linear_count += output_count + drawn_step_count * get_input_checks_per_step(policy, matmul) * (
-            1 + is_covariance
-        )
-        count = output_count + (policy.moment_check_count if is_covariance else policy.strip_ties_per_matmul)
-        strip_counts[is_covariance] += count
-        strip_size += count * (4 * SEED_WORDS + 1 + 2 * matmul.strip_length) + 3
-    product_column_count = policy.gradient_check_count * 2 * BLOCK_SIDE + moment_count
-    column_count = (
-        linear_count + product_column_count + circuit_count * sum(len(circuit.tensors) for circuit in circuits)
-    )
+    single_counts = [count + 1 for count in count_scattered_cells(model, policy)]
+    cell_count = sum(single_counts) + BLOCK_CELL_COUNT * len(single_counts)
+    moment_count = has_moments * tie_count * MOMENTS_PER_STRIP
+    pair_count = sum(max(count, policy.min_gradient_checks_per_layer) for count in single_counts)
+    pair_count += policy.outlier_check_count + moment_count
+    input_count = sum(get_input_check_count(policy, matmul) + len(matmul.operands) - 1 for matmul in matmuls)
+    column_count = 2 * pair_count + 2 * BLOCK_SIDE * policy.block_check_count
+    column_count += opened_count * (len(tensors) + input_count - len(matmuls))
 
-    mixture_words = min(drawn_step_count, recipe.local_steps) * layout.mixture_length
-    claim_words = recipe.local_steps * history_cell_count + mixture_words
-    commitment_words = circuit_count * len(circuits) * COMMITMENT_SHAPE[0] * COMMITMENT_SHAPE[1]
-    term_words = moment_count + linear_count + 3 * product_count + commitment_words
-    node_count = (column_count + sum(strip_counts)) * (len(get_level_offsets(layout.leaf_count)) - 1)
-    share_words = column_count * (DIGEST_WORDS + SEED_WORDS + MAX_ROW_COUNT + BLINDING_ROW_COUNT)
-    opening_size = 4 * (share_words + (recipe.local_steps + node_count) * DIGEST_WORDS) + strip_size
-    opening_size += circuit_count * sum(map(get_view_size_limit, circuits))
-    sizes = (HEADER_SIZE + 4 * claim_words, HEADER_SIZE + 4 * term_words, HEADER_SIZE + opening_size)
-    return AuditBounds(history_cell_count, moment_count, strip_counts[0], strip_counts[1], column_count, sizes)
+    claim_words = _count_rice_words(cell_count, recipe.local_steps, 32 - HISTORY_SHIFT) + draw_count * DIGEST_WORDS
+    term_words = len(matmuls) + 4 * (pair_count + BLOCK_CELL_COUNT * policy.block_check_count)
+    term_words += draw_count * (input_count + len(matmuls) + len(circuits) * COMMITMENT_SHAPE[0] * COMMITMENT_SHAPE[1])
+    path_words = DIGEST_WORDS * (len(get_level_offsets(layout.position_count)) - 1)
+    opening_words = recipe.local_steps * DIGEST_WORDS + min(opened_count, recipe.local_steps) * layout.mixture_length
+    opening_words += column_count * (OPENING_WORDS + SEED_WORDS + COLUMN_WORDS + path_words)
+    opening_words += opened_count * sum(2 * SEED_WORDS + PARITY_WORDS + 2 * len(item.secret_wires) for item in circuits)
+    opening_words += len(matmuls) * strip_count * (SEED_WORDS + DIGEST_WORDS + path_words)
+    opening_words += sum(_count_rice_words(strip_count, matmul.strip_length, 16) for matmul in matmuls)
+    sizes = (HEADER_SIZE + 4 * claim_words, HEADER_SIZE + 4 * term_words, HEADER_SIZE + 4 * opening_words)
+    weight_strip_count = strip_count * (len(matmuls) - has_moments)
+    return AuditBounds(cell_count, moment_count, weight_strip_count, strip_count * has_moments, column_count, sizes)
 
 
 def get_answer_size_limit(model: ModelConfig, recipe: Recipe, policy: AuditPolicy, exchange_index: int) -> int:

@@ -1,117 +1,192 @@
-"""The commitment of one training step, and the interface through which a prover reads a committed trace."""
+"""Writes a trace while the site trains, and reads it again for each of the first two answers.
+
+A prover trains again, but without the *stored layers*. For those, each step stores the int16 tensors that they produce
+and the Merkle leaves of their accumulators. The few strips that an audit opens are replayed from the tensors.
+"""
 
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Protocol
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from typing import BinaryIO, Protocol
 
 import numpy as np
-from numpy.typing import NDArray
 
 from coframe.audit import _native
-from coframe.audit.hashing import Words
-from coframe.audit.layout import LEAF_MASK, TraceLayout, build_trace_layout, get_steps
-from coframe.audit.merkle import SUBTREE_LEVEL, allocate_tree, count_subtrees, get_level_offsets
+from coframe.audit.committed_run import CommittedRun, TrainerFactory
+from coframe.audit.hashing import DIGEST_WORDS, Words
+from coframe.audit.layout import TraceLayout, build_trace_layout
+from coframe.audit.masks import assign_tree_ranges, expand_masks
 from coframe.audit.openings import Openings
-from coframe.model.formats import Int16Array, Int32Array
+from coframe.audit.step_commitment import StepCommitter
+from coframe.audit.strip_replay import StripReplayer
+from coframe.audit.tasks import TaskRunner
+from coframe.audit.trace_directory import TraceDirectory, TraceManifest
+from coframe.model.data import Transitions
+from coframe.model.formats import Int64Array
+from coframe.model.layout import get_layer_shapes, get_parameter_count
+from coframe.model.optimizer import get_step_sizes
+from coframe.model.partial_trainer import PartialTrainer, list_given_tensors
 from coframe.model.trainer import Observer, Trainer
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import ModelConfig, Recipe
 
-ActivationVisitor = Callable[[int, tuple[Int16Array, ...]], None]
-TrainerFactory = Callable[[ModelConfig, Recipe, Int32Array, int], Trainer]  # The last argument is the thread count.
+# Storing every layer makes the answers several times faster. Above this bound on the records, disk wear matters more.
+MAX_COMPLETE_RECORDS_SIZE = 1 << 30
+_LARGE_LAYER_DIVISOR = 8  # A layer is large if it has at least this fraction of the parameters.
+_LEAF_RECORD_WORDS = DIGEST_WORDS + 1  # The leaf and the column's first blinding word.
 
 
-def _build_commit_jobs(layout: TraceLayout) -> Int32Array:
-    """Return one commit_job_t of `native/kernels.h` for each tensor."""
-    jobs, matmul_names = [], list(layout.matmuls)
-    for index, tensor in enumerate(layout.tensors.values()):
-        strip_fields = [-1, 0, 0, 0, 0, 0]
-        if matmul := layout.matmuls.get(tensor.name):
-            strip_fields = [matmul_names.index(matmul.name), matmul.leaf_offset, matmul.strip_word_count]
-            strip_fields += [matmul.mixture_offset, matmul.operand_width, matmul.blinding_index]
-        jobs.append([index, tensor.leaf_offset, layout.tensors[tensor.source].leaf_offset, *strip_fields])
-    return np.array(jobs, np.int32)
+def _list_stored_leaves(layout: TraceLayout, stored_layers: frozenset[int]) -> Int64Array:
+    tensors = [layout.tensors[name] for name, matmul in layout.matmuls.items() if matmul.layer in stored_layers]
+    return np.concatenate([np.arange(0), *(tensor.leaf_offset + np.arange(tensor.width) for tensor in tensors)])
 
 
-class StepCommitter:
-    """Builds the Merkle tree of a trainer's current step. Each call overwrites `nodes` and `blinding`."""
+def get_records_size(model: ModelConfig, recipe: Recipe, stored_layers: frozenset[int]) -> int:
+    """Return an upper bound on the bytes of the stored tensors and leaves."""
+    layout = build_trace_layout(model)
+    tensors = [layout.tensors[name] for name in list_given_tensors(model, stored_layers)]
+    tensor_size = sum(tensor.row_count * tensor.width // 64 * (2 * 64 + 3) for tensor in tensors)
+    return recipe.local_steps * (tensor_size + 4 * _LEAF_RECORD_WORDS * len(_list_stored_leaves(layout, stored_layers)))
 
-    def __init__(self, model: ModelConfig, secret: bytes, context: bytes, thread_count: int = 1) -> None:
-        self._layout = layout = build_trace_layout(model)
-        self._secret, self._context, self._thread_count = secret, context, thread_count
-        self._tables = (_build_commit_jobs(layout), layout.list_operand_leaves(), layout.tree_positions)
-        self.nodes = allocate_tree(layout.leaf_count)
-        self.blinding = np.empty(layout.column_count, np.uint32)  # The first blinding row of each column.
-        self._upper_nodes = self.nodes[get_level_offsets(layout.leaf_count)[SUBTREE_LEVEL] :]
-        self.subtree_roots = self._upper_nodes[: count_subtrees(layout.leaf_count)]
-        self._leaf_subtrees = layout.tree_positions.astype(np.intp) >> SUBTREE_LEVEL
-        self._all_leaves = np.ones(layout.leaf_count, bool)
+
+def select_stored_layers(model: ModelConfig, recipe: Recipe) -> tuple[int, ...]:
+    sizes = [rows * columns for rows, columns in get_layer_shapes(model)]
+    if get_records_size(model, recipe, frozenset(range(len(sizes)))) <= MAX_COMPLETE_RECORDS_SIZE:
+        return tuple(range(len(sizes)))
+    minimum = min(max(sizes), get_parameter_count(model) // _LARGE_LAYER_DIVISOR)
+    return tuple(layer for layer, size in enumerate(sizes) if size >= minimum)
+
+
+def create_committer(
+    manifest: TraceManifest, runner: TaskRunner, omitted_layers: frozenset[int] = frozenset()
+) -> StepCommitter:
+    layout, secret, context = (
+        build_trace_layout(manifest.model),
+        *map(bytes.fromhex, (manifest.secret, manifest.context)),
+    )
+    omitted_names = {name for name, matmul in layout.matmuls.items() if matmul.layer in omitted_layers}
+    tensors = [tensor for name, tensor in layout.tensors.items() if name not in omitted_names]
+    ranges = assign_tree_ranges(manifest.model, manifest.recipe.local_steps, manifest.policy)
+    return StepCommitter(
+        layout, secret, context, expand_masks(layout, ranges, tensors, secret, context, runner), runner
+    )
+
+
+class _TraceWriter:
+    """With several threads, a step's tree and its writes overlap with the training of the next step."""
+
+    def __init__(
+        self, manifest: TraceManifest, thread_count: int, files: tuple[BinaryIO, BinaryIO], executor: ThreadPoolExecutor
+    ) -> None:
+        self._files, self._executor = files, executor
+        self._committer = create_committer(manifest, TaskRunner(thread_count))
+        self._tensor_names = list_given_tensors(manifest.model, manifest.get_stored_layers())
+        self._leaves = _list_stored_leaves(self._committer.layout, manifest.get_stored_layers())
+        self._pending: Future[None] | None = None
+        self.step_roots = np.empty((manifest.recipe.local_steps, DIGEST_WORDS), np.uint32)
 
     def commit_step(self, trainer: Trainer) -> None:
-        self._commit_leaves(trainer, self._all_leaves)
+        committer = self._committer
+        tasks: list[Callable[[], bytes | None]] = [*committer.list_leaf_tasks(trainer)]
+        tasks += [partial(_native.pack_tensor, trainer.tensors[name]) for name in self._tensor_names]
+        tensors = [result for result in committer.runner.run_tasks(tasks) if result]
+        if committer.runner.thread_count == 1:
+            self._finish_step(trainer.step, committer.nodes, committer.blinding[self._leaves], tensors)
+            return
+        self.wait_for_writes()
+        arguments = trainer.step, committer.nodes.copy(), committer.blinding[self._leaves], tensors
+        self._pending = self._executor.submit(self._finish_step, *arguments)
 
-    def commit_subtrees(self, trainer: Trainer, is_subtree_needed: NDArray[np.bool_], subtree_roots: Words) -> None:
-        """Take the roots of the other subtrees from `subtree_roots`, and leave the nodes below them undefined."""
-        self._commit_leaves(trainer, is_subtree_needed.take(self._leaf_subtrees))
-        np.copyto(self.subtree_roots, subtree_roots, where=~is_subtree_needed[:, None])
-        _native.build_tree(self._context, self._upper_nodes, len(subtree_roots))
+    def wait_for_writes(self) -> None:
+        if self._pending is not None:
+            self._pending.result()
 
-    def _commit_leaves(self, trainer: Trainer, is_leaf_needed: NDArray[np.bool_]) -> None:
-        tensors = tuple([trainer.tensors[tensor.source] for tensor in self._layout.tensors.values()])
-        strips = tuple([trainer.strips[name].data for name in self._layout.matmuls])
-        arguments = (self._secret, self._context, trainer.step, *self._tables, is_leaf_needed, tensors, strips)
+    def _finish_step(self, step: int, nodes: Words, blinding: Words, tensors: list[bytes]) -> None:
+        layout = self._committer.layout
+        _native.build_tree(self._committer.context, nodes, layout.position_count)
+        self.step_roots[step] = nodes[-1]
+        if tensors:
+            self._files[0].writelines(tensors)
+            leaves = nodes.take(layout.tree_positions[self._leaves], axis=0)
+            self._files[1].write(np.column_stack([leaves, blinding]).data)
 
-        def commit_part(thread_index: int) -> None:
-            _native.commit_step(*arguments, self.nodes, self.blinding, thread_index, self._thread_count)
 
-        if self._thread_count == 1:
-            commit_part(0)
-        else:
-            with ThreadPoolExecutor(self._thread_count) as executor:
-                list(executor.map(commit_part, range(self._thread_count)))
-        _native.build_tree(self._context, self.nodes, self._layout.leaf_count)
+def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer, transitions: Transitions) -> Words:
+    """Run `trainer`, and return the root of each step."""
+    with (
+        files.create_file(files.get_array_path("tensors")) as tensor_file,
+        files.create_file(files.get_array_path("leaves")) as leaf_file,
+        ThreadPoolExecutor(1, "trace") as executor,
+    ):
+        writer = _TraceWriter(manifest, trainer.thread_count, (tensor_file, leaf_file), executor)
+        trainer.run(transitions, writer.commit_step)
+        writer.wait_for_writes()
+    files.save_transitions(transitions)
+    return writer.step_roots
 
 
 class Trace(Protocol):
     """A committed training run."""
 
-    def visit_activations(self, visitor: ActivationVisitor) -> None:
-        """Call `visitor(step, tensors)` for each step in order, with the tensors of `activation_names`."""
+    def visit_steps(self, observer: Observer) -> None:
+        """Call `observer` for each step in order. Its trainer has at least the int16 tensors."""
 
     def fill_openings(self, openings: Openings) -> None: ...
 
 
-class ReplayedTrace:
-    """Each read trains again. `run_training(observer)` must repeat the committed run exactly.
-
-    With the committer's `subtree_roots` of every step, only the subtrees that have an opened leaf are hashed again.
-    """
+class DirectoryTrace:
+    """The trace that `write_trace` stored. `create_trainer` repeats the run if no layer is stored."""
 
     def __init__(
-        self, run_training: Callable[[Observer], object], committer: StepCommitter, subtree_roots: Words | None = None
+        self,
+        files: TraceDirectory,
+        manifest: TraceManifest,
+        run: CommittedRun,
+        create_trainer: TrainerFactory,
+        thread_count: int,
     ) -> None:
-        self.run_training, self.committer, self._subtree_roots = run_training, committer, subtree_roots
+        self._files, self._manifest, self._run, self._create_trainer = files, manifest, run, create_trainer
+        self._runner, self._stored_layers = TaskRunner(thread_count), manifest.get_stored_layers()
 
-    def visit_activations(self, visitor: ActivationVisitor) -> None:
-        def observe_step(trainer: Trainer) -> None:
-            names = build_trace_layout(trainer.model).activation_names
-            tensors: list[NDArray[Any]] = [trainer.tensors[name] for name in names]
-            visitor(trainer.step, tuple(tensors))
+    def visit_steps(self, observer: Observer) -> None:
+        run, transitions = self._run, self._files.load_transitions(self._run.model)
+        arguments = run.model, run.recipe, run.start_weights, self._runner.thread_count
+        if not self._stored_layers:
+            self._create_trainer(*arguments).run(transitions, observer)
+            return
+        data, names = (
+            self._files.map_array("tensors", np.uint8, (-1,)),
+            list_given_tensors(run.model, self._stored_layers),
+        )
 
-        self.run_training(observe_step)
+        def load_tensors(trainer: Trainer) -> None:
+            nonlocal data
+            for name in names:
+                if not (size := _native.unpack_tensor(data, trainer.tensors[name])):
+                    raise IntegrityError(
+                        f"tensors.bin in {self._files.path} has no valid {name} of step {trainer.step}"
+                    )
+                data = data[size:]
+
+        PartialTrainer(*arguments, self._stored_layers).replay(transitions, load_tensors, observer)
 
     def fill_openings(self, openings: Openings) -> None:
-        committer, keys = self.committer, openings.plan.locate_opened_leaves()
-        is_subtree_needed = np.zeros((openings.plan.challenge.step_count, len(committer.subtree_roots)), bool)
-        is_subtree_needed[get_steps(keys), (keys & LEAF_MASK) >> SUBTREE_LEVEL] = True
+        run, layout = self._run, openings.layout
+        committer = create_committer(self._manifest, self._runner, self._stored_layers)
+        leaves, step_sizes = _list_stored_leaves(layout, self._stored_layers), get_step_sizes(run.model, run.recipe)
+        shape, positions = (run.recipe.local_steps, len(leaves), _LEAF_RECORD_WORDS), layout.tree_positions[leaves]
+        records = self._files.map_array("leaves", np.uint32, shape) if len(leaves) else np.empty(shape, np.uint32)
+        replayers = [
+            StripReplayer(matmul, openings, run.start_layers, step_sizes)
+            for matmul in layout.matmuls.values()
+            if matmul.layer in self._stored_layers
+        ]
 
         def observe_step(trainer: Trainer) -> None:
-            if not openings.is_step_needed(step := trainer.step):
-                return
-            if self._subtree_roots is None:
+            if openings.is_step_needed(step := trainer.step):
+                committer.nodes[positions], committer.blinding[leaves] = records[step, :, :-1], records[step, :, -1]
                 committer.commit_step(trainer)
-            else:
-                committer.commit_subtrees(trainer, is_subtree_needed[step], self._subtree_roots[step])
-            strips = {name: packed.data for name, packed in trainer.strips.items()}
-            openings.copy_step(step, committer.nodes, committer.blinding, trainer.tensors, strips)
+                openings.copy_step(step, committer.nodes, committer.blinding, trainer.tensors, trainer.strips)
+            self._runner.run_tasks([partial(replayer.replay_step, step, trainer.tensors) for replayer in replayers])
 
-        self.run_training(observe_step)
+        self.visit_steps(observe_step)

@@ -8,11 +8,12 @@ from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from numpy.typing import DTypeLike, NDArray
 
 from coframe.model.data import IndexedTransitions, Transitions
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
-from coframe.protocol.encoding import Digest, Message, decode_message, encode_message
+from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message
 from coframe.protocol.errors import IntegrityError, RefusalError
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -26,16 +27,21 @@ class TraceManifest(Message, frozen=True):
     policy: AuditPolicy
     secret: Digest
     context: Digest
-    has_step_records: bool  # Otherwise the directory holds the transitions, and the prover trains again.
-    version: Literal[1] = 1
+    has_step_records: bool  # Otherwise the prover trains the whole model again.
+    stored_layers: tuple[Count, ...] | UnsetType = UNSET  # Absent in format version 1.
+    version: Literal[1, 2] = 1
+
+    def get_stored_layers(self) -> frozenset[int]:
+        return frozenset(self.stored_layers or ())
 
 
 class TraceDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.records_path = path / "steps.bin"
-        self.subtree_roots_path = path / "subtree_roots.bin"
         self._manifest_path = path / "trace.json"
+
+    def get_array_path(self, name: str) -> Path:
+        return self.path / f"{name}.bin"
 
     @contextmanager
     def create_file(self, path: Path) -> Iterator[BinaryIO]:
@@ -68,13 +74,13 @@ class TraceDirectory:
             raise IntegrityError(f"{self.path} holds no complete trace: {error}") from error
 
     def save_array(self, name: str, array: NDArray[Any]) -> None:
-        with self.create_file(self.path / f"{name}.bin") as file:
+        with self.create_file(self.get_array_path(name)) as file:
             file.write(np.ascontiguousarray(array).data)
 
     def map_array(self, name: str, dtype: DTypeLike, shape: tuple[int, ...]) -> NDArray[Any]:
         # The files are raw because np.load parses its header with `ast`, which is not thread-safe in CPython 3.11.
         try:
-            return np.asarray(np.memmap(self.path / f"{name}.bin", dtype, "r")).reshape(shape)
+            return np.asarray(np.memmap(self.get_array_path(name), dtype, "r")).reshape(shape)
         except (OSError, ValueError) as error:
             raise IntegrityError(f"cannot read {name}.bin in {self.path} with shape {shape}: {error}") from error
 

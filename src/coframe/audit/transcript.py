@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -9,12 +10,23 @@ from numpy.typing import NDArray
 
 from coframe.audit import _native
 from coframe.audit.hashing import Words
-from coframe.model.formats import Int16Array
+from coframe.model.formats import Int16Array, Int32Array
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason, RefusalError
 
-FORMAT_VERSION = 1
 HEADER_SIZE = 8
+
+
+@dataclass(frozen=True)
+class AuditBounds:
+    """Upper bounds on what one audit opens and on the size of its answers, whatever the seeds."""
+
+    history_cell_count: int
+    moment_count: int
+    weight_strip_count: int
+    covariance_strip_count: int
+    column_count: int
+    answer_sizes: tuple[int, int, int]
 
 
 class AuditError(RefusalError):
@@ -26,29 +38,37 @@ class AuditError(RefusalError):
         self.args = (check, detail)
 
 
-def _build_header(exchange_index: int) -> bytes:
-    return b"CFAUDT" + bytes([FORMAT_VERSION, exchange_index])
+def _build_header(version: int, exchange_index: int) -> bytes:
+    return b"CFAUDT" + bytes([version, exchange_index])
 
 
-def encode_answer(exchange_index: int, fields: Iterable[NDArray[Any] | bytes]) -> bytes:
+def encode_answer(version: int, exchange_index: int, fields: Iterable[NDArray[Any] | bytes]) -> bytes:
     parts = [field if isinstance(field, bytes) else np.ascontiguousarray(field).reshape(-1).data for field in fields]
-    return b"".join([_build_header(exchange_index), *parts])
+    return b"".join([_build_header(version, exchange_index), *parts])
+
+
+def _pad_field(field: bytes) -> bytes:
+    return field + bytes(-len(field) % 4)
 
 
 def pack_rows(rows: Int16Array) -> bytes:
-    """Bit-pack each row at its own width. Zeros pad the field to whole words."""
-    packed = _native.pack_rows(np.ascontiguousarray(rows))
-    return packed + bytes(-len(packed) % 4)
+    """Bit-pack each row at its own width, as format version 1 does. Zeros pad the field to whole words."""
+    return _pad_field(_native.pack_rows(np.ascontiguousarray(rows)))
+
+
+def encode_rows(rows: NDArray[np.signedinteger]) -> bytes:
+    """Rice-code each row. Zeros pad the field to whole words."""
+    return _pad_field(_native.encode_rice_rows(np.ascontiguousarray(rows, np.int32)))
 
 
 class AnswerReader:
     """Reads the fields of an untrusted answer in order. Arrays are views of the answer."""
 
-    def __init__(self, exchange_index: int, answer: Bytes) -> None:
+    def __init__(self, version: int, exchange_index: int, answer: Bytes) -> None:
         self._exchange_index = exchange_index
         self._data = memoryview(answer).cast("B")
         self._offset = 0
-        header, expected = bytes(self._read_bytes(HEADER_SIZE)), _build_header(exchange_index)
+        header, expected = bytes(self._read_bytes(HEADER_SIZE)), _build_header(version, exchange_index)
         if header != expected:
             raise self._build_error(f"has the header {header.hex()}, expected {expected.hex()}")
 
@@ -69,10 +89,17 @@ class AnswerReader:
 
     def read_packed_rows(self, row_count: int, row_length: int) -> Int16Array:
         rows = np.empty((row_count, row_length), np.int16)
-        size = _native.unpack_rows(self._data[self._offset :], rows)
+        self._skip_rows(_native.unpack_rows(self._data[self._offset :], rows))
+        return rows
+
+    def read_encoded_rows(self, row_count: int, row_length: int) -> Int32Array:
+        rows = np.empty((row_count, row_length), np.int32)
+        self._skip_rows(_native.decode_rice_rows(self._data[self._offset :], rows))
+        return rows
+
+    def _skip_rows(self, size: int) -> None:
         if size < 0 or any(self._read_bytes(size + -size % 4)[size:]):
             raise self._build_error(f"has truncated or non-canonical packed rows near offset {self._offset}")
-        return rows
 
     def require_end(self) -> None:
         if self._offset != len(self._data):

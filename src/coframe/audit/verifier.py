@@ -6,18 +6,22 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.audit.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
-from coframe.audit.circuit_proof import COMMITMENT_SHAPE, View, find_inconsistent_view
-from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS, Words, hash_rows
-from coframe.audit.layout import LeafRange, MatmulLayout, TensorLayout, get_steps
-from coframe.audit.merkle import compute_step_roots, compute_trace_root
-from coframe.audit.shares import Shares, compute_product_terms, expand_seeds, hash_strips, multiply_rows
+from coframe.audit import circuit_proof
+from coframe.audit.challenge import Challenge, StepSample
+from coframe.audit.circuits import MIN_ACCUMULATOR_BITS, Circuit, compile_circuits
+from coframe.audit.delta_claim import DeltaClaim, check_moments, check_strip_ties, require_equal
+from coframe.audit.gate_builder import ACCUMULATOR_BITS
+from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS, Words, hash_rows, multiply_rows
+from coframe.audit.histories import HISTORY_LIMIT, HISTORY_SHIFT, compute_momenta
+from coframe.audit.layout import MAX_ROW_COUNT, MatmulLayout, get_steps
+from coframe.audit.leaves import hash_strips
+from coframe.audit.masks import sum_shares
+from coframe.audit.plan import BIAS_KEY, CheckPlan, OpeningChoice
+from coframe.audit.seed_trees import OPENING_WORDS, SeedTrees
 from coframe.audit.short_calls import serialize_short_calls
 from coframe.audit.transcript import AnswerReader, AuditError
-from coframe.model.formats import BIAS_INPUT, FORWARD_SHIFT, Int16Array, Int32Array, Int64Array, quantize_weights
-from coframe.model.layout import split_layers
-from coframe.model.optimizer import get_displacement_limits, get_step_sizes, replay_histories
-from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
+from coframe.audit.version1 import verifier as version1
+from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, Int64Array
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -40,234 +44,203 @@ def verify_transcript(
     """
     if len(answers) != EXCHANGE_COUNT:
         raise AuditError("format", f"the transcript has {len(answers)} answers, expected {EXCHANGE_COUNT}")
-    readers = [AnswerReader(index, answer) for index, answer in enumerate(answers)]
+    claim = DeltaClaim(model, recipe, start_layers, delta, trace_root, context)
+    if counts := policy.version_1_counts:
+        version1.verify_answers(claim, counts, seeds, answers)
+        return
+    readers = [AnswerReader(2, index, answer) for index, answer in enumerate(answers)]
     with serialize_short_calls():
-        challenge = Challenge(model, recipe, policy, seeds[0])
-        verifier = _Verifier(challenge, recipe, start_layers, split_layers(model, delta), context)
+        verifier = _Verifier(claim, Challenge(model, recipe, policy, seeds[0]))
         verifier.read_claims(readers[0], seeds[1])
-        verifier.read_announcements(readers[1])
-        verifier.read_shares(readers[2], seeds[2], trace_root)
+        verifier.read_announcements(readers[1], seeds[2])
+        verifier.read_mixtures(readers[2])
+        verifier.read_columns(readers[2])
+        verifier.read_circuit_views(readers[2])
     verifier.read_strips(readers[2])
     with serialize_short_calls():
         verifier.check_merkle_proof(readers[2])
         verifier.check_strips()
-        verifier.check_terms()
+        verifier.check_mixtures()
+        verifier.check_products()
 
 
-def _describe_leaf(leaves: LeafRange, keys: Int64Array, index: int) -> str:
-    return f"{leaves.name} unit {leaves.get_units(keys)[index]} in step {get_steps(keys)[index]}"
-
-
-def _require_equal(
-    check: str, leaves: LeafRange, keys: Int64Array, actual: NDArray[Any], expected: NDArray[Any]
-) -> None:
-    for index in np.flatnonzero(actual != expected)[:1]:
-        detail = f"{_describe_leaf(leaves, keys, index)} gives {actual[index]}, expected {expected[index]}"
-        raise AuditError(check, detail)
+def _require_range(name: str, values: NDArray[np.integer], minimum: int, maximum: int) -> None:
+    for value in (values.min(initial=minimum), values.max(initial=maximum)):
+        if not minimum <= value <= maximum:
+            raise AuditError("format", f"{name} is {value}, expected {minimum} to {maximum}")
 
 
 class _Verifier:
-    def __init__(
-        self,
-        challenge: Challenge,
-        recipe: Recipe,
-        start_layers: Sequence[Int32Array],
-        delta_layers: Sequence[Int32Array],
-        context: bytes,
-    ) -> None:
-        self.challenge, self.layout, self.recipe, self.context = challenge, challenge.layout, recipe, context
-        self.start_layers, self.delta_layers = start_layers, delta_layers
-        self.displacement_limits = get_displacement_limits(challenge.model, recipe)
-        self.claims: dict[Claim, Words] = {}
-        self.shares: dict[str, Shares] = {}
+    def __init__(self, claim: DeltaClaim, challenge: Challenge) -> None:
+        self.claim, self.challenge, self.layout, self.context = claim, challenge, challenge.layout, claim.context
         self.strips: dict[str, Int16Array] = {}
         # Raised after the Merkle proof: if an opening is not the committed one, that is the cause to report.
         self.deferred_errors: list[AuditError] = []
 
     def read_claims(self, reader: AnswerReader, second_seed: bytes) -> None:
-        self.claims[Claim.HISTORY] = reader.read_words(*self.challenge.history_shape)
-        histories = self.claims[Claim.HISTORY].view(np.int32)
-        self.cell_weights = self._replay_histories(histories)
+        cells = self.challenge.cells
+        histories = reader.read_encoded_rows(len(cells.layers), self.challenge.step_count).T
+        _require_range("a history entry", histories, -HISTORY_LIMIT, HISTORY_LIMIT)
+        gradients = histories << HISTORY_SHIFT
+        self.cell_weights, self.momenta = self.claim.check_histories(cells, gradients), compute_momenta(gradients)
         sample = StepSample(self.challenge, histories)
-        self.claims[Claim.MIXTURE] = reader.read_words(len(sample.audited_steps), self.layout.mixture_length)
+        self.mixture_digests = reader.read_words(len(sample.distinct_steps), DIGEST_WORDS)
         reader.require_end()
         self.plan = CheckPlan(self.challenge, sample, second_seed)
 
-    def _replay_histories(self, histories: Int32Array) -> Int16Array:
-        """Return the forward weights [layer, cell, step] that the histories imply. They must end at the delta."""
-        rows, columns = self.challenge.cell_rows, self.challenge.cell_columns
-        start, delta = (
-            np.concatenate([matrix[rows[layer], columns[layer]] for layer, matrix in enumerate(matrices)])
-            for matrices in (self.start_layers, self.delta_layers)
+    def read_announcements(self, reader: AnswerReader, third_seed: bytes) -> None:
+        plan, bit_counts = self.plan, reader.read_words(len(self.layout.matmuls))
+        _require_range("an accumulator's bit count", bit_counts, MIN_ACCUMULATOR_BITS, ACCUMULATOR_BITS)
+        self.circuits = compile_circuits(
+            self.claim.model, dict(zip(self.layout.matmuls, bit_counts.tolist(), strict=True))
         )
-        step_sizes = get_step_sizes(self.challenge.model, self.recipe).repeat(rows.shape[1], axis=0)
-        weights = replay_histories(start, histories.reshape(len(histories), -1).T, step_sizes)
-        expected = weights[:, -1].astype(np.int64) - start
-        for index in np.flatnonzero(delta != expected)[:1]:
-            cell = f"layer {index // rows.shape[1]}, row {rows.flat[index]}, column {columns.flat[index]}"
-            raise AuditError("delta", f"{cell} is {delta[index]}, but its gradient history gives {expected[index]}")
-        return quantize_weights(weights).reshape(*rows.shape, -1)
-
-    def read_announcements(self, reader: AnswerReader) -> None:
-        plan = self.plan
-        self.claims[Claim.MOMENT] = reader.read_words(len(plan.moment_keys))
-        self.linear_terms = [reader.read_words(len(checks.keys)) for checks in plan.linear_checks]
-        self.product_terms = [reader.read_words(3, len(checks.check_ids)) for checks in plan.product_checks]
-        self.commitments = [reader.read_words(len(checks.keys), *COMMITMENT_SHAPE) for checks in plan.circuit_checks]
+        self.mixture_terms = reader.read_words(len(plan.mixture_checks.keys))
+        self.product_terms = reader.read_words(4, len(plan.product_checks.right_keys))
+        self.commitments = {
+            group: reader.read_words(len(checks.draws), *circuit_proof.COMMITMENT_SHAPE)
+            for group, checks in plan.unit_checks.items()
+        }
         reader.require_end()
+        self.choice = OpeningChoice(plan, third_seed)
 
-    def read_shares(self, reader: AnswerReader, third_seed: bytes, trace_root: str) -> None:
-        self.choice = ShareChoice(self.plan, third_seed)
-        self.step_roots = reader.read_words(self.challenge.step_count, DIGEST_WORDS)
-        if (actual_root := compute_trace_root(self.context, self.step_roots)) != trace_root:
-            raise AuditError("merkle", f"the step roots give the trace root {actual_root}, expected {trace_root}")
-        self.leaves = [self._read_columns(reader, tensor) for tensor in self.layout.tensors.values()]
-        self._read_circuit_views(reader)
+    def read_mixtures(self, reader: AnswerReader) -> None:
+        self.step_roots, steps = self.claim.read_step_roots(reader), self.choice.steps
+        self.mixtures = reader.read_words(len(steps), self.layout.mixture_length)
+        expected = self.mixture_digests[self.plan.sample.distinct_steps.searchsorted(steps)]
+        for step in steps[(hash_rows(self.context, self.mixtures) != expected).any(axis=1)][:1]:
+            raise AuditError("merkle", f"the mixtures of step {step} do not have the digest in answer 0")
+
+    def read_columns(self, reader: AnswerReader) -> None:
+        columns = self.choice.columns
+        self.hidden_shares = self.choice.get_hidden_shares(columns.trees)
+        openings = reader.read_words(len(columns.trees), OPENING_WORDS)
+        self.trees = SeedTrees.from_openings(self.context, openings, self.hidden_shares)
+        salts = reader.read_words(len(columns.keys), SEED_WORDS)
+        parts = [
+            reader.read_words(part.stop - part.start, item.column_length) for item, part in columns.iterate_tensors()
+        ]
+        self.leaves = columns.hash_columns(self.context, self.trees, salts, parts)
+        self.masked = columns.join_tensors(parts)
+        self.column_shares = self.hidden_shares[columns.tree_rows].astype(np.uint32)
+        self.tags, offsets = columns.expand_masks(self.context, self.trees)
+        self.tags += self.masked
+        self.tags *= self.column_shares[:, None]
+        self.tags += offsets
+
+    def read_circuit_views(self, reader: AnswerReader) -> None:
+        for group, circuit in self.circuits.items():
+            checks = self.plan.unit_checks[group]
+            is_false = (self._recompute_commitments(reader, group, circuit) != self.commitments[group]).any(axis=(1, 2))
+            for index in np.flatnonzero(is_false)[:1]:
+                unit = f"{group} unit {checks.units[index]} in step {checks.steps[index]}"
+                self.deferred_errors.append(AuditError("circuit", f"the view of {unit} contradicts its commitment"))
+
+    def _recompute_commitments(self, reader: AnswerReader, group: str, circuit: Circuit) -> Words:
+        columns, context, commitments = self.choice.columns, self.context, self.commitments[group].copy()
+        matrix = circuit_proof.derive_parity_matrix(context, circuit, commitments[:, circuit_proof.WIRES_DIGEST])
+        is_opened = self.choice.is_draw_opened[self.plan.unit_checks[group].draws]
+        checks = self.plan.unit_checks[group].select_checks(is_opened)
+        rows, count = columns.trees.searchsorted(checks.trees), len(checks.trees)
+        view = (
+            reader.read_words(count, SEED_WORDS),
+            reader.read_words(count, circuit_proof.PARITY_WORDS),
+            reader.read_wires(count, len(circuit.secret_wires)),
+        )
+        cells = columns.gather_units(self.masked, group, checks.steps, checks.units)
+        trees = self.trees.seeds[rows], self.trees.digests[rows], self.hidden_shares[rows]
+        commitments[is_opened] = circuit_proof.compute_opened_commitments(circuit, context, matrix, *trees, cells, view)
+
+        disclosed = SeedTrees.from_roots(context, reader.read_words(len(is_opened) - count, SEED_WORDS))
+        masks = [
+            sum_shares(context, disclosed.seeds, tensor.leaf_offset, tensor.row_count)[0]
+            for tensor in self.layout.list_group_tensors(group)
+        ]
+        commitments[~is_opened, circuit_proof.SETUP_DIGEST] = circuit_proof.compute_setup_digests(
+            circuit, context, matrix, disclosed.seeds, disclosed.digests, np.concatenate(masks, axis=1)
+        )
+        return commitments
 
     def read_strips(self, reader: AnswerReader) -> None:
-        """On a large model this is half of the work, in few long calls."""
-        salts = [reader.read_words(len(keys), SEED_WORDS) for keys in self.plan.strip_keys.values()]
-        for matmul, matmul_salts in zip(self.layout.matmuls.values(), salts, strict=True):
-            keys = self.plan.strip_keys[matmul.name]
-            self.strips[matmul.name] = strips = reader.read_packed_rows(len(keys), matmul.strip_length)
-            if matmul.layer is not None:
-                self._check_strip_ranges(matmul, matmul.layer, strips)
-                strips += matmul.select_strips(self.start_layers[matmul.layer], matmul.get_units(keys), np.int16)
-            self.leaves.append(hash_strips(self.context, matmul_salts, strips))
+        choice, is_opened = self.choice, self.choice.is_strip_column_opened
+        salts = reader.read_words(len(is_opened), SEED_WORDS)
+        closed_digests = reader.read_words(int(np.count_nonzero(~is_opened)), DIGEST_WORDS)
+        strip_digests = []
+        for name, matmul in self.layout.matmuls.items():
+            keys = choice.strip_keys[name]
+            displacements = reader.read_encoded_rows(len(keys), matmul.strip_length)
+            _require_range("a strip cell", displacements, -(1 << 15), (1 << 15) - 1)
+            self.strips[name] = strips = displacements.astype(np.int16)
+            self.deferred_errors += self.claim.add_start_strips(matmul, keys, strips)
+            strip_digests.append(hash_strips(self.context, salts[: len(keys)], strips))
+            salts = salts[len(keys) :]
+        closed_rows = len(self.leaves) + np.cumsum(~is_opened) - 1
+        rows = np.where(is_opened, choice.columns.locate_keys(choice.strip_column_keys), closed_rows)
+        self.leaves = np.concatenate([self.leaves, closed_digests])
+        self.leaves[rows] = hash_rows(self.context, self.leaves[rows], np.concatenate(strip_digests))
 
     def check_merkle_proof(self, reader: AnswerReader) -> None:
-        keys, step_roots = self.plan.locate_opened_leaves(), self.step_roots
-        order = np.argsort(keys)
-        roots = compute_step_roots(
-            self.context,
-            keys[order],
-            np.concatenate(self.leaves).take(order, axis=0),
-            self.layout.leaf_count,
-            lambda count: reader.read_words(count, DIGEST_WORDS),
-        )
-        reader.require_end()
-        steps = np.flatnonzero(np.bincount(get_steps(keys)))
-        for index in np.flatnonzero((roots != step_roots[steps]).any(axis=1))[:1]:
-            actual, expected = roots[index].tobytes().hex(), step_roots[steps[index]].tobytes().hex()
-            raise AuditError(
-                "merkle", f"the openings of step {steps[index]} give the root {actual}, expected {expected}"
-            )
+        self.claim.check_merkle_proof(reader, self.layout, self.choice.leaf_positions, self.leaves, self.step_roots)
         if self.deferred_errors:
             raise self.deferred_errors[0]
 
-    def _read_columns(self, reader: AnswerReader, tensor: TensorLayout) -> Words:
-        """Read one share of each opened column, and return the columns' leaves."""
-        is_share_b = self.choice.is_share_b[tensor.name]
-        indices_a, indices_b = np.flatnonzero(~is_share_b), np.flatnonzero(is_share_b)
-        contents = np.empty((len(is_share_b), SEED_WORDS + tensor.column_length), np.uint32)
-        digests = np.empty((len(is_share_b), 2, DIGEST_WORDS), np.uint32)
-        contents[indices_a, :SEED_WORDS] = seeds = reader.read_words(len(indices_a), SEED_WORDS)
-        digests[indices_a, 0], contents[indices_a, SEED_WORDS:] = expand_seeds(
-            self.context, seeds, tensor.column_length
-        )
-        digests[indices_a, 1] = reader.read_words(len(indices_a), DIGEST_WORDS)
-        digests[indices_b, 0] = reader.read_words(len(indices_b), DIGEST_WORDS)
-        contents[indices_b] = contents_b = reader.read_words(len(indices_b), contents.shape[1])
-        digests[indices_b, 1] = hash_rows(self.context, contents_b)
-        self.shares[tensor.name] = Shares(contents[:, :SEED_WORDS], contents[:, SEED_WORDS:])
-        return hash_rows(self.context, digests.reshape(-1, 2 * DIGEST_WORDS))
-
-    def _read_circuit_views(self, reader: AnswerReader) -> None:
-        for checks, views, commitments in zip(
-            self.plan.circuit_checks, self.choice.views, self.commitments, strict=True
-        ):
-            shares = []
-            for tensor in (self.layout.tensors[name] for name in checks.circuit.tensors):
-                indices = self.plan.locate_columns(tensor, checks.list_column_keys(tensor))
-                shares.append(self.shares[tensor.name].values[indices, : tensor.row_count])
-            index = find_inconsistent_view(checks.circuit, self.context, views, shares, commitments, reader)
-            if index is not None:
-                unit = f"unit {checks.group.get_units(checks.keys)[index]} in step {get_steps(checks.keys)[index]}"
-                detail = f"the view {View(views[index]).name} of {checks.group.group} {unit} contradicts its commitment"
-                self.deferred_errors.append(AuditError("circuit", detail))
-
     def check_strips(self) -> None:
-        for matmul in self.layout.matmuls.values():
-            if matmul.layer is None:
-                self._check_moments(matmul)
-            else:
-                self._check_strip_ties(matmul, matmul.layer)
+        plan = self.plan
+        for name, matmul in self.layout.matmuls.items():
+            keys, strips = self.choice.strip_keys[name], self.strips[name]
+            if matmul.layer is not None:
+                check_strip_ties(matmul, keys, strips, self.challenge.cells, self.cell_weights)
+                continue
+            moments = self.product_terms[0, len(plan.history_cells) :]
+            entries = strips[keys.searchsorted(plan.moment_keys), plan.moment_positions]
+            check_moments(matmul, plan.moment_keys, plan.moment_positions, moments, entries)
 
-    def _check_moments(self, matmul: MatmulLayout) -> None:
-        keys, positions = self.plan.moment_keys, self.plan.moment_positions
-        deviations = self.claims[Claim.MOMENT].view(np.int32) - MOMENT_TARGET * (positions == matmul.get_units(keys))
-        expected = (deviations + (1 << MOMENT_SHIFT - 1)) >> MOMENT_SHIFT
-        actual = self.strips[matmul.name][self.plan.strip_keys[matmul.name].searchsorted(keys), positions]
-        _require_equal("moment", matmul, keys, actual, expected)
+    def _require_equal(self, check: str, keys: Int64Array, actual: NDArray[Any], expected: NDArray[Any]) -> None:
+        for key in keys[actual != expected][:1]:
+            require_equal(check, self.layout.find_tensor(key), keys, actual, expected)
 
-    def _check_strip_ranges(self, matmul: MatmulLayout, layer: int, displacements: Int16Array) -> None:
-        """Each weight must be reachable from its starting value, and able to reach its final value."""
-        keys = self.plan.strip_keys[matmul.name]
-        elapsed = self.displacement_limits[layer, get_steps(keys)]
-        remaining = self.displacement_limits[layer, -1] - elapsed
-        from_end = matmul.select_strips(self.delta_layers[layer], matmul.get_units(keys), np.int16)
-        from_end -= displacements
-        # The limits allow for the roundings to Q12.
-        for name, offsets, limits in (
-            ("starting", displacements, (elapsed >> FORWARD_SHIFT) + 1),
-            ("final", from_end, (remaining >> FORWARD_SHIFT) + 2),
-        ):
-            distances = np.maximum(offsets.max(axis=1), -offsets.min(axis=1).astype(np.int64))
-            for index in np.flatnonzero(distances > limits)[:1]:
-                detail = f"is {distances[index]} from the {name} weights, limit {limits[index]}"
-                self.deferred_errors.append(
-                    AuditError("strip range", f"{_describe_leaf(matmul, keys, index)} {detail}")
-                )
-
-    def _check_strip_ties(self, matmul: MatmulLayout, layer: int) -> None:
-        keys = self.plan.strip_keys[matmul.name]
-        units, positions = self.challenge.cell_rows[layer], self.challenge.cell_columns[layer]
+    def _multiply_strips(self, matmul: MatmulLayout, steps: Int64Array, units: Int64Array) -> Words:
+        """Return the mixture of each output column that the operands' mixture and the column's strip imply."""
+        rows = self.choice.strip_keys[matmul.name].searchsorted(matmul.build_keys(steps, units))
+        strips = self.strips[matmul.name][rows].astype(np.uint32)
+        mixtures = self.mixtures[self.choice.steps.searchsorted(steps), matmul.mixture_slice]
+        outputs = multiply_rows(mixtures, strips[:, : matmul.operand_width])
         if matmul.has_bias:
-            units, positions = positions, units
-        indices, cells = np.nonzero(matmul.get_units(keys)[:, None] == units)
-        actual = self.strips[matmul.name][indices, positions[cells]]
-        _require_equal(
-            "weight", matmul, keys[indices], actual, self.cell_weights[layer, cells, get_steps(keys)[indices]]
-        )
-
-    def _compute_outputs(self, matmul: MatmulLayout) -> Words:
-        keys = self.plan.output_keys[matmul.name]
-        strips = self.strips[matmul.name][self.plan.strip_keys[matmul.name].searchsorted(keys)].astype(np.uint32)
-        rows = self.plan.sample.audited_steps.searchsorted(get_steps(keys))
-        outputs = multiply_rows(
-            self.claims[Claim.MIXTURE][rows, matmul.mixture_slice], strips[:, : matmul.operand_width]
-        )
-        if matmul.has_bias:
-            coefficients = self.challenge.coefficients[get_steps(keys), : matmul.row_count]
+            coefficients = self.challenge.coefficients[steps, : matmul.row_count]
             outputs += strips[:, -1] * coefficients.sum(axis=1, dtype=np.uint32) * np.uint32(BIAS_INPUT)
         return outputs
 
-    def check_terms(self) -> None:
-        """Recompute the one term of each check that the opened shares determine."""
-        plan, is_share_b = self.plan, self.choice.is_share_b
-        self.claims[Claim.OUTPUT] = np.concatenate(
-            [self._compute_outputs(item) for item in self.layout.matmuls.values()]
-        )
-        for linear, terms in zip(plan.linear_checks, self.linear_terms, strict=True):
-            name, indices = linear.tensor.name, plan.locate_columns(linear.tensor, linear.keys)
-            totals = self.claims[linear.claim].take(linear.claim_indices)
-            expected = np.where(is_share_b[name][indices], totals - terms, terms)
-            actual = multiply_rows(self.shares[name].values[indices], linear.coefficients)
-            _require_equal(linear.claim, linear.tensor, linear.keys, actual, expected)
-        for product, terms in zip(plan.product_checks, self.product_terms, strict=True):
-            left_indices = plan.locate_columns(product.left, product.left_keys)
-            right_indices = plan.locate_columns(product.right, product.right_keys)
-            is_left_b, is_right_b = (
-                is_share_b[product.left.name][left_indices],
-                is_share_b[product.right.name][right_indices],
-            )
-            last_terms = self.claims[product.claim].take(product.claim_indices) - terms.sum(axis=0, dtype=np.uint32)
-            expected = np.choose(2 * is_left_b + is_right_b, [*terms, last_terms])
-            left, right = (
-                self.shares[product.left.name].select_rows(left_indices),
-                self.shares[product.right.name].select_rows(right_indices),
-            )
-            actual = compute_product_terms(
-                self.context, product.check_ids, product.right.row_count, left, is_left_b, right, is_right_b
-            )
-            _require_equal(product.claim, product.right, product.right_keys, actual, expected)
+    def check_mixtures(self) -> None:
+        columns, is_opened = self.choice.columns, self.choice.is_draw_opened[self.plan.mixture_checks.draws]
+        checks = self.plan.mixture_checks.select_checks(is_opened)
+        rows, steps = columns.locate_keys(checks.keys), get_steps(checks.keys)
+        claims = self.mixtures[self.choice.steps.searchsorted(steps), checks.entries]
+        for name, matmul in self.layout.matmuls.items():
+            selection = (columns.slices[name].start <= rows) & (rows < columns.slices[name].stop)
+            units = self.layout.tensors[name].get_units(checks.keys[selection])
+            claims[selection] = self._multiply_strips(matmul, steps[selection], units)
+        actual = multiply_rows(self.tags.take(rows, axis=0), checks.build_coefficients(self.challenge))
+        expected = claims * self.column_shares[rows] + self.mixture_terms[is_opened]
+        for check, selection in (("input", checks.entries >= 0), ("output", checks.entries < 0)):
+            self._require_equal(check, checks.keys[selection], actual[selection], expected[selection])
+
+    def check_products(self) -> None:
+        plan, columns, checks = self.plan, self.choice.columns, self.plan.product_checks
+        products, left_terms, right_terms, constant_terms = self.product_terms
+        histories, moments = slice(len(plan.history_cells)), slice(len(plan.history_cells), None)
+        before, after = (self.momenta[plan.history_steps + offset, plan.history_cells] for offset in (0, 1))
+        implied = compute_momenta(products[None, histories].view(np.int32), before)[1]
+        self._require_equal("gradient", checks.right_keys[histories], implied, after)
+
+        left_rows, right_rows = columns.locate_keys(checks.left_keys), columns.locate_keys(checks.right_keys)
+        left_tags, left_shares = self.tags[left_rows, :MAX_ROW_COUNT], self.column_shares[left_rows]
+        right_shares, is_bias = self.column_shares[right_rows], checks.left_keys == BIAS_KEY
+        # The bias input is its own tag. A term in the right share alone could then offset a false product.
+        left_tags[is_bias], left_shares[is_bias], right_terms = BIAS_INPUT, 1, right_terms * ~is_bias
+        actual = multiply_rows(left_tags, self.tags[right_rows, :MAX_ROW_COUNT])
+        right_keys = np.where(is_bias, BIAS_KEY, checks.right_keys)
+        for side, (keys, shares) in enumerate([(checks.left_keys, left_shares), (right_keys, right_shares)]):
+            masks, offsets = columns.expand_product_masks(self.context, self.trees, keys, side)
+            actual += shares * masks + offsets
+        expected = (products * right_shares + left_terms) * left_shares + right_terms * right_shares + constant_terms
+        for check, part in (("gradient", histories), ("moment", moments)):
+            self._require_equal(check, checks.right_keys[part], actual[part], expected[part])

@@ -12,7 +12,7 @@
 
 #pragma GCC visibility push(hidden)
 
-/* layout.py and hashing.py mirror these constants. Sizes are in 32-bit words. */
+/* layout.py, hashing.py and seed_trees.py mirror these constants. Sizes are in 32-bit words. */
 enum {
     LANE_COUNT = 16,
     KEY_WORDS = 8,
@@ -21,6 +21,10 @@ enum {
     BLINDING_ROW_COUNT = 2,
     MAX_ROW_COUNT = 128,
     PANEL_WIDTH = 64,
+    SHARE_COUNT = 16,
+    MAX_MASK_WORDS = 144, /* A column with its blinding rows, rounded up to whole BLAKE3 blocks. */
+    TILE_ROW_COUNT = 64,
+    TILE_HEADER_SIZE = 3 * LANE_COUNT, /* In bytes. */
 };
 
 /* One word of each of LANE_COUNT independent messages. */
@@ -63,6 +67,7 @@ typedef struct {
     int32_t tensor_index, leaf_offset, blinding_leaf_offset;
     int32_t strip_index, strip_leaf_offset, strip_word_count;
     int32_t mixture_offset, operand_width, blinding_index;
+    int32_t mask_stride; /* Unit u of step t uses mask (t * mask_stride + u) modulo the mask count. */
 } commit_job_t;
 
 typedef struct {
@@ -100,10 +105,11 @@ void hash_lanes(const uint32_t *key, const lanes_t *message, size_t word_count, 
 void hash_rows(const uint32_t *key, const uint32_t *rows, size_t row_count, size_t word_count, uint32_t *output,
                size_t output_count, lanes_t *scratch);
 
-/* trace.c. `scratch` holds get_commit_scratch_count lanes. */
+/* trace.c. `scratch` holds get_commit_scratch_count lanes. A row of `masks` holds, for LANE_COUNT masks, the lanes of
+ * the seed tree's digest and of the mask. `masks` is NULL in format version 1. */
 size_t get_commit_scratch_count(const commit_job_t *job);
 void commit_tensor(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor,
-                   const uint32_t *strips, lanes_t *scratch);
+                   const tensor_t *masks, const uint32_t *strips, lanes_t *scratch);
 void build_tree(const uint32_t *context, uint32_t *nodes, size_t leaf_count);
 void mix_rows(const tensor_t *tensor, size_t row_count, const uint32_t *coefficients, uint32_t *mixture);
 uint32_t multiply_columns(const tensor_t *tensors, const product_job_t *job, uint32_t bias_input);
@@ -112,6 +118,19 @@ void copy_items(const void *source, const copy_job_t *job, int32_t *output);
 /* Copy the rows `units` of a matrix, or its columns, to the rows of `output`: int32, or quantized to int16. */
 void gather_strips(const tensor_t *matrix, bool are_columns, const int64_t *units, size_t unit_count, void *output,
                    bool is_quantized);
+
+/* masks.c. `seeds` is [mask, share, word]. Each output has word_count lanes for every LANE_COUNT masks. */
+void sum_shares(const uint32_t *key, const uint32_t *seeds, const uint32_t *labels, size_t mask_count, size_t word_count,
+                lanes_t *sums, lanes_t *weighted_sums);
+void compute_parities(const uint64_t *matrix, size_t parity_count, const uint64_t *rows, size_t row_count, size_t width,
+                      uint32_t *parities);
+
+/* codes.c. `output` holds 5 * count + 9 bytes. A decoder consumes 0 bytes if `input` is truncated or not canonical. */
+size_t encode_rice_row(const int32_t *values, size_t count, uint8_t *output);
+size_t decode_rice_row(const uint8_t *input, size_t input_size, int32_t *values, size_t count);
+/* `output` holds the size of the tensor, plus TILE_HEADER_SIZE for each tile. */
+void pack_tensor(const tensor_t *tensor, uint8_t *output, size_t *size);
+void unpack_tensor(const uint8_t *input, size_t input_size, const tensor_t *tensor, size_t *size);
 
 /* bits.c */
 void transpose_bits(const uint32_t *cells, uint64_t *planes);

@@ -3,11 +3,12 @@
 #include <Python.h>
 
 #include "kernels.h"
+#include "model/native/arithmetic.h"
 
 int audit_simd_level;
 static int supported_simd_level;
 
-enum { MAX_BUFFER_COUNT = 64, ANY = -1 };
+enum { MAX_BUFFER_COUNT = 320, ANY = -1 };
 
 /* The buffers and the scratch memory of one call. */
 typedef struct {
@@ -92,11 +93,11 @@ static PyObject *bind_hash_rows(PyObject *module, PyObject *arguments) {
 
 static PyObject *bind_commit_step(PyObject *module, PyObject *arguments) {
     PyObject *secret_object, *context_object, *jobs_object, *operand_leaves_object, *tensor_tuple, *strip_tuple;
-    PyObject *positions_object, *is_leaf_needed_object, *leaves_object, *blinding_object;
+    PyObject *positions_object, *is_leaf_needed_object, *mask_tuple, *leaves_object, *blinding_object;
     unsigned int step, thread_index, thread_count;
-    BEGIN_CALL("OOIOOOOO!O!OOII", &secret_object, &context_object, &step, &jobs_object, &operand_leaves_object,
+    BEGIN_CALL("OOIOOOOO!O!O!OOII", &secret_object, &context_object, &step, &jobs_object, &operand_leaves_object,
                &positions_object, &is_leaf_needed_object, &PyTuple_Type, &tensor_tuple, &PyTuple_Type, &strip_tuple,
-               &leaves_object, &blinding_object, &thread_index, &thread_count)
+               &PyTuple_Type, &mask_tuple, &leaves_object, &blinding_object, &thread_index, &thread_count)
     READ_KEY(secret) READ_KEY(context) READ_TABLE(jobs, commit_job_t) READ(operand_leaves, 4, ANY, 1)
     READ(positions, 4, ANY, 1) READ(is_leaf_needed, 1, positions->shape[0], 1)
     WRITE(leaves, 4, ANY, DIGEST_WORDS) WRITE(blinding, 4, ANY, 1)
@@ -104,10 +105,12 @@ static PyObject *bind_commit_step(PyObject *module, PyObject *arguments) {
     for (Py_ssize_t leaf = 0; leaf < positions->shape[0]; leaf++)
         last_position = Py_MAX(last_position, ((const uint32_t *)positions->buf)[leaf]);
     REQUIRE(last_position < leaves->shape[0])
-    tensor_t tensors[MAX_BUFFER_COUNT], strips[MAX_BUFFER_COUNT];
+    tensor_t tensors[MAX_BUFFER_COUNT], strips[MAX_BUFFER_COUNT], masks[MAX_BUFFER_COUNT];
     Py_ssize_t tensor_count = acquire_tensors(&call, tensor_tuple, ANY, tensors);
     Py_ssize_t strip_count = acquire_tensors(&call, strip_tuple, 2, strips);
+    Py_ssize_t mask_count = acquire_tensors(&call, mask_tuple, 4, masks);
     REQUIRE(tensor_count >= 0 && strip_count >= 0 && thread_index < thread_count)
+    REQUIRE(mask_count == 0 || mask_count == tensor_count)
 
     const commit_job_t *first_job = jobs->buf, *end_job = first_job + jobs->shape[0];
     size_t scratch_count = 0;
@@ -117,6 +120,8 @@ static PyObject *bind_commit_step(PyObject *module, PyObject *arguments) {
         REQUIRE(tensor->row_count <= MAX_ROW_COUNT && tensor->width % LANE_COUNT == 0)
         REQUIRE(tensor->item_size == 2 || tensor->item_size == 4)
         REQUIRE(is_within(job->leaf_offset, tensor->width, Py_MIN(positions->shape[0], blinding->shape[0])))
+        size_t mask_width = (DIGEST_WORDS + tensor->row_count + BLINDING_ROW_COUNT) * LANE_COUNT;
+        REQUIRE(mask_count == 0 || masks[job->tensor_index].width == mask_width)
         if (job->strip_index < 0) continue;
         REQUIRE(job->strip_index < strip_count && is_within(job->strip_leaf_offset, tensor->width, positions->shape[0]))
         REQUIRE(strips[job->strip_index].row_count * PANEL_WIDTH == tensor->width)
@@ -132,7 +137,8 @@ static PyObject *bind_commit_step(PyObject *module, PyObject *arguments) {
     Py_BEGIN_ALLOW_THREADS
     for (const commit_job_t *job = first_job; job < end_job; job++) {
         const uint32_t *strip_data = job->strip_index < 0 ? NULL : strips[job->strip_index].data;
-        commit_tensor(&state, job, tensors + job->tensor_index, strip_data, call.scratch);
+        const tensor_t *job_masks = mask_count ? masks + job->tensor_index : NULL;
+        commit_tensor(&state, job, tensors + job->tensor_index, job_masks, strip_data, call.scratch);
     }
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
@@ -310,6 +316,99 @@ static PyObject *bind_unpack_rows(PyObject *module, PyObject *arguments) {
     return finish_call(&call, PyLong_FromSsize_t(size));
 }
 
+static PyObject *bind_sum_shares(PyObject *module, PyObject *arguments) {
+    PyObject *key_object, *seeds_object, *labels_object, *sums_object, *weighted_sums_object;
+    BEGIN_CALL("OOOOO", &key_object, &seeds_object, &labels_object, &sums_object, &weighted_sums_object)
+    READ_KEY(key) READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(labels, 4, seeds->shape[0], 1)
+    WRITE(sums, 4, (seeds->shape[0] + LANE_COUNT - 1) / LANE_COUNT, ANY)
+    REQUIRE(sums->ndim == 3 && sums->shape[1] <= MAX_MASK_WORDS && sums->shape[2] == LANE_COUNT)
+    WRITE(weighted_sums, 4, sums->shape[0], sums->shape[1] * LANE_COUNT)
+    Py_BEGIN_ALLOW_THREADS
+    sum_shares(key->buf, seeds->buf, labels->buf, seeds->shape[0], sums->shape[1], sums->buf, weighted_sums->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_compute_parities(PyObject *module, PyObject *arguments) {
+    PyObject *matrix_object, *rows_object, *parities_object;
+    BEGIN_CALL("OOO", &matrix_object, &rows_object, &parities_object)
+    READ(rows, 8, ANY, ANY) WRITE(parities, 4, rows->shape[0], ANY)
+    REQUIRE(rows->ndim == 2 && parities->ndim == 2)
+    READ(matrix, 8, 32 * parities->shape[1], rows->shape[1])
+    Py_BEGIN_ALLOW_THREADS
+    compute_parities(matrix->buf, matrix->shape[0], rows->buf, rows->shape[0], rows->shape[1], parities->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_advance_momenta(PyObject *module, PyObject *arguments) {
+    PyObject *gradients_object, *momenta_object;
+    BEGIN_CALL("OO", &gradients_object, &momenta_object)
+    READ(gradients, 4, ANY, ANY)
+    REQUIRE(gradients->ndim == 2)
+    WRITE(momenta, 4, gradients->shape[0] + 1, gradients->shape[1])
+    int32_t *values = momenta->buf;
+    for (Py_ssize_t index = 0, count = gradients->len / 4, width = gradients->shape[1]; index < count; index++)
+        values[index + width] = advance_momentum(values[index], ((const int32_t *)gradients->buf)[index]);
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_encode_rice_rows(PyObject *module, PyObject *arguments) {
+    PyObject *rows_object;
+    BEGIN_CALL("O", &rows_object)
+    READ(rows, 4, ANY, ANY)
+    REQUIRE(rows->ndim == 2 && rows->shape[1] > 0)
+    size_t row_count = rows->shape[0], width = rows->shape[1], size = 0;
+    ALLOCATE_SCRATCH(row_count * (5 * width + 9))
+    Py_BEGIN_ALLOW_THREADS
+    for (size_t row = 0; row < row_count; row++)
+        size += encode_rice_row((const int32_t *)rows->buf + row * width, width, (uint8_t *)call.scratch + size);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, PyBytes_FromStringAndSize(call.scratch, size));
+}
+
+static PyObject *bind_decode_rice_rows(PyObject *module, PyObject *arguments) {
+    PyObject *data_object, *rows_object;
+    BEGIN_CALL("OO", &data_object, &rows_object)
+    READ(data, 1, ANY, 1) WRITE(rows, 4, ANY, ANY)
+    REQUIRE(rows->ndim == 2 && rows->shape[1] > 0)
+    Py_ssize_t size = 0, width = rows->shape[1];
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t row = 0; row < rows->shape[0] && size >= 0; row++) {
+        const uint8_t *input = (const uint8_t *)data->buf + size;
+        size_t row_size = decode_rice_row(input, data->len - size, (int32_t *)rows->buf + row * width, width);
+        size = row_size ? size + (Py_ssize_t)row_size : -1;
+    }
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, PyLong_FromSsize_t(size));
+}
+
+#define REQUIRE_WHOLE_TILES(cells) \
+    REQUIRE(cells->ndim == 2 && cells->shape[0] % TILE_ROW_COUNT == 0 && cells->shape[1] % LANE_COUNT == 0)
+
+static PyObject *bind_pack_tensor(PyObject *module, PyObject *arguments) {
+    PyObject *cells_object;
+    BEGIN_CALL("O", &cells_object)
+    READ(cells, 2, ANY, ANY) REQUIRE_WHOLE_TILES(cells)
+    ALLOCATE_SCRATCH(cells->len + cells->len / (2 * TILE_ROW_COUNT * LANE_COUNT) * TILE_HEADER_SIZE)
+    size_t size;
+    Py_BEGIN_ALLOW_THREADS
+    pack_tensor(&(tensor_t){cells->buf, cells->shape[0], cells->shape[1], 2}, call.scratch, &size);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, PyBytes_FromStringAndSize(call.scratch, size));
+}
+
+static PyObject *bind_unpack_tensor(PyObject *module, PyObject *arguments) {
+    PyObject *data_object, *cells_object;
+    BEGIN_CALL("OO", &data_object, &cells_object)
+    READ(data, 1, ANY, 1) WRITE(cells, 2, ANY, ANY) REQUIRE_WHOLE_TILES(cells)
+    size_t size;
+    Py_BEGIN_ALLOW_THREADS
+    unpack_tensor(data->buf, data->len, &(tensor_t){cells->buf, cells->shape[0], cells->shape[1], 2}, &size);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, PyLong_FromSize_t(size));
+}
+
 static PyObject *bind_limit_simd_level(PyObject *module, PyObject *arguments) {
     int level;
     if (!PyArg_ParseTuple(arguments, "i", &level)) return NULL;
@@ -321,7 +420,8 @@ static PyObject *bind_limit_simd_level(PyObject *module, PyObject *arguments) {
 static PyMethodDef methods[] = {
     METHOD(hash_rows),       METHOD(commit_step), METHOD(build_tree),  METHOD(summarize_step),   METHOD(transpose_bits),
     METHOD(propagate_wires), METHOD(pack_rows),   METHOD(unpack_rows), METHOD(limit_simd_level), METHOD(gather_strips),
-    METHOD(copy_items),      {NULL},
+    METHOD(copy_items),      METHOD(sum_shares),  METHOD(pack_tensor), METHOD(compute_parities), METHOD(unpack_tensor),
+    METHOD(advance_momenta), METHOD(encode_rice_rows), METHOD(decode_rice_rows), {NULL},
 };
 static PyModuleDef module_definition = {PyModuleDef_HEAD_INIT, "coframe.audit._native", NULL, -1, methods};
 

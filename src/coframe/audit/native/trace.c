@@ -7,7 +7,7 @@
 /* This loop vectorizes at any register width, whereas GCC 12 splits a vector wider than a register through the stack. */
 #define FOR_EACH_LANE _Pragma("GCC unroll 2") for (size_t lane = 0; lane < LANE_COUNT; lane++)
 
-/* A leaf's secrets are the seed of share A, the salt of share B or of a strip, and the blinding rows. */
+/* A leaf's secrets are the seed of share A (format version 1 only), the salt, and the blinding rows. */
 enum { SALT_OFFSET = SEED_WORDS, BLINDING_OFFSET = 2 * SEED_WORDS, SECRET_WORDS = 16 };
 enum { MAX_COLUMN_WORDS = MAX_ROW_COUNT + BLINDING_ROW_COUNT };
 
@@ -21,18 +21,15 @@ ALWAYS_INLINE void derive_secrets(const commit_state_t *state, uint32_t first_le
     hash_lanes(state->secret, message, 2, secrets, SECRET_WORDS);
 }
 
-ALWAYS_INLINE void hash_leaves(const commit_state_t *state, size_t first_leaf, const lanes_t *message,
-                               size_t word_count) {
-    lanes_t digests[16];
-    hash_lanes(state->context, message, word_count, digests, 16);
+ALWAYS_INLINE void store_leaves(const commit_state_t *state, size_t first_leaf, const lanes_t *digests) {
     for (size_t lane = 0; lane < LANE_COUNT; lane++)
         for (size_t word = 0; word < DIGEST_WORDS; word++)
             state->leaves[(size_t)state->positions[first_leaf + lane] * DIGEST_WORDS + word] = digests[word][lane];
 }
 
-/* Commit LANE_COUNT strips, and set `product` to each strip's dot product with the operand's blinding row. */
-ALWAYS_INLINE void commit_strips(const commit_state_t *state, const commit_job_t *job, const uint32_t *strips,
-                                 size_t unit, const uint32_t *operand_blinding, lanes_t *message, lanes_t *product) {
+/* Hash LANE_COUNT strips, and set `product` to each strip's dot product with the operand's blinding row. */
+ALWAYS_INLINE void hash_strips(const commit_state_t *state, const commit_job_t *job, const uint32_t *strips, size_t unit,
+                               const uint32_t *operand_blinding, lanes_t *message, lanes_t *product, lanes_t *digests) {
     lanes_t secrets[SECRET_WORDS];
     uint32_t sums[LANE_COUNT] = {0};
     derive_secrets(state, job->strip_leaf_offset + unit, secrets);
@@ -48,24 +45,19 @@ ALWAYS_INLINE void commit_strips(const commit_state_t *state, const commit_job_t
         }
     }
     memcpy(product, sums, sizeof sums);
-    hash_leaves(state, job->strip_leaf_offset + unit, message, SEED_WORDS + job->strip_word_count);
+    hash_lanes(state->context, message, SEED_WORDS + job->strip_word_count, digests, 16);
 }
 
-/* Commit LANE_COUNT columns. `first_blinding`, if not NULL, replaces their first blinding row. */
-ALWAYS_INLINE void commit_columns(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor,
-                                  size_t unit, const lanes_t *first_blinding) {
-    lanes_t secrets[SECRET_WORDS], expansion[DIGEST_WORDS + MAX_COLUMN_WORDS + 16] __attribute__((aligned(64)));
-    lanes_t message[SEED_WORDS + MAX_COLUMN_WORDS] __attribute__((aligned(64)));
-    const lanes_t *share_a = expansion + DIGEST_WORDS;
-    lanes_t *share_b = message + SEED_WORDS;
-    size_t row_count = tensor->row_count, word_count = row_count + BLINDING_ROW_COUNT;
-
-    derive_secrets(state, job->leaf_offset + unit, secrets);
-    hash_lanes(state->context, secrets, SEED_WORDS, expansion, (DIGEST_WORDS + word_count + 15) / 16 * 16);
+/* Set `message` to the salts and to the columns minus `mask`. `first_blinding`, if not NULL, replaces the first
+ * blinding row. */
+ALWAYS_INLINE void mask_columns(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor, size_t unit,
+                                const lanes_t *first_blinding, lanes_t *secrets, const lanes_t *mask, lanes_t *message) {
+    lanes_t *masked = message + SEED_WORDS;
+    size_t row_count = tensor->row_count;
     for (size_t word = 0; word < SEED_WORDS; word++) message[word] = secrets[SALT_OFFSET + word];
     for (size_t row = 0, cell = unit; row < row_count; row++, cell += tensor->width) {
-        const uint32_t *restrict first = (const uint32_t *)(share_a + row);
-        uint32_t *restrict second = (uint32_t *)(share_b + row);
+        const uint32_t *restrict first = (const uint32_t *)(mask + row);
+        uint32_t *restrict second = (uint32_t *)(masked + row);
         if (tensor->item_size == 4) {
             FOR_EACH_LANE second[lane] = ((const uint32_t *)tensor->data)[cell + lane] - first[lane];
         } else {
@@ -76,11 +68,29 @@ ALWAYS_INLINE void commit_columns(const commit_state_t *state, const commit_job_
     if (first_blinding) secrets[BLINDING_OFFSET] = *first_blinding;
     *(lanes_t *)(state->blinding + job->leaf_offset + unit) = secrets[BLINDING_OFFSET];
     for (size_t index = 0; index < BLINDING_ROW_COUNT; index++)
-        share_b[row_count + index] = secrets[BLINDING_OFFSET + index] - share_a[row_count + index];
+        masked[row_count + index] = secrets[BLINDING_OFFSET + index] - mask[row_count + index];
+}
 
+/* Hash LANE_COUNT columns. */
+ALWAYS_INLINE void hash_columns(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor,
+                                const tensor_t *masks, size_t unit, const lanes_t *first_blinding, lanes_t *digests) {
+    lanes_t secrets[SECRET_WORDS], message[SEED_WORDS + MAX_COLUMN_WORDS + DIGEST_WORDS] __attribute__((aligned(64)));
+    size_t word_count = tensor->row_count + BLINDING_ROW_COUNT;
+    derive_secrets(state, job->leaf_offset + unit, secrets);
+    if (masks) {
+        size_t row = ((size_t)state->step * job->mask_stride + unit) / LANE_COUNT % masks->row_count;
+        const lanes_t *tree_digests = (const lanes_t *)masks->data + row * (DIGEST_WORDS + word_count);
+        mask_columns(state, job, tensor, unit, first_blinding, secrets, tree_digests + DIGEST_WORDS, message);
+        for (size_t word = 0; word < DIGEST_WORDS; word++) message[SEED_WORDS + word_count + word] = tree_digests[word];
+        hash_lanes(state->context, message, SEED_WORDS + word_count + DIGEST_WORDS, digests, 16);
+        return;
+    }
+    lanes_t expansion[DIGEST_WORDS + MAX_COLUMN_WORDS + 16] __attribute__((aligned(64)));
+    hash_lanes(state->context, secrets, SEED_WORDS, expansion, (DIGEST_WORDS + word_count + 15) / 16 * 16);
+    mask_columns(state, job, tensor, unit, first_blinding, secrets, expansion + DIGEST_WORDS, message);
     /* The digest of share B overwrites share A, next to the digest of share A. */
     hash_lanes(state->context, message, SEED_WORDS + word_count, expansion + DIGEST_WORDS, 16);
-    hash_leaves(state, job->leaf_offset + unit, expansion, 2 * DIGEST_WORDS);
+    hash_lanes(state->context, expansion, 2 * DIGEST_WORDS, digests, 16);
 }
 
 size_t get_commit_scratch_count(const commit_job_t *job) {
@@ -104,29 +114,36 @@ ALWAYS_INLINE bool is_any_leaf_needed(const commit_state_t *state, size_t first_
 }
 
 ALWAYS_INLINE void commit_tensor_body(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor,
-                                      const uint32_t *strips, lanes_t *scratch) {
+                                      const tensor_t *masks, const uint32_t *strips, lanes_t *scratch) {
     size_t block_count = tensor->width / LANE_COUNT;
     size_t first_block = block_count * state->thread_index / state->thread_count;
     size_t end_block = block_count * (state->thread_index + 1) / state->thread_count;
     uint32_t *operand_blinding = NULL;
     for (size_t unit = first_block * LANE_COUNT; unit < end_block * LANE_COUNT; unit += LANE_COUNT) {
         bool are_columns_needed = is_any_leaf_needed(state, job->leaf_offset + unit);
-        lanes_t product;
+        lanes_t product, strip_digests[16], digests[16];
         if (strips && (are_columns_needed || is_any_leaf_needed(state, job->strip_leaf_offset + unit))) {
             if (!operand_blinding) {
                 operand_blinding = (uint32_t *)(scratch + SEED_WORDS + job->strip_word_count);
                 derive_operand_blinding(state, job, operand_blinding);
             }
-            commit_strips(state, job, strips, unit, operand_blinding, scratch, &product);
+            hash_strips(state, job, strips, unit, operand_blinding, scratch, &product, strip_digests);
+            if (!masks) store_leaves(state, job->strip_leaf_offset + unit, strip_digests);
         }
-        if (are_columns_needed) commit_columns(state, job, tensor, unit, strips ? &product : NULL);
+        if (!are_columns_needed) continue;
+        hash_columns(state, job, tensor, masks, unit, strips ? &product : NULL, digests);
+        if (strips && masks) { /* An accumulator column and its strip share one leaf. */
+            for (size_t word = 0; word < DIGEST_WORDS; word++) digests[DIGEST_WORDS + word] = strip_digests[word];
+            hash_lanes(state->context, digests, 2 * DIGEST_WORDS, digests, 16);
+        }
+        store_leaves(state, job->leaf_offset + unit, digests);
     }
 }
 
 DEFINE_KERNEL(commit_tensor,
-              (const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor, const uint32_t *strips,
-               lanes_t *scratch),
-              (state, job, tensor, strips, scratch))
+              (const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor, const tensor_t *masks,
+               const uint32_t *strips, lanes_t *scratch),
+              (state, job, tensor, masks, strips, scratch))
 
 /* `nodes` holds the levels one after the other. A level of odd size ends with a zero digest. */
 void build_tree(const uint32_t *context, uint32_t *nodes, size_t leaf_count) {

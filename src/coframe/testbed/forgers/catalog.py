@@ -3,7 +3,6 @@
 from dataclasses import replace
 from typing import NamedTuple
 
-from coframe.model.layout import LAYER_COUNT
 from coframe.model.step_table import STEM_NAMES, build_step_table
 from coframe.protocol.model_config import ModelConfig
 from coframe.testbed.forgers.delta_forgeries import RandomGradient, ReplacedDelta, SteeredDelta, WeightJump
@@ -22,7 +21,7 @@ from coframe.testbed.forgers.trainer import Forgery
 
 # Fitting a mixture to more outputs is slow, and changes so many entries that the input checks find it sooner.
 _MAX_SOLVED_WIDTH = 128
-_ALL_LAYERS = tuple(range(LAYER_COUNT))
+_ALL_LAYERS = tuple(range(6))
 
 
 class CatalogEntry(NamedTuple):

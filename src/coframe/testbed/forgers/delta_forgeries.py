@@ -6,7 +6,7 @@ import numpy as np
 
 from coframe.model.data import TrainingExamples
 from coframe.model.formats import Int32Array
-from coframe.model.layout import LAYER_COUNT, split_layers
+from coframe.model.layout import split_layers
 from coframe.model.optimizer import apply_gradients, get_displacement_limits
 from coframe.model.trainer import train
 from coframe.testbed.forgers.trainer import Forgery, ForgingTrainer
@@ -90,11 +90,11 @@ class SteeredDelta(ReplacedDelta):
 class RandomGradient(Forgery):
     """Replaces the weight gradient of `layers` by random signs of `magnitude` times its RMS."""
 
-    layers: tuple[int, ...] = tuple(range(LAYER_COUNT))
+    layers: tuple[int, ...] = ()  # Empty selects every layer.
     magnitude: float = 1.0
 
     def modify_gradients(self, trainer: ForgingTrainer) -> None:
-        for layer in self.layers:
+        for layer in self.layers or range(len(trainer.step_sizes)):
             gradients = split_layers(trainer.model, trainer.gradients)[layer]
             magnitude = int(min(self.magnitude * (estimate_rms(gradients) + 1), _INT32_LIMIT))
             is_positive = trainer.generator.integers(2, size=gradients.shape, dtype=bool)

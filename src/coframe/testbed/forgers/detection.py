@@ -8,15 +8,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from coframe.audit.committed_run import CommittedRun
 from coframe.audit.hashing import DIGEST_WORDS
 from coframe.audit.merkle import compute_trace_root
-from coframe.audit.responder import CommittedRun
-from coframe.audit.trace import ReplayedTrace, StepCommitter
+from coframe.audit.openings import Openings
+from coframe.audit.step_commitment import StepCommitter
+from coframe.audit.tasks import TaskRunner
+from coframe.audit.trace import create_committer
+from coframe.audit.trace_directory import TraceManifest
 from coframe.audit.transcript import AuditError
 from coframe.audit.verifier import verify_transcript
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
-from coframe.model.layout import split_layers
 from coframe.model.trainer import Observer, Trainer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.encoding import derive_bytes
@@ -36,36 +39,39 @@ class DetectionResult:
         return self.failed_checks.total()
 
 
-class _SharedCommitter(StepCommitter):
-    """Commits each step once, however many observers ask."""
+class _SharedTrace:
+    """Runs one audit at a time, each in its own thread, and trains once all of them have asked to read the trace."""
 
-    _position: tuple[Trainer, int] | None = None
-
-    def commit_step(self, trainer: Trainer) -> None:
-        if self._position != (trainer, trainer.step):
-            super().commit_step(trainer)
-            self._position = (trainer, trainer.step)
-
-
-class _SharedTraining:
-    """Runs one audit at a time, each in its own thread, and trains once all of them have asked for a replay."""
-
-    def __init__(self, run_training: Callable[[Observer], object], audit_count: int) -> None:
-        self._run_training, self._audit_count = run_training, audit_count
+    def __init__(self, run_training: Callable[[Observer], object], committer: StepCommitter, audit_count: int) -> None:
+        self._run_training, self._committer, self._audit_count = run_training, committer, audit_count
         self._observers: list[Observer] = []
+        self._committed_step = -1
         self._barrier, self._turn = threading.Barrier(audit_count, self._train), threading.Lock()
 
     def _train(self) -> None:
         observers, self._observers = self._observers, []
         self._run_training(lambda trainer: _notify_observers(observers, trainer))
 
-    def run_training(self, observer: Observer) -> None:
+    def visit_steps(self, observer: Observer) -> None:
         self._observers.append(observer)
         self._turn.release()
         try:
             self._barrier.wait()
         finally:
             self._turn.acquire()
+
+    def fill_openings(self, openings: Openings) -> None:
+        committer = self._committer
+
+        def copy_step(trainer: Trainer) -> None:
+            if not openings.is_step_needed(trainer.step):
+                return
+            if self._committed_step != trainer.step:
+                committer.commit_step(trainer)
+                self._committed_step = trainer.step
+            openings.copy_step(trainer.step, committer.nodes, committer.blinding, trainer.tensors, trainer.strips)
+
+        self.visit_steps(copy_step)
 
     def run_audits(self, run_audit: Callable[[int], str | None]) -> list[str | None]:
         def run_in_turn(index: int) -> str | None:
@@ -98,10 +104,8 @@ def measure_detection(
     """Commit to one forged run, and audit it with `challenge_count` independent triples of seeds."""
     label = repr(forgery).encode()
     secret, context = (derive_bytes(f"detection {name}", label) for name in ("secret", "context"))
-    committer, step_roots = (
-        _SharedCommitter(model, secret, context),
-        np.empty((recipe.local_steps, DIGEST_WORDS), np.uint32),
-    )
+    committer = create_committer(TraceManifest(model, recipe, policy, secret.hex(), context.hex(), False), TaskRunner())
+    step_roots = np.empty((recipe.local_steps, DIGEST_WORDS), np.uint32)
 
     def run_training(observer: Observer) -> Int32Array:
         return forgery.create_trainer(model, recipe, start_weights).run(transitions, observer)
@@ -111,26 +115,26 @@ def measure_detection(
         step_roots[trainer.step] = committer.nodes[-1]
 
     delta = run_training(commit_step) - start_weights
-    run = CommittedRun(model, recipe, policy, secret, context, split_layers(model, start_weights), step_roots)
+    run = CommittedRun(model, recipe, policy, secret, context, start_weights, step_roots)
     trace_root = compute_trace_root(context, step_roots)
 
     def audit_batch(indices: range) -> list[str | None]:
-        training = _SharedTraining(run_training, len(indices))
+        trace = _SharedTrace(run_training, committer, len(indices))
 
         def run_audit(index: int) -> str | None:
             seeds = [
                 derive_bytes("detection seed", label, b"%d %d" % (indices[index], exchange))
                 for exchange in range(EXCHANGE_COUNT)
             ]
-            responder = AdaptiveResponder(run, ReplayedTrace(training.run_training, committer))
-            answers = [responder.answer(seeds[: exchange + 1]) for exchange in range(EXCHANGE_COUNT)]
+            responder = AdaptiveResponder(run, trace)
+            answers = [responder.compute_answer(seeds[: exchange + 1]) for exchange in range(EXCHANGE_COUNT)]
             try:
                 verify_transcript(model, recipe, policy, run.start_layers, delta, trace_root, context, seeds, answers)
             except AuditError as error:
                 return str(error.check)
             return None
 
-        return training.run_audits(run_audit)
+        return trace.run_audits(run_audit)
 
     batches = (range(challenge_count)[start : start + batch_size] for start in range(0, challenge_count, batch_size))
     checks = Counter(check for batch in batches for check in audit_batch(batch) if check is not None)

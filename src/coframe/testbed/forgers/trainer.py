@@ -11,8 +11,9 @@ from coframe.model.data import TrainingExamples
 from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, Int64Array
 from coframe.model.kernels import multiply_matrices
 from coframe.model.step_table import Matmul, Operation
-from coframe.model.trainer import Observer, StepwiseTrainer
+from coframe.model.trainer import Observer
 from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.testbed.stepwise_trainer import StepwiseTrainer
 
 
 def solve_wrapped(matrix: Words, right_sides: Words) -> tuple[Int64Array, Words]:
@@ -36,6 +37,7 @@ class Forgery:
     """Forges nothing. Subclasses override the hooks, which must be deterministic: a prover trains again."""
 
     step_fraction: float = 1.0  # At least one step is forged.
+    single_step: int | None = None  # The step to forge if there is only one. The default is the middle step.
     solved_fraction: float = 0.0  # The share of a false matmul's outputs to which the prover fits its mixture.
     seed: int = 0
 
@@ -77,9 +79,10 @@ class ForgingTrainer(StepwiseTrainer):
         self.generator = np.random.default_rng(forgery.seed)
         step_count = recipe.local_steps
         forged_count = max(1, round(forgery.step_fraction * step_count))
-        # Step 0 has no predecessor, so it is forged last. A single forged step lies in the middle.
+        # Step 0 has no predecessor, so it is forged last.
         order = [*(1 + self.generator.permutation(step_count - 1)).tolist(), 0]
-        self.forged_steps = {step_count // 2} if forged_count == 1 else set(order[:forged_count])
+        single_step = step_count // 2 if forgery.single_step is None else forgery.single_step
+        self.forged_steps = {single_step} if forged_count == 1 else set(order[:forged_count])
 
     @property
     def is_step_forged(self) -> bool:

@@ -6,20 +6,9 @@ Either share alone is uniformly distributed. `native/trace.c` computes the same 
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
-from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS, Words, hash_rows
-from coframe.audit.layout import BLINDING_ROW_COUNT
-from coframe.model.formats import Int16Array, Int64Array
-
-BoolArray = NDArray[np.bool_]
-
-
-@dataclass(frozen=True)
-class LeafSecrets:
-    seeds: Words
-    salts: Words
-    blinding_rows: Words
+from coframe.audit.hashing import DIGEST_WORDS, BoolArray, Words, hash_rows, multiply_rows
+from coframe.model.formats import Int64Array
 
 
 @dataclass(frozen=True)
@@ -33,29 +22,10 @@ class Shares:
         return Shares(self.nonces.take(indices, axis=0), self.values.take(indices, axis=0))
 
 
-def derive_leaf_secrets(secret: bytes, keys: Int64Array) -> LeafSecrets:
-    words = hash_rows(secret, keys[:, None], word_count=2 * SEED_WORDS + BLINDING_ROW_COUNT)
-    return LeafSecrets(words[:, :SEED_WORDS], words[:, SEED_WORDS : 2 * SEED_WORDS], words[:, 2 * SEED_WORDS :])
-
-
 def expand_seeds(context: bytes, seeds: Words, column_length: int) -> tuple[Words, Words]:
     """Return the digests and the values of shares A."""
     words = hash_rows(context, seeds, word_count=DIGEST_WORDS + column_length)
     return words[:, :DIGEST_WORDS], words[:, DIGEST_WORDS:]
-
-
-def hash_strips(context: bytes, salts: Words, strips: Int16Array) -> Words:
-    """Return the leaves of `strips`, each padded with a zero to whole words."""
-    messages = np.zeros((len(strips), SEED_WORDS + (strips.shape[1] + 1) // 2), np.uint32)
-    messages[:, :SEED_WORDS] = salts
-    messages[:, SEED_WORDS:].view(np.int16)[:, : strips.shape[1]] = strips
-    return hash_rows(context, messages)
-
-
-def multiply_rows(left: Words, right: Words) -> Words:
-    """Return the dot product of each pair of rows, modulo 2**32."""
-    products: Words = np.einsum("ij,ij->i", left, right)
-    return products
 
 
 def compute_product_terms(

@@ -1,18 +1,18 @@
 import numpy as np
 import pytest
 
-from coframe.audit.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
-from coframe.audit.circuit_proof import View
 from coframe.audit.layout import LATENT_COPY
-from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.audit.version1.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
+from coframe.audit.version1.circuit_proof import View
+from coframe.protocol.audit_policy import Version1Counts
+from coframe.protocol.model_config import ModelConfig, Recipe
 from tests.audit.runs import derive_seeds
 
-POLICY, SEEDS = AuditPolicy(), derive_seeds("challenge")
+POLICY, SEEDS = Version1Counts(), derive_seeds("challenge")
 
 
 def build_plan(step_count: int, outlier_step: int | None = None) -> CheckPlan:
-    challenge = Challenge(MODEL_PRESETS["full"], Recipe(local_steps=step_count), POLICY, SEEDS[0])
+    challenge = Challenge(ModelConfig(256, 16, 3072), Recipe(local_steps=step_count), POLICY, SEEDS[0])
     histories = np.full(challenge.history_shape, 1000, np.int32)
     if outlier_step is not None:
         histories[outlier_step] = -(1 << 31)

@@ -1,0 +1,53 @@
+"""The native commitment of one training step. `reference.py` is its readable definition."""
+
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from coframe.audit import _native
+from coframe.audit.layout import TraceLayout
+from coframe.audit.masks import MaskTables
+from coframe.audit.merkle import allocate_tree
+from coframe.audit.tasks import TaskRunner
+from coframe.model.trainer import Trainer
+
+
+class StepCommitter:
+    """Builds the Merkle tree of a trainer's current step. Each call overwrites `nodes` and `blinding`.
+
+    `masks` is None in format version 1. The caller supplies the leaves of any tensor that `masks` lacks.
+    """
+
+    def __init__(
+        self, layout: TraceLayout, secret: bytes, context: bytes, masks: MaskTables | None, runner: TaskRunner
+    ) -> None:
+        self.layout, self.context, self.runner, self._secret = layout, context, runner, secret
+        self.nodes = allocate_tree(layout.position_count)
+        self.blinding = np.empty(layout.column_count, np.uint32)  # The first blinding row of each column.
+        self.is_leaf_needed = np.ones(layout.leaf_count, bool)
+        tensors = [layout.tensors[name] for name in (masks.tables if masks else layout.tensors)]
+        self._tensor_names = [tensor.source for tensor in tensors]
+        self._matmul_names = [tensor.name for tensor in tensors if tensor.is_accumulator]
+        self._mask_tables = tuple(masks.tables.values()) if masks else ()
+        jobs = []  # One commit_job_t of `native/kernels.h` for each tensor.
+        for index, tensor in enumerate(tensors):
+            strip_fields = [-1, 0, 0, 0, 0, 0]
+            if matmul := layout.matmuls.get(tensor.name):
+                strip_fields = [self._matmul_names.index(matmul.name), matmul.leaf_offset, matmul.strip_word_count]
+                strip_fields += [matmul.mixture_offset, matmul.operand_width, matmul.blinding_index]
+            stride = masks.ranges[tensor.group].stride if masks else 0
+            jobs.append([index, tensor.leaf_offset, layout.tensors[tensor.source].leaf_offset, *strip_fields, stride])
+        self._tables = (np.array(jobs, np.int32), layout.list_operand_leaves(), layout.tree_positions)
+
+    def list_leaf_tasks(self, trainer: Trainer) -> list[Callable[[], None]]:
+        """Return independent calls that together write the leaves."""
+        tensors = tuple([trainer.tensors[name] for name in self._tensor_names])
+        strips = tuple([trainer.strips[name].data for name in self._matmul_names])
+        inputs = (self._secret, self.context, trainer.step, *self._tables, self.is_leaf_needed, tensors, strips)
+        commit_part = partial(_native.commit_step, *inputs, self._mask_tables, self.nodes, self.blinding)
+        return [partial(commit_part, index, self.runner.thread_count) for index in range(self.runner.thread_count)]
+
+    def commit_step(self, trainer: Trainer) -> None:
+        self.runner.run_tasks(self.list_leaf_tasks(trainer))
+        _native.build_tree(self.context, self.nodes, self.layout.position_count)

@@ -1,0 +1,55 @@
+"""The properties of a check plan on which privacy and detection rest."""
+
+import numpy as np
+import pytest
+
+from coframe.audit.challenge import Challenge, StepSample
+from coframe.audit.layout import get_steps
+from coframe.audit.plan import CheckPlan, OpeningChoice
+from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
+from tests.audit.runs import MODEL, VERSION_1_MODEL, derive_seeds
+
+POLICY = AuditPolicy()
+
+
+def build_plan(model: ModelConfig, step_count: int, seeds: list[bytes], outlier_step: int | None = None) -> CheckPlan:
+    challenge = Challenge(model, Recipe(local_steps=step_count), POLICY, seeds[0])
+    histories = np.full((step_count, len(challenge.cells.layers)), 1000, np.int32)
+    if outlier_step is not None:
+        histories[outlier_step] = -(1 << 21)
+    return CheckPlan(challenge, StepSample(challenge, histories), seeds[1])
+
+
+@pytest.mark.parametrize(("step_count", "outlier_step"), [(1, None), (9, None), (500, None), (500, 3)])
+@pytest.mark.parametrize("model", [MODEL, VERSION_1_MODEL, MODEL_PRESETS["full"]])
+def test_no_mask_is_opened_twice_or_with_all_of_its_seeds(
+    model: ModelConfig, step_count: int, outlier_step: int | None
+) -> None:
+    """Either would disclose a column."""
+    for seeds in map(derive_seeds, range(4)):
+        plan = build_plan(model, step_count, seeds, outlier_step)
+        choice = OpeningChoice(plan, seeds[2])
+        columns, users = choice.columns, set()
+        for tensor, part in columns.iterate_tensors():
+            keys = columns.keys[part]
+            users.update(zip(columns.tree_rows[part], get_steps(keys), tensor.get_units(keys), strict=True))
+        assert len(users) == len(columns.trees)
+        for checks in plan.unit_checks.values():
+            assert len(set(checks.trees)) == len(checks.trees)
+            assert not np.isin(checks.trees[~choice.is_draw_opened[checks.draws]], columns.trees).any()
+
+
+def test_an_outlier_step_attracts_the_outlier_draws_and_no_others() -> None:
+    seeds = derive_seeds("outlier")
+    ordinary, with_outlier = build_plan(MODEL, 500, seeds).sample, build_plan(MODEL, 500, seeds, 123).sample
+    assert len(ordinary.distinct_steps) == POLICY.step_draw_count
+    assert with_outlier.drawn_steps.tolist() == [*ordinary.drawn_steps, *[123] * POLICY.outlier_draw_count]
+
+
+@pytest.mark.parametrize("step_count", [8, 500])
+@pytest.mark.parametrize("preset", MODEL_PRESETS)
+def test_no_check_is_dropped_for_lack_of_seed_trees(preset: str, step_count: int) -> None:
+    plan = build_plan(MODEL_PRESETS[preset], step_count, derive_seeds(preset))
+    assert set(plan.history_cells) == set(range(len(plan.challenge.cells.layers)))
+    assert {len(checks.draws) for checks in plan.unit_checks.values()} == {POLICY.step_draw_count}
