@@ -7,14 +7,14 @@ from coframe.protocol.standings import is_suspended, update_standings
 MEMBER = Member("site")
 
 
-def apply_verdicts(reasons_by_round):
+def apply_verdicts(reasons_by_round, version=2):
     standings = {}
     for round_number, reason in reasons_by_round.items():
         commitment = SigningKey(bytes(32)).sign_message(
             Commitment(round_number, "0" * 64, 0, "site", "0" * 64, 1, "0" * 64)
         )
         submission = Submission(commitment, (), Verdict(reason and Refusal(reason, "")), 0)
-        standings = update_standings(standings, round_number, [submission])
+        standings = update_standings(standings, round_number, [submission], version)
     return standings.get("site")
 
 
@@ -28,14 +28,30 @@ def test_each_failed_audit_doubles_the_suspension():
     assert list_suspended_rounds(standing) == list(range(8, 16))
 
 
-def test_third_abandoned_audit_suspends_even_between_honest_rounds():
+def test_third_abandoned_audit_suspends_in_version_1():
     verdicts = {1: Reason.AUDIT_TIMEOUT, 2: None, 3: Reason.AUDIT_TIMEOUT, 4: None}
+    assert list_suspended_rounds(apply_verdicts(verdicts, 1)) == []
+    assert list_suspended_rounds(apply_verdicts(verdicts | {5: Reason.AUDIT_TIMEOUT}, 1)) == [6, 7, 8, 9]
+
+
+def test_second_abandoned_audit_suspends_even_between_honest_rounds():
+    verdicts = {1: Reason.AUDIT_TIMEOUT, 2: None}
     assert list_suspended_rounds(apply_verdicts(verdicts)) == []
-    assert list_suspended_rounds(apply_verdicts(verdicts | {5: Reason.AUDIT_TIMEOUT})) == [6, 7, 8, 9]
+    assert list_suspended_rounds(apply_verdicts(verdicts | {3: Reason.AUDIT_TIMEOUT})) == [4, 5, 6, 7]
+
+
+def test_a_daily_abandoned_audit_is_free_only_in_version_1():
+    verdicts = dict.fromkeys([1, 100, 200], Reason.AUDIT_TIMEOUT)
+    assert list_suspended_rounds(apply_verdicts(verdicts, 1)) == []
+    assert list_suspended_rounds(apply_verdicts(verdicts)) == [201, 202, 203, 204]
 
 
 def test_rare_abandoned_audits_never_suspend():
-    assert list_suspended_rounds(apply_verdicts(dict.fromkeys([1, 100, 200, 300], Reason.AUDIT_TIMEOUT))) == []
+    assert apply_verdicts(dict.fromkeys(range(1, 20_000, 769), Reason.AUDIT_TIMEOUT)).suspension_count == 0
+
+
+def test_an_audit_that_the_coordinator_cut_short_is_no_offense():
+    assert apply_verdicts(dict.fromkeys(range(1, 9), Reason.LATE)) is None
 
 
 def test_gate_refusal_is_no_offense():

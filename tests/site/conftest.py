@@ -7,7 +7,7 @@ import pytest
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.networks import embed_probes
 from coframe.model.layout import initialize_weights, split_layers
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import MINIMAL_AUDIT_POLICY
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.members import PoolIdentity, Roster
@@ -20,7 +20,7 @@ from tests.site.mock_node import MockNode
 from tests.site.mock_pool import MockPool
 
 MODEL = MODEL_PRESETS["small"]
-QUICK_AUDIT = AuditPolicy(2, 1, 1, 1, 1, 4, 1, 2, 2, 1)
+QUICK_AUDIT = MINIMAL_AUDIT_POLICY
 SITE_NAME = "north-dock"
 SITE_KEY = SigningKey(b"s" * 32)
 

@@ -303,7 +303,7 @@ async def test_site_signs_one_commitment_per_round(pool, create_site):
             await site.prepare_submission(current)
 
 
-@pytest.mark.parametrize("field_name", ["history_blocks_per_layer", "moment_check_count", "uniform_circuit_count"])
+@pytest.mark.parametrize("field_name", ["scattered_cell_count", "strip_tie_count", "step_draw_count"])
 async def test_policy_that_asks_for_more_than_the_limits_gets_nothing(pool, create_site, field_name):
     async with create_site() as site:
         await run_audited_round(pool, site)
@@ -318,7 +318,7 @@ async def test_policy_change_does_not_affect_a_pending_audit(pool, create_site):
     async with create_site() as site:
         submission = await site.prepare_submission(await site.wait_for_round())
         await site.answer_audit(submission, await site.submit(submission))
-    pool.config = replace(pool.config, audit=replace(pool.config.audit, uniform_step_count=64))
+    pool.config = replace(pool.config, audit=replace(pool.config.audit, step_draw_count=64))
     pool.records.clear(), pool.slots.clear()
     pool.open_round()
     async with create_site() as site:

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from coframe.audit.hashing import draw_evenly, draw_integers, draw_words, sort_distinct
-from coframe.audit.histories import WeightCells
+from coframe.audit.hashing import draw_evenly, draw_integers, draw_proportionally, draw_words, sort_distinct
+from coframe.audit.histories import HISTORY_SHIFT, WeightCells
 from coframe.audit.layout import MAX_ROW_COUNT, build_trace_layout
 from coframe.audit.masks import assign_tree_ranges
 from coframe.model.formats import Int32Array, Int64Array
@@ -17,7 +17,9 @@ BLOCK_CELL_COUNT = BLOCK_SIDE**2
 # An entry's ratio is its magnitude relative to the mean magnitude of its history, in these units.
 UNIT_RATIO = 256
 OUTLIER_ENTRY_RATIO = 16 * UNIT_RATIO
-OUTLIER_STEP_RATIO = 4 * UNIT_RATIO  # Of the mean ratio in one layer.
+OUTLIER_STEP_RATIO = 5 * UNIT_RATIO  # Of the mean ratio in one layer.
+# Products are checked modulo 2**32, where an error that is a multiple of 2**29 passes more often.
+_WRAPPING_MAGNITUDE = 1 << 28 - HISTORY_SHIFT
 
 
 def count_scattered_cells(model: ModelConfig, policy: AuditPolicy) -> list[int]:
@@ -68,6 +70,7 @@ class StepSample:
         self.ratios: Int64Array = magnitudes * UNIT_RATIO // (magnitudes.sum(axis=1, keepdims=True) // step_count + 1)
         layer_ratios = [self.ratios[layers == layer] for layer in range(challenge.layer_count)]
         self.step_ratios: Int64Array = np.max([part.sum(axis=0) // len(part) for part in layer_ratios], axis=0)
+        self.wrapping_cells = np.flatnonzero(magnitudes.max(axis=1) >= _WRAPPING_MAGNITUDE)
         self.outlier_steps = self._draw_outlier_steps(challenge.seed, policy.outlier_draw_count)
         uniform_steps = draw_evenly(challenge.seed, "steps", policy.step_draw_count, step_count)
         self.drawn_steps = np.concatenate([uniform_steps, self.outlier_steps])
@@ -76,8 +79,4 @@ class StepSample:
     def _draw_outlier_steps(self, seed: bytes, count: int) -> Int64Array:
         """Divide `count` draws among the outlier steps in proportion to the cubes of their ratios."""
         weights = np.where(self.step_ratios >= OUTLIER_STEP_RATIO, self.step_ratios >> 6, 0) ** 3  # Each below 2**46.
-        totals = np.cumsum(weights)
-        if (total := int(totals[-1])) == 0:
-            return np.empty(0, np.int64)
-        offset = int(draw_integers(seed, "outlier steps", 1, total)[0])
-        return totals.searchsorted([(index * total + offset) // count for index in range(count)], side="right")
+        return draw_proportionally(seed, "outlier steps", count, weights)

@@ -74,6 +74,12 @@ class _ConstraintBuilder(GateBuilder):
         self.value_wires += [*bits, top_bit]
         self.values[cell] = [*bits, self.invert_bit(top_bit)]
 
+    def declare_stem_feature(self, cell: Cell) -> None:
+        """STEM_LIMIT is a power of two, so it is the only valid value whose two top bits differ."""
+        self.declare_value(cell, STEM_LIMIT.bit_length() + 1)
+        *bits, limit_bit, sign = self.values[cell]
+        self.constraints += [(self.xor_bits(limit_bit, sign), bit, ZERO) for bit in (*bits, sign)]
+
     def tie_to_commitment(self, cell: Cell) -> None:
         """Require masked + mask = value modulo 2**32. With the sum known, each carry is an XOR and costs no wire."""
         masked, borrow, mask = (self.get_inputs(section, cell) for section in (MASKED, BORROW, MASK))
@@ -98,10 +104,7 @@ def build_circuit(table: StepTable, group: str, accumulator_bits: tuple[int, ...
     builder = _ConstraintBuilder(cells)
     for cell in cells:
         if cell.tensor in STEM_NAMES:
-            builder.declare_value(cell, STEM_LIMIT.bit_length() + 1)
-            builder.constraints += [
-                (ZERO, ZERO, bit) for bit in builder.test_magnitude(builder.values[cell], STEM_LIMIT)
-            ]
+            builder.declare_stem_feature(cell)
         elif cell.tensor in declared:
             builder.declare_value(cell, declared[cell.tensor])
             builder.accumulators.add(cell)

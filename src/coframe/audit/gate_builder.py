@@ -32,10 +32,6 @@ def sign_extend(number: Number, bit_count: int) -> Number:
     return number + number[-1:] * (bit_count - len(number))
 
 
-def _encode_constant(value: int) -> Number:
-    return [value >> index & 1 for index in range(value.bit_length() + 1)]
-
-
 class GateBuilder:
     """Wires are numbered: ZERO, ONE, `input_count` inputs, then the gates."""
 
@@ -66,11 +62,6 @@ class GateBuilder:
 
     def test_positive(self, number: Number) -> int:
         return self.and_bits(self.invert_bit(number[-1]), self.invert_bit(self.compare_to_zero(number[:-1])))
-
-    def test_magnitude(self, number: Number, limit: int) -> list[int]:
-        """Return two wires that are zero exactly if `number` lies within +-`limit`."""
-        bound = _encode_constant(limit)
-        return [self.subtract_exactly(bound, number)[-1], self.add_exactly(bound, number)[-1]]
 
     def select_number(self, condition: int, if_true: Number, if_false: Number) -> Number:
         bit_count = max(len(if_true), len(if_false))

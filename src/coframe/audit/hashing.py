@@ -56,3 +56,12 @@ def draw_weighted(seed: bytes, label: str, count: int, weights: Int64Array) -> I
     """Return `count` independent indices into the flattened positive `weights`."""
     totals = np.cumsum(weights)
     return np.searchsorted(totals, draw_integers(seed, label, count, int(totals[-1])), side="right")
+
+
+def draw_proportionally(seed: bytes, label: str, count: int, weights: Int64Array) -> Int64Array:
+    """Return `count` indices, each as often as its share of `weights` implies, rounded at random. None if all are 0."""
+    totals = np.cumsum(weights)
+    if (total := int(totals[-1])) == 0:
+        return np.empty(0, np.int64)
+    offset = int(draw_integers(seed, label, 1, total)[0])
+    return totals.searchsorted([(index * total + offset) // count for index in range(count)], side="right")

@@ -7,7 +7,14 @@ import numpy as np
 
 from coframe.audit.challenge import BLOCK_CELL_COUNT, OUTLIER_ENTRY_RATIO, UNIT_RATIO, Challenge, StepSample
 from coframe.audit.columns import COLUMN_WORDS, ColumnSet
-from coframe.audit.hashing import BoolArray, Words, draw_evenly, draw_integers, hash_rows, sort_distinct
+from coframe.audit.hashing import (
+    BoolArray,
+    Words,
+    draw_evenly,
+    draw_integers,
+    hash_rows,
+    sort_distinct,
+)
 from coframe.audit.layout import MAX_ROW_COUNT, MatmulLayout, TensorLayout, get_steps
 from coframe.audit.masks import get_input_check_count
 from coframe.audit.seed_trees import SHARE_COUNT
@@ -113,9 +120,14 @@ class CheckPlan:
         return draw_integers(self._seed, label, count * _ATTEMPT_COUNT, limits).reshape(count, _ATTEMPT_COUNT)
 
     def _draw_weighted_steps(self, label: str, weights: Int64Array, rows: Int64Array) -> Int64Array:
-        """Return [check, attempt] steps, each drawn by the weights [row, step] of its check's row."""
-        totals, sums = np.cumsum(weights), weights.sum(axis=1)
-        targets = (np.cumsum(sums) - sums)[rows, None] + self._draw_attempts(label, len(rows), sums[rows])
+        """Return [check, attempt] steps, each drawn by the weights [row, step] of its check's row.
+
+        The first attempts lie in distinct quantiles, so together they cover every part of the run.
+        """
+        totals, sums, count = np.cumsum(weights), weights.sum(axis=1), len(rows)
+        targets = self._draw_attempts(label, count, sums[rows])
+        targets[:, 0] = (draw_evenly(self._seed, f"{label} order", count, count) * sums[rows] + targets[:, 0]) // count
+        targets += (np.cumsum(sums) - sums)[rows, None]
         steps: Int64Array = totals.searchsorted(targets, side="right") % weights.shape[1]
         return steps
 
@@ -134,7 +146,11 @@ class CheckPlan:
         cells = np.concatenate(
             [np.resize(part, max(len(part), policy.min_gradient_checks_per_layer)) for part in by_layer]
         )
-        steps = self._draw_weighted_steps("cell steps", weights[:single_count], cells)
+        if len(wrapping := self.sample.wrapping_cells):
+            cells = np.append(
+                cells, wrapping[draw_evenly(self._seed, "wrapping", policy.outlier_check_count, len(wrapping))]
+            )
+        steps = self._draw_weighted_steps("cell steps", weights, cells)
         requests += zip(cells[:, None].tolist(), steps.tolist(), strict=True)
 
         blocks = draw_evenly(self._seed, "blocks", policy.block_check_count, challenge.layer_count)

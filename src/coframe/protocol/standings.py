@@ -8,26 +8,36 @@ from coframe.protocol.rounds import Submission
 
 FIRST_SUSPENSION_ROUNDS = 4
 MAX_SUSPENSION_DOUBLINGS = 14  # 65,536 rounds: about two years.
-ABANDONED_AUDIT_LIMIT = 3  # The third abandoned audit suspends the site.
-ABANDONED_AUDIT_EXPIRY_ROUNDS = 96  # The count restarts after this many rounds without an offense.
+# A forger can check its own answer and withhold it, so each excused abandonment is a free draw. One is excused if it
+# follows the last offense by more than this many rounds. The interval doubles with each abandonment, up to 8 days.
+EXCUSAL_INTERVAL_ROUNDS = 96
+MAX_EXCUSAL_DOUBLINGS = 3
+VERSION_1_EXCUSED_COUNT = 2  # In format version 1, this count restarts after EXCUSAL_INTERVAL_ROUNDS.
 
 
 def update_standings(
-    standings: Mapping[str, Standing], round_number: int, submissions: Iterable[Submission]
+    standings: Mapping[str, Standing], round_number: int, submissions: Iterable[Submission], version: int = 1
 ) -> dict[str, Standing]:
-    """Return the standings after the verdicts of round ``round_number``."""
+    """Return the standings after the verdicts of round ``round_number``, whose record has ``version``."""
     updated = dict(standings)
     for submission in submissions:
         refusal, participant = submission.verdict.refusal, submission.commitment.message.participant
         if refusal is not None and refusal.reason in (Reason.AUDIT_FAILED, Reason.AUDIT_TIMEOUT):
-            updated[participant] = _record_offense(standings.get(participant, Standing()), round_number, refusal.reason)
+            standing, is_abandoned = standings.get(participant, Standing()), refusal.reason == Reason.AUDIT_TIMEOUT
+            updated[participant] = _record_offense(standing, round_number, is_abandoned, version)
     return updated
 
 
-def _record_offense(standing: Standing, round_number: int, reason: Reason) -> Standing:
-    is_recent = round_number - standing.last_offense_round <= ABANDONED_AUDIT_EXPIRY_ROUNDS
-    abandoned_count = (standing.abandoned_count if is_recent else 0) + (reason == Reason.AUDIT_TIMEOUT)
-    if reason == Reason.AUDIT_TIMEOUT and abandoned_count < ABANDONED_AUDIT_LIMIT:
+def _record_offense(standing: Standing, round_number: int, is_abandoned: bool, version: int) -> Standing:
+    elapsed_rounds, abandoned_count = round_number - standing.last_offense_round, standing.abandoned_count
+    if version == 1:
+        abandoned_count = abandoned_count if elapsed_rounds <= EXCUSAL_INTERVAL_ROUNDS else 0
+        is_excusable = abandoned_count < VERSION_1_EXCUSED_COUNT
+    else:
+        interval = EXCUSAL_INTERVAL_ROUNDS << min(max(abandoned_count - 1, 0), MAX_EXCUSAL_DOUBLINGS)
+        is_excusable = standing == Standing() or elapsed_rounds > interval
+    abandoned_count += is_abandoned
+    if is_abandoned and is_excusable:
         return Standing(standing.suspension_count, abandoned_count, round_number, standing.suspended_until_round)
     duration = FIRST_SUSPENSION_ROUNDS << min(standing.suspension_count, MAX_SUSPENSION_DOUBLINGS)
     return Standing(standing.suspension_count + 1, abandoned_count, round_number, round_number + duration)

@@ -28,6 +28,10 @@ class Circuit:
     output_wires: Int32Array
 
 
+def _encode_constant(value: int) -> Number:
+    return [value >> index & 1 for index in range(value.bit_length() + 1)]
+
+
 class _CircuitBuilder(GateBuilder):
     def __init__(self, cells: list[Cell]) -> None:
         self.share_bit_count = CELL_BITS * len(cells)
@@ -46,8 +50,10 @@ class _CircuitBuilder(GateBuilder):
         self.require_equal(cell, self.values[cell][:bit_count])
 
     def require_magnitude(self, cell: Cell, limit: int) -> None:
-        self.require_bit_count(cell, limit.bit_length() + 1)
-        self.output_wires += self.test_magnitude(self.values[cell], limit)
+        bound = _encode_constant(limit)
+        self.require_bit_count(cell, len(bound))
+        number = self.values[cell]
+        self.output_wires += [self.subtract_exactly(bound, number)[-1], self.add_exactly(bound, number)[-1]]
 
 
 @cache

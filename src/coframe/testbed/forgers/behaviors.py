@@ -10,7 +10,8 @@ from coframe.audit.prover import Prover
 from coframe.protocol.errors import CoframeError
 from coframe.testbed.forgers.adaptive_responder import AdaptiveResponder
 from coframe.testbed.forgers.delta_forgeries import RandomGradient, SteeredDelta
-from coframe.testbed.forgers.operation_forgeries import CopiedSteps
+from coframe.testbed.forgers.operation_forgeries import CopiedSteps, LossTensorJump
+from coframe.testbed.forgers.patterns import WeightPattern
 from coframe.testbed.forgers.trainer import Forgery
 
 # Each behavior's default strength, and its forgery at a given strength.
@@ -21,6 +22,11 @@ FORGERIES_BY_BEHAVIOR: dict[str, tuple[float, Callable[[float], Forgery]]] = {
     "single_step_jump": (1000.0, lambda relative_rms: RandomGradient(step_fraction=0.0, magnitude=relative_rms)),
     "copied_steps": (0.5, lambda step_fraction: CopiedSteps(step_fraction=step_fraction)),
     "wrong_gradient": (0.5, lambda step_fraction: RandomGradient(step_fraction=step_fraction)),
+    "chosen_columns": (
+        0.02,
+        lambda share: SteeredDelta(scale=-4, pattern=WeightPattern("columns", share), is_sparse=False),
+    ),
+    "covariance_jump": (8000.0, lambda magnitude: LossTensorJump(magnitude=round(magnitude))),
 }
 
 

@@ -3,13 +3,20 @@
 from dataclasses import replace
 from typing import NamedTuple
 
+from coframe.model.layout import list_layers
 from coframe.model.step_table import STEM_NAMES, build_step_table
 from coframe.protocol.model_config import ModelConfig
-from coframe.testbed.forgers.delta_forgeries import RandomGradient, ReplacedDelta, SteeredDelta, WeightJump
+from coframe.testbed.forgers.delta_forgeries import (
+    RandomGradient,
+    ReplacedDelta,
+    SteeredDelta,
+    WeightJump,
+    WrappedGradient,
+)
 from coframe.testbed.forgers.operation_forgeries import (
     CopiedSteps,
     HighBitFlip,
-    OmittedLossTerm,
+    LossTensorJump,
     OmittedReluMask,
     OversizedFrame,
     ScaledTensor,
@@ -17,11 +24,11 @@ from coframe.testbed.forgers.operation_forgeries import (
     StaleWeights,
     SteeredRows,
 )
+from coframe.testbed.forgers.patterns import PATTERN_KINDS, WeightPattern
 from coframe.testbed.forgers.trainer import Forgery
 
 # Fitting a mixture to more outputs is slow, and changes so many entries that the input checks find it sooner.
 _MAX_SOLVED_WIDTH = 128
-_ALL_LAYERS = tuple(range(6))
 
 
 class CatalogEntry(NamedTuple):
@@ -76,13 +83,11 @@ def list_operation_forgeries(model: ModelConfig, step_fraction: float) -> list[C
         CatalogEntry("high accumulator bit flipped", "bit 31", HighBitFlip(name="backward2", bit_index=31)),
         CatalogEntry("high accumulator bit flipped", "bit 28", HighBitFlip(name="backward2", bit_index=28)),
         CatalogEntry("input out of range", "one frame", OversizedFrame()),
-        CatalogEntry("ReLU mask omitted", "gradient4", OmittedReluMask(layer=4)),
-        CatalogEntry("loss term omitted", "variance", OmittedLossTerm(term="variance")),
-        CatalogEntry("loss term omitted", "covariance", OmittedLossTerm(term="covariance")),
-        CatalogEntry("loss term omitted", "mean", OmittedLossTerm(term="mean")),
+        CatalogEntry("activation mask omitted", "gradient4", OmittedReluMask(layer=4)),
+        CatalogEntry("loss term omitted", "decoder terms", ScaledTensor(name="backward5", scale=0)),
         *(
             CatalogEntry("random weight gradient", f"layer {layer}", RandomGradient(layers=(layer,)))
-            for layer in _ALL_LAYERS
+            for layer in range(len(list_layers(model)))
         ),
         CatalogEntry("copied steps", "tensors", CopiedSteps()),
         CatalogEntry("copied steps", "tensors and strips", CopiedSteps(copies_strips=True)),
@@ -93,14 +98,14 @@ def list_operation_forgeries(model: ModelConfig, step_fraction: float) -> list[C
     return [entry._replace(forgery=replace(entry.forgery, step_fraction=step_fraction)) for entry in entries]
 
 
-def list_narrow_forgeries() -> list[CatalogEntry]:
+def list_narrow_forgeries(model: ModelConfig) -> list[CatalogEntry]:
     """Forgeries of a small part of a tensor or of the run. A sampled audit misses some of them."""
     rows = [
         CatalogEntry("one example row", f"{label}, {fraction:.0%} of steps", replace(forgery, step_fraction=fraction))
         for label, forgery in [
             ("gradient0", SteeredRows(layers=(0,))),
             ("backward0", SteeredRows(layers=(0,), forges_matmul=True)),
-            ("every gradient", SteeredRows(layers=_ALL_LAYERS)),
+            ("every gradient", SteeredRows(layers=tuple(range(len(list_layers(model)))))),
         ]
         for fraction in (0.25, 0.02)
     ]
@@ -119,6 +124,38 @@ def list_narrow_forgeries() -> list[CatalogEntry]:
         CatalogEntry(
             "2% of units", "hidden1 x 8 + 1", ScaledTensor(name="hidden1", scale=8, offset=1024, unit_fraction=0.02)
         ),
-        CatalogEntry("1% of weights", "delta x -4", ReplacedDelta(scale=-4, weight_fraction=0.01)),
+        CatalogEntry("1% of weights", "delta x -4", ReplacedDelta(scale=-4, pattern=WeightPattern("cells", 0.01))),
         CatalogEntry("small change of the delta", "+ 3% noise", SteeredDelta(noise=0.03)),
+    ]
+
+
+def list_weight_forgeries() -> list[CatalogEntry]:
+    """Set a share of the weights to -4 or -1 times their delta, or as near to that as the step sizes allow."""
+    entries = []
+    for share in (0.02, 0.05):
+        for kind in PATTERN_KINDS:
+            forgery = SteeredDelta(scale=-4, pattern=WeightPattern(kind, share), is_sparse=False)
+            entries.append(CatalogEntry(f"{share:.0%} of weights, every gradient chosen", kind, forgery))
+        columns = WeightPattern("columns", share)
+        entries += [
+            CatalogEntry(f"{share:.0%} of weights, {method}", "columns", item)
+            for method, item in (
+                ("replaced after training", ReplacedDelta(scale=-1, pattern=columns)),
+                ("2^31 added to every gradient", WrappedGradient(pattern=columns)),
+                ("x -4 with few false gradients", SteeredDelta(scale=-4, pattern=columns)),
+                ("x -1 with few false gradients", SteeredDelta(scale=-1, pattern=columns)),
+            )
+        ]
+    return entries
+
+
+def list_single_step_forgeries(model: ModelConfig, step_count: int) -> list[CatalogEntry]:
+    """Forge one computed tensor in one early step, where it moves the delta most."""
+    one_step = ScaledTensor(name="gradient2", step_fraction=0, single_step=step_count // 10)
+    names = [name for name in build_step_table(model).tensors if name not in STEM_NAMES]
+    return [
+        CatalogEntry("latent gradient replaced by noise", "step 0", LossTensorJump()),
+        *(CatalogEntry("tensor x 16", name, replace(one_step, name=name, scale=16)) for name in names),
+        *(CatalogEntry(f"tensor x {scale}", "gradient2", replace(one_step, scale=scale)) for scale in (8, 4, -1)),
+        CatalogEntry("tensor + 2^-10", "gradient2", replace(one_step, scale=1, offset=1)),
     ]

@@ -4,14 +4,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from coframe.audit.histories import HISTORY_LIMIT, HISTORY_SHIFT
 from coframe.model.data import TrainingExamples
 from coframe.model.formats import Int32Array
 from coframe.model.layout import split_layers
 from coframe.model.optimizer import apply_gradients, get_displacement_limits
 from coframe.model.trainer import train
+from coframe.testbed.forgers.patterns import WeightPattern
 from coframe.testbed.forgers.trainer import Forgery, ForgingTrainer
 
-_INT32_LIMIT = (1 << 31) - 1
+_GRADIENT_LIMIT = HISTORY_LIMIT - 2 << HISTORY_SHIFT
 # The optimizer adds gradient / 64 to 7 * momentum and divides by 8.
 _CANCELLING_FACTOR = 7 * 64
 _SMALLEST_EFFECTIVE_GRADIENT = 8 * 64
@@ -29,61 +31,90 @@ def estimate_rms(values: Int32Array) -> float:
 
 @dataclass(kw_only=True)
 class ReplacedDelta(Forgery):
-    """Trains honestly, then submits `scale` times the delta plus `noise` times its RMS, in a share of the weights."""
+    """Trains honestly, then submits `scale` times the delta plus `noise` times its RMS, in the weights of `pattern`."""
 
     scale: float = 1.0
     noise: float = 0.0
-    weight_fraction: float = 1.0
+    pattern: WeightPattern | None = None  # None selects every weight.
 
     def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
-        self.target = compute_honest_delta(trainer, transitions)
-        for layer in split_layers(trainer.model, self.target):
-            target = np.float32(self.scale) * layer.astype(np.float32)
+        target = compute_honest_delta(trainer, transitions)
+        for layer in split_layers(trainer.model, target):
+            values = np.float32(self.scale) * layer.astype(np.float32)
             if self.noise:
-                target += self.noise * estimate_rms(layer) * trainer.generator.standard_normal(layer.shape, np.float32)
-            is_forged = self.weight_fraction == 1 or trainer.generator.random(layer.shape) < self.weight_fraction
-            np.copyto(layer, np.clip(target, -(1 << 30), 1 << 30), casting="unsafe", where=is_forged)
+                values += self.noise * estimate_rms(layer) * trainer.generator.standard_normal(layer.shape, np.float32)
+            layer[:] = np.clip(values, -(1 << 30), 1 << 30)
+        self.is_forged = self.pattern.build_mask(trainer.model) if self.pattern else np.ones(len(target), bool)
+        self.target = target
 
     def modify_result(self, trainer: ForgingTrainer) -> None:
-        trainer.weights[:] = trainer.start_weights + self.target
+        np.add(trainer.start_weights, self.target, out=trainer.weights, where=self.is_forged)
 
 
 @dataclass(kw_only=True)
 class SteeredDelta(ReplacedDelta):
-    """Reaches the target through the real optimizer, and forges a gradient only where the target would be lost.
+    """Reaches the target through the real optimizer, so that its gradient histories agree with its delta.
 
-    A forged entry has `magnitude` times its layer's RMS: large entries are fewer, but the audit samples outliers more.
+    If `is_sparse`, it forges a gradient only where the target would otherwise be lost. A forged entry has `magnitude`
+    times its layer's RMS: large entries are fewer, but the audit samples outliers more.
     """
 
     magnitude: float = 1.0
+    is_sparse: bool = True
 
     def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
         super().prepare_run(trainer, transitions)
-        limits = get_displacement_limits(trainer.model, trainer.recipe)
+        model, limits = trainer.model, get_displacement_limits(trainer.model, trainer.recipe)
         self._slack = limits[:, -1:] - limits[:, 1:]  # [layer, step]: the distance that later steps can cover.
-        for index, layer in enumerate(split_layers(trainer.model, self.target)):
+        for index, layer in enumerate(split_layers(model, self.target)):
             self._slack[index] += int(0.02 * estimate_rms(layer))
+        self._cells = [
+            np.flatnonzero(mask) if self.pattern else slice(None) for mask in split_layers(model, self.is_forged)
+        ]
         self._final_weights = trainer.start_weights + self.target
         self._has_steered = False
 
     def modify_gradients(self, trainer: ForgingTrainer) -> None:
         arrays = (trainer.weights, trainer.momentum, trainer.gradients, self._final_weights)
         layers = zip(*(split_layers(trainer.model, array) for array in arrays), strict=True)
-        for index, (weights, momentum, gradients, final_weights) in enumerate(layers):
-            next_weights = weights.copy()
-            apply_gradients(next_weights, momentum.copy(), gradients, int(trainer.step_sizes[index, trainer.step]))
-            is_lost = np.abs(final_weights - next_weights) > self._slack[index, trainer.step]
-            directions = np.sign(final_weights - weights)
-            is_lost &= np.sign(next_weights - weights) != directions
-            magnitude = max(int(self.magnitude * estimate_rms(gradients)), _SMALLEST_EFFECTIVE_GRADIENT)
-            forged = -magnitude * directions[is_lost].astype(np.int64)
-            forged -= _CANCELLING_FACTOR * momentum[is_lost].astype(np.int64)
-            gradients[is_lost] = np.clip(forged, -_INT32_LIMIT, _INT32_LIMIT)
+        for index, (matrices, cells) in enumerate(zip(layers, self._cells, strict=True)):
+            weights, momentum, gradients, final_weights = (matrix.reshape(-1)[cells] for matrix in matrices)
+            if not len(weights):
+                continue
+            forged = np.arange(0 if self.is_sparse else len(weights))
+            if self.is_sparse:
+                next_weights = weights.copy()
+                apply_gradients(next_weights, momentum.copy(), gradients, int(trainer.step_sizes[index, trainer.step]))
+                lost = np.flatnonzero(np.abs(final_weights - next_weights) > int(self._slack[index, trainer.step]))
+                forged = lost[
+                    np.sign(next_weights[lost] - weights[lost]) != np.sign(final_weights[lost] - weights[lost])
+                ]
+            magnitude = max(int(self.magnitude * estimate_rms(matrices[2])), _SMALLEST_EFFECTIVE_GRADIENT)
+            values = -magnitude * np.sign(final_weights[forged] - weights[forged]).astype(np.int64)
+            values -= _CANCELLING_FACTOR * momentum[forged].astype(np.int64)
+            gradients[forged] = np.clip(values, -_GRADIENT_LIMIT, _GRADIENT_LIMIT)
+            if self.pattern:
+                matrices[2].reshape(-1)[cells] = gradients
             self._has_steered |= len(forged) > 0
 
     def modify_result(self, trainer: ForgingTrainer) -> None:
         if not self._has_steered:  # With very few steps, the honest delta can already be the closest reachable one.
             super().modify_result(trainer)
+
+
+@dataclass(kw_only=True)
+class WrappedGradient(Forgery):
+    """Adds 2**31 to the gradients of `pattern`, which reverses them: the error that a product check misses most."""
+
+    pattern: WeightPattern
+
+    def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
+        self._cells = np.flatnonzero(self.pattern.build_mask(trainer.model))
+
+    def modify_gradients(self, trainer: ForgingTrainer) -> None:
+        gradients = trainer.gradients[self._cells]
+        wrapped = gradients ^ np.int32(-(1 << 31))
+        trainer.gradients[self._cells] = np.where(np.abs(wrapped, dtype=np.int64) < _GRADIENT_LIMIT, wrapped, gradients)
 
 
 @dataclass(kw_only=True)
@@ -96,7 +127,7 @@ class RandomGradient(Forgery):
     def modify_gradients(self, trainer: ForgingTrainer) -> None:
         for layer in self.layers or range(len(trainer.step_sizes)):
             gradients = split_layers(trainer.model, trainer.gradients)[layer]
-            magnitude = int(min(self.magnitude * (estimate_rms(gradients) + 1), _INT32_LIMIT))
+            magnitude = int(min(self.magnitude * (estimate_rms(gradients) + 1), _GRADIENT_LIMIT))
             is_positive = trainer.generator.integers(2, size=gradients.shape, dtype=bool)
             gradients[:] = np.where(is_positive, np.int32(magnitude), np.int32(-magnitude))
 

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from coframe.model.data import TrainingExamples
 from coframe.model.formats import FORWARD_SHIFT, INT16_LIMIT, WEIGHT_BITS, Int16Array, shift_right
-from coframe.model.layout import LATENT_WIDTH, split_layers
+from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
 from coframe.model.optimizer import get_displacement_limits
 from coframe.model.step_table import BATCH_SIZE, Elementwise, Matmul, Moment, Operation
 from coframe.testbed.forgers.delta_forgeries import compute_honest_delta
@@ -49,6 +49,23 @@ class ScaledTensor(TensorForgery):
         if (rows := _get_output_rows(trainer, operation, self.name)) is not None:
             cells, limit = rows[:, : max(1, round(self.unit_fraction * rows.shape[1]))], np.iinfo(rows.dtype).max
             cells[:] = np.clip(cells * float(self.scale) + self.offset, -limit, limit)
+
+
+@dataclass(kw_only=True)
+class LossTensorJump(Forgery):
+    """Replaces the covariance strips, or without them the latent's gradient, by noise up to `magnitude` in one step."""
+
+    magnitude: int = 8000
+    step_fraction: float = 0.0
+    single_step: int | None = 0
+
+    def modify_output(self, trainer: ForgingTrainer, operation: Operation) -> None:
+        limit, name = min(self.magnitude, INT16_LIMIT), f"gradient{list_layers(trainer.model, 'encoder')[-1].index}"
+        if isinstance(operation, Moment):
+            strips = trainer.strips[operation.output]
+            strips.pack(trainer.generator.integers(-limit, limit, strips.unpack().shape, np.int16, endpoint=True))
+        elif "covariance" not in trainer.strips and (rows := _get_output_rows(trainer, operation, name)) is not None:
+            rows[:] = trainer.generator.integers(-limit, limit, rows.shape, endpoint=True)
 
 
 @dataclass(kw_only=True)
