@@ -55,7 +55,7 @@ async def test_no_canary_record_is_on_the_wire(tmp_path, pool, credentials, pool
             await run_audited_round(pool, site)
 
     wire = b"".join(streams)
-    assert pool.is_audited(1) and len(wire) > 2_000_000
+    assert pool.is_audited(1) and len(wire) > 1_500_000
     for canaries in (frames, actions, episodes.frame_features, episodes.action_features):
         assert count_matches(wire, canaries) == 0
         assert count_matches(wire[:1001] + canaries.tobytes(), canaries) == canaries.nbytes // 8

@@ -22,7 +22,7 @@ from coframe.model.formats import STEM_LIMIT, WEIGHT_BITS, Int32Array, Int64Arra
 from coframe.model.step_table import BATCH_SIZE, STEM_NAMES, Elementwise, StepTable, build_step_table
 from coframe.protocol.model_config import ModelConfig
 
-MIN_ACCUMULATOR_BITS = WEIGHT_BITS + 5  # Leaves the bits that the rounding of a leaky activation reads.
+MIN_ACCUMULATOR_BITS = WEIGHT_BITS + 5  # The shifts of a leaky activation's gradient leave one bit.
 
 # The sections of the input wires. Each has CELL_BITS wires for every 64 rows of every tensor.
 MASKED, BORROW, MASK, VALUE = _SECTIONS = range(4)

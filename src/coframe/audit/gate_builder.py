@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from coframe.audit import _native
 from coframe.audit.hashing import Words
 from coframe.model.expressions import Add, Cell, Expression, LeakyMask, LeakyRelu, MaskPositive, Requantize, Subtract
-from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT
+from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, WEIGHT_BITS
 
 ZERO, ONE = 0, 1  # The constant wires.
 CELL_BITS = 32
@@ -125,10 +125,10 @@ class GateBuilder:
                 number = self.compile_expression(value)
                 return self.select_number(number[-1], number[LEAK_SHIFT:], number)
             case LeakyMask(value, gate):
-                number = self.compile_expression(value)
-                # A remainder of exactly one half rounds up only if the number is not negative.
-                is_negative_tie = self.and_bits(number[-1], self.compare_to_zero(number[: LEAK_SHIFT - 1]))
-                carry = self.and_bits(number[LEAK_SHIFT - 1], self.invert_bit(is_negative_tie))
-                leaked = self.add_exactly(number[LEAK_SHIFT:], [ZERO], carry)
-                return self.select_number(self.test_positive(self.compile_expression(gate)), number, leaked)
+                number, is_positive = self.compile_expression(value), self.test_positive(self.compile_expression(gate))
+                # The result's lowest bit is always set, so it needs no gate.
+                shifted = self.select_number(
+                    is_positive, number[WEIGHT_BITS + 1 :], number[WEIGHT_BITS + LEAK_SHIFT + 1 :]
+                )
+                return [ONE, *self.saturate_number([ONE, *shifted], -INT16_LIMIT)[1:]]
         return self.values[expression]

@@ -54,7 +54,8 @@ def verify_transcript(
         verifier.read_claims(readers[0], seeds[1])
         verifier.read_announcements(readers[1], seeds[2])
         verifier.read_mixtures(readers[2])
-        verifier.read_columns(readers[2])
+    verifier.read_columns(readers[2])
+    with serialize_short_calls():
         verifier.read_circuit_views(readers[2])
     verifier.read_strips(readers[2])
     with serialize_short_calls():
