@@ -36,9 +36,8 @@ def get_trace_size(model: ModelConfig, recipe: Recipe, policy: AuditPolicy) -> i
     if policy.version_1_counts:
         records_size = version1.get_records_size(model, recipe, has_step_records)
     else:
-        records_size = has_step_records * get_records_size(
-            model, recipe, frozenset(select_stored_layers(model, recipe))
-        )
+        stored_layers = select_stored_layers(model, recipe) if has_step_records else ()
+        records_size = get_records_size(model, recipe, frozenset(stored_layers))
     step_size = BATCH_SIZE * (4 * model.feature_width + 2 * model.action_feature_width + 16) + 4 * DIGEST_WORDS
     return _SMALL_FILES_SIZE + 4 * get_parameter_count(model) + recipe.local_steps * step_size + records_size
 

@@ -15,6 +15,7 @@ BoolArray = NDArray[np.bool_]
 # A collision costs 2**80 hashes. It must be found within one round, because the key depends on the round record.
 DIGEST_WORDS = 5
 SEED_WORDS = 4
+DIGEST_TYPE = np.dtype((np.void, 4 * DIGEST_WORDS))  # Scattering whole digests is faster than scattering rows.
 
 
 def hash_rows(key: bytes, *parts: NDArray[Any], word_count: int = DIGEST_WORDS) -> Words:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coframe.audit.hashing import DIGEST_WORDS, Words, hash_rows
+from coframe.audit.hashing import DIGEST_TYPE, DIGEST_WORDS, Words, hash_rows
 from coframe.audit.layout import LEAF_MASK
 from coframe.model.formats import Int64Array
 from coframe.protocol.encoding import derive_bytes
@@ -78,10 +78,9 @@ def compute_step_roots(
     context: bytes, keys: Int64Array, digests: Words, leaf_count: int, read_nodes: Callable[[int], Words]
 ) -> Words:
     """Return the root of each step in `keys`. `read_nodes(count)` supplies the nodes of `list_proof_nodes`."""
-    digest_type = np.dtype((np.void, 4 * DIGEST_WORDS))  # Scattering whole digests is faster than scattering rows.
     for level in _iterate_levels(keys, leaf_count):
-        children = np.empty(len(level.known_indices) + len(level.missing_indices), digest_type)
-        children[level.known_indices] = digests.view(digest_type)[:, 0]
-        children[level.missing_indices] = read_nodes(len(level.missing_indices)).view(digest_type)[:, 0]
+        children = np.empty(len(level.known_indices) + len(level.missing_indices), DIGEST_TYPE)
+        children[level.known_indices] = digests.view(DIGEST_TYPE)[:, 0]
+        children[level.missing_indices] = read_nodes(len(level.missing_indices)).view(DIGEST_TYPE)[:, 0]
         digests = hash_rows(context, children.view(np.uint32).reshape(-1, 2 * DIGEST_WORDS))
     return digests

@@ -6,11 +6,13 @@ from functools import partial
 import numpy as np
 
 from coframe.audit import _native
-from coframe.audit.layout import TraceLayout
+from coframe.audit.hashing import Words
+from coframe.audit.layout import LEAF_MASK, TraceLayout, get_steps
 from coframe.audit.masks import MaskTables
-from coframe.audit.merkle import allocate_tree
+from coframe.audit.merkle import SUBTREE_LEVEL, allocate_tree, count_subtrees, get_level_offsets
+from coframe.audit.openings import Openings
 from coframe.audit.tasks import TaskRunner
-from coframe.model.trainer import Trainer
+from coframe.model.trainer import Observer, Trainer
 
 
 class StepCommitter:
@@ -25,7 +27,10 @@ class StepCommitter:
         self.layout, self.context, self.runner, self._secret = layout, context, runner, secret
         self.nodes = allocate_tree(layout.position_count)
         self.blinding = np.empty(layout.column_count, np.uint32)  # The first blinding row of each column.
-        self.is_leaf_needed = np.ones(layout.leaf_count, bool)
+        self._is_leaf_needed = np.ones(layout.leaf_count, bool)
+        first_subtree = get_level_offsets(layout.position_count)[SUBTREE_LEVEL]
+        self.subtree_slice = slice(first_subtree, first_subtree + count_subtrees(layout.position_count))
+        self.subtree_roots = self.nodes[self.subtree_slice]
         tensors = [layout.tensors[name] for name in (masks.tables if masks else layout.tensors)]
         self._tensor_names = [tensor.source for tensor in tensors]
         self._matmul_names = [tensor.name for tensor in tensors if tensor.is_accumulator]
@@ -44,10 +49,33 @@ class StepCommitter:
         """Return independent calls that together write the leaves."""
         tensors = tuple([trainer.tensors[name] for name in self._tensor_names])
         strips = tuple([trainer.strips[name].data for name in self._matmul_names])
-        inputs = (self._secret, self.context, trainer.step, *self._tables, self.is_leaf_needed, tensors, strips)
+        inputs = (self._secret, self.context, trainer.step, *self._tables, self._is_leaf_needed, tensors, strips)
         commit_part = partial(_native.commit_step, *inputs, self._mask_tables, self.nodes, self.blinding)
         return [partial(commit_part, index, self.runner.thread_count) for index in range(self.runner.thread_count)]
 
     def commit_step(self, trainer: Trainer) -> None:
         self.runner.run_tasks(self.list_leaf_tasks(trainer))
         _native.build_tree(self.context, self.nodes, self.layout.position_count)
+
+    def create_opener(self, openings: Openings, subtree_roots: Words) -> Observer:
+        """Return an observer that fills `openings`. It hashes only the subtrees that have an opened leaf.
+
+        `subtree_roots` [step, subtree] supplies the roots of the others.
+        """
+        keys = self.layout.locate_leaves(
+            np.concatenate([*openings.column_keys.values(), *openings.strip_keys.values()])
+        )
+        is_subtree_needed = np.zeros(subtree_roots.shape[:2], bool)
+        is_subtree_needed[get_steps(keys), (keys & LEAF_MASK) >> SUBTREE_LEVEL] = True
+        leaf_subtrees = self.layout.tree_positions.astype(np.intp) >> SUBTREE_LEVEL
+
+        def open_step(trainer: Trainer) -> None:
+            if not openings.is_step_needed(step := trainer.step):
+                return
+            is_subtree_needed[step].take(leaf_subtrees, out=self._is_leaf_needed)
+            self.commit_step(trainer)
+            np.copyto(self.subtree_roots, subtree_roots[step], where=~is_subtree_needed[step, :, None])
+            _native.build_tree(self.context, self.nodes[self.subtree_slice.start :], len(self.subtree_roots))
+            openings.copy_step(step, self.nodes, self.blinding, trainer.tensors, trainer.strips)
+
+        return open_step

@@ -13,9 +13,10 @@ import numpy as np
 
 from coframe.audit import _native
 from coframe.audit.committed_run import CommittedRun, TrainerFactory
-from coframe.audit.hashing import DIGEST_WORDS, Words
+from coframe.audit.hashing import DIGEST_TYPE, DIGEST_WORDS, Words
 from coframe.audit.layout import TraceLayout, build_trace_layout
 from coframe.audit.masks import assign_tree_ranges, expand_masks
+from coframe.audit.merkle import count_subtrees
 from coframe.audit.openings import Openings
 from coframe.audit.step_commitment import StepCommitter
 from coframe.audit.strip_replay import StripReplayer
@@ -42,11 +43,12 @@ def _list_stored_leaves(layout: TraceLayout, stored_layers: frozenset[int]) -> I
 
 
 def get_records_size(model: ModelConfig, recipe: Recipe, stored_layers: frozenset[int]) -> int:
-    """Return an upper bound on the bytes of the stored tensors and leaves."""
+    """Return an upper bound on the bytes of the stored tensors, leaves and subtree roots."""
     layout = build_trace_layout(model)
     tensors = [layout.tensors[name] for name in list_given_tensors(model, stored_layers)]
     tensor_size = sum(tensor.row_count * tensor.width // 64 * (2 * 64 + 3) for tensor in tensors)
-    return recipe.local_steps * (tensor_size + 4 * _LEAF_RECORD_WORDS * len(_list_stored_leaves(layout, stored_layers)))
+    word_count = _LEAF_RECORD_WORDS * len(_list_stored_leaves(layout, stored_layers))
+    return recipe.local_steps * (tensor_size + 4 * (word_count + DIGEST_WORDS * count_subtrees(layout.position_count)))
 
 
 def select_stored_layers(model: ModelConfig, recipe: Recipe) -> tuple[int, ...]:
@@ -76,9 +78,9 @@ class _TraceWriter:
     """With several threads, a step's tree and its writes overlap with the training of the next step."""
 
     def __init__(
-        self, manifest: TraceManifest, thread_count: int, files: tuple[BinaryIO, BinaryIO], executor: ThreadPoolExecutor
+        self, manifest: TraceManifest, thread_count: int, files: tuple[BinaryIO, ...], executor: ThreadPoolExecutor
     ) -> None:
-        self._files, self._executor = files, executor
+        (self._subtree_file, self._tensor_file, self._leaf_file), self._executor = files, executor
         self._committer = create_committer(manifest, TaskRunner(thread_count))
         self._tensor_names = list_given_tensors(manifest.model, manifest.get_stored_layers())
         self._leaves = _list_stored_leaves(self._committer.layout, manifest.get_stored_layers())
@@ -105,20 +107,22 @@ class _TraceWriter:
         layout = self._committer.layout
         _native.build_tree(self._committer.context, nodes, layout.position_count)
         self.step_roots[step] = nodes[-1]
+        self._subtree_file.write(nodes[self._committer.subtree_slice].data)
         if tensors:
-            self._files[0].writelines(tensors)
+            self._tensor_file.writelines(tensors)
             leaves = nodes.take(layout.tree_positions[self._leaves], axis=0)
-            self._files[1].write(np.column_stack([leaves, blinding]).data)
+            self._leaf_file.write(np.column_stack([leaves, blinding]).data)
 
 
 def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer, transitions: Transitions) -> Words:
     """Run `trainer`, and return the root of each step."""
     with (
+        files.create_file(files.get_array_path("subtree_roots")) as subtree_file,
         files.create_file(files.get_array_path("tensors")) as tensor_file,
         files.create_file(files.get_array_path("leaves")) as leaf_file,
         ThreadPoolExecutor(1, "trace") as executor,
     ):
-        writer = _TraceWriter(manifest, trainer.thread_count, (tensor_file, leaf_file), executor)
+        writer = _TraceWriter(manifest, trainer.thread_count, (subtree_file, tensor_file, leaf_file), executor)
         trainer.run(transitions, writer.commit_step)
         writer.wait_for_writes()
     files.save_transitions(transitions)
@@ -181,12 +185,14 @@ class DirectoryTrace:
             for matmul in layout.matmuls.values()
             if matmul.layer in self._stored_layers
         ]
+        subtree_shape = (run.recipe.local_steps, *committer.subtree_roots.shape)
+        open_step = committer.create_opener(openings, self._files.map_array("subtree_roots", np.uint32, subtree_shape))
 
         def observe_step(trainer: Trainer) -> None:
             if openings.is_step_needed(step := trainer.step):
-                committer.nodes[positions], committer.blinding[leaves] = records[step, :, :-1], records[step, :, -1]
-                committer.commit_step(trainer)
-                openings.copy_step(step, committer.nodes, committer.blinding, trainer.tensors, trainer.strips)
+                committer.nodes.view(DIGEST_TYPE)[positions, 0] = records[step, :, :-1].view(DIGEST_TYPE)[:, 0]
+                committer.blinding[leaves] = records[step, :, -1]
+                open_step(trainer)
             self._runner.run_tasks([partial(replayer.replay_step, step, trainer.tensors) for replayer in replayers])
 
         self.visit_steps(observe_step)

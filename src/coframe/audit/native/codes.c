@@ -93,13 +93,15 @@ ALWAYS_INLINE void pack_tensor_body(const tensor_t *tensor, uint8_t *output, siz
                     maxima[lane] = cells[row][lane] > maxima[lane] ? cells[row][lane] : maxima[lane];
                 }
             }
-            uint16_t fields[16][LANE_COUNT][4];
             for (size_t row = 0; row < 16; row++)
 #pragma GCC unroll 1
-                FOR_EACH_LANE
+                FOR_EACH_LANE {
+                    uint64_t word = 0;
+#pragma GCC unroll 4
                     for (size_t part = 0; part < 4; part++)
-                        fields[row][lane][part] = cells[row + 16 * part][lane] - minima[lane];
-            memcpy(words, fields, sizeof words);
+                        word |= (uint64_t)(uint16_t)(cells[row + 16 * part][lane] - minima[lane]) << 16 * part;
+                    words[row][lane] = word;
+                }
             transpose_tile(words);
             memcpy(cursor, minima, sizeof minima);
             uint8_t *plane_counts = cursor + sizeof minima;
@@ -120,8 +122,8 @@ ALWAYS_INLINE void unpack_tensor_body(const uint8_t *input, size_t input_size, c
     *size = 0;
     for (size_t first_row = 0; first_row < tensor->row_count; first_row += TILE_ROW_COUNT)
         for (size_t unit = 0; unit < width; unit += LANE_COUNT) {
-            int16_t cells[4][LANE_COUNT], minima[LANE_COUNT];
-            uint64_t words[16][LANE_COUNT] = {0};
+            int16_t cells[LANE_COUNT], minima[LANE_COUNT], value_masks[LANE_COUNT];
+            uint64_t words[16][LANE_COUNT], planes[16];
             if (offset + TILE_HEADER_SIZE > input_size) return;
             memcpy(minima, input + offset, sizeof minima);
             const uint8_t *plane_counts = input + offset + sizeof minima;
@@ -129,19 +131,19 @@ ALWAYS_INLINE void unpack_tensor_body(const uint8_t *input, size_t input_size, c
             FOR_EACH_LANE {
                 size_t plane_count = plane_counts[lane];
                 if (plane_count > 16 || offset + 8 * plane_count > input_size) return;
-                for (size_t plane = 0; plane < plane_count; plane++, offset += 8)
-                    memcpy(&words[plane][lane], input + offset, 8);
+                /* A loop over plane_count would mispredict its end for most units. */
+                if (offset + sizeof planes <= input_size) memcpy(planes, input + offset, sizeof planes);
+                else memcpy(memset(planes, 0, sizeof planes), input + offset, 8 * plane_count);
+                for (size_t plane = 0; plane < 16; plane++) words[plane][lane] = planes[plane];
+                value_masks[lane] = (1u << plane_count) - 1;
+                offset += 8 * plane_count;
             }
             transpose_tile(words);
-            uint16_t fields[16][LANE_COUNT][4];
-            memcpy(fields, words, sizeof words);
-            for (size_t row = 0; row < 16; row++) {
+            for (size_t row = 0; row < TILE_ROW_COUNT; row++) {
 #pragma GCC unroll 1
                 FOR_EACH_LANE
-                    for (size_t part = 0; part < 4; part++) cells[part][lane] = fields[row][lane][part] + minima[lane];
-                for (size_t part = 0; part < 4; part++)
-                    memcpy((int16_t *)tensor->data + (first_row + row + 16 * part) * width + unit, cells[part],
-                           sizeof cells[0]);
+                    cells[lane] = ((int16_t)(words[row % 16][lane] >> row / 16 * 16) & value_masks[lane]) + minima[lane];
+                memcpy((int16_t *)tensor->data + (first_row + row) * width + unit, cells, sizeof cells);
             }
         }
     *size = offset;
