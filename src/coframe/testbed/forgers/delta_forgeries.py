@@ -29,8 +29,12 @@ def estimate_rms(values: Int32Array) -> float:
     return float(np.sqrt(np.mean(np.square(sample, dtype=np.float64))))
 
 
+class _WeightForgery(Forgery):
+    changes_tensors = False
+
+
 @dataclass(kw_only=True)
-class ReplacedDelta(Forgery):
+class ReplacedDelta(_WeightForgery):
     """Trains honestly, then submits `scale` times the delta plus `noise` times its RMS, in the weights of `pattern`."""
 
     scale: float = 1.0
@@ -103,7 +107,7 @@ class SteeredDelta(ReplacedDelta):
 
 
 @dataclass(kw_only=True)
-class WrappedGradient(Forgery):
+class WrappedGradient(_WeightForgery):
     """Adds 2**31 to the gradients of `pattern`, which reverses them: the error that a product check misses most."""
 
     pattern: WeightPattern
@@ -118,7 +122,7 @@ class WrappedGradient(Forgery):
 
 
 @dataclass(kw_only=True)
-class RandomGradient(Forgery):
+class RandomGradient(_WeightForgery):
     """Replaces the weight gradient of `layers` by random signs of `magnitude` times its RMS."""
 
     layers: tuple[int, ...] = ()  # Empty selects every layer.
@@ -133,7 +137,7 @@ class RandomGradient(Forgery):
 
 
 @dataclass(kw_only=True)
-class WeightJump(Forgery):
+class WeightJump(_WeightForgery):
     """Adds noise of `noise` times the honest delta's RMS to the weights, in one step or before the first."""
 
     noise: float = 0.3

@@ -1,4 +1,4 @@
-"""Measures how often real audits refuse a forgery. Many challenges share each replay of the forged training run."""
+"""Measures how often audits refuse a forgery. Many challenges share each replay of the forged training run."""
 
 import threading
 from collections import Counter
@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from coframe.audit.committed_run import CommittedRun
+from coframe.audit.delta_claim import DeltaClaim
 from coframe.audit.hashing import DIGEST_WORDS
 from coframe.audit.merkle import compute_trace_root
 from coframe.audit.openings import Openings
@@ -23,16 +24,21 @@ from coframe.model.formats import Int32Array
 from coframe.model.trainer import Observer, Trainer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.encoding import derive_bytes
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.testbed.forgers.adaptive_responder import AdaptiveResponder
+from coframe.testbed.forgers.prediction import VerdictPredictor
 from coframe.testbed.forgers.trainer import Forgery
+
+_BATCH_SIZE = 100  # The number of real audits that share one replay.
 
 
 @dataclass(frozen=True)
 class DetectionResult:
     delta: Int32Array
     challenge_count: int
-    failed_checks: Counter[str]  # The first check that failed in each refused audit.
+    failed_checks: Counter[str]  # One check that failed in each refused audit.
+    real_audit_count: int
 
     @property
     def refused_count(self) -> int:
@@ -91,6 +97,10 @@ def _notify_observers(observers: list[Observer], trainer: Trainer) -> None:
         observer(trainer)
 
 
+def derive_audit_seeds(label: bytes, index: int) -> list[bytes]:
+    return [derive_bytes("detection seed", label, b"%d %d" % (index, exchange)) for exchange in range(EXCHANGE_COUNT)]
+
+
 def measure_detection(
     model: ModelConfig,
     recipe: Recipe,
@@ -99,43 +109,71 @@ def measure_detection(
     transitions: Transitions,
     forgery: Forgery,
     challenge_count: int,
-    batch_size: int = 50,
+    sample_size: int | None = None,
 ) -> DetectionResult:
-    """Commit to one forged run, and audit it with `challenge_count` independent triples of seeds."""
+    """Commit to one forged run, and audit it with `challenge_count` independent triples of seeds.
+
+    With a `sample_size`, `VerdictPredictor` decides every challenge, and the real prover and verifier repeat that many
+    of its refusals and that many of its passes. If they refuse one of the passes, they repeat all of them.
+    """
     label = repr(forgery).encode()
+    seeds = [derive_audit_seeds(label, index) for index in range(challenge_count)]
     secret, context = (derive_bytes(f"detection {name}", label) for name in ("secret", "context"))
     committer = create_committer(TraceManifest(model, recipe, policy, secret.hex(), context.hex(), False), TaskRunner())
     step_roots = np.empty((recipe.local_steps, DIGEST_WORDS), np.uint32)
+    predictor, trainer = (
+        VerdictPredictor(model, recipe, policy, seeds),
+        forgery.create_trainer(model, recipe, start_weights),
+    )
+    trainer.watched_indices = predictor.parameter_indices
 
-    def run_training(observer: Observer) -> Int32Array:
-        return forgery.create_trainer(model, recipe, start_weights).run(transitions, observer)
-
-    def commit_step(trainer: Trainer) -> None:
+    def commit_step(_: Trainer) -> None:
         committer.commit_step(trainer)
         step_roots[trainer.step] = committer.nodes[-1]
+        predictor.observe_step(trainer)
 
-    delta = run_training(commit_step) - start_weights
+    delta = trainer.run(transitions, commit_step) - start_weights
     run = CommittedRun(model, recipe, policy, secret, context, start_weights, step_roots)
-    trace_root = compute_trace_root(context, step_roots)
+    statement = run.start_layers, delta, compute_trace_root(context, step_roots), context
 
-    def audit_batch(indices: range) -> list[str | None]:
+    def run_training(observer: Observer) -> None:
+        forgery.create_trainer(model, recipe, start_weights).run(transitions, observer)
+
+    def run_real_audits(indices: list[int]) -> dict[int, str | None]:
         trace = _SharedTrace(run_training, committer, len(indices))
 
-        def run_audit(index: int) -> str | None:
-            seeds = [
-                derive_bytes("detection seed", label, b"%d %d" % (indices[index], exchange))
-                for exchange in range(EXCHANGE_COUNT)
-            ]
-            responder = AdaptiveResponder(run, trace)
-            answers = [responder.compute_answer(seeds[: exchange + 1]) for exchange in range(EXCHANGE_COUNT)]
+        def run_audit(position: int) -> str | None:
+            responder, triple = AdaptiveResponder(run, trace), seeds[indices[position]]
+            answers = [responder.compute_answer(triple[: exchange + 1]) for exchange in range(EXCHANGE_COUNT)]
             try:
-                verify_transcript(model, recipe, policy, run.start_layers, delta, trace_root, context, seeds, answers)
+                verify_transcript(model, recipe, policy, *statement, triple, answers)
             except AuditError as error:
-                return str(error.check)
+                return error.check
             return None
 
-        return trace.run_audits(run_audit)
+        return dict(zip(indices, trace.run_audits(run_audit), strict=True))
 
-    batches = (range(challenge_count)[start : start + batch_size] for start in range(0, challenge_count, batch_size))
-    checks = Counter(check for batch in batches for check in audit_batch(batch) if check is not None)
-    return DetectionResult(delta, challenge_count, checks)
+    claim = DeltaClaim(model, recipe, *statement)
+    predicted = {index: predictor.find_failed_check(index, claim) for index in range(challenge_count)}
+    real = _confirm_predictions(predicted, run_real_audits, sample_size)
+    return DetectionResult(delta, challenge_count, Counter(filter(None, (predicted | real).values())), len(real))
+
+
+def _confirm_predictions(
+    predicted: dict[int, str | None],
+    run_real_audits: Callable[[list[int]], dict[int, str | None]],
+    sample_size: int | None,
+) -> dict[int, str | None]:
+    """Return the failed checks of the real audits. Raises `IntegrityError` if one passes against the prediction."""
+    refusals = [index for index, check in predicted.items() if check]
+    passes = [index for index, check in predicted.items() if not check]
+    real: dict[int, str | None] = {}
+    pending = refusals[:sample_size] + passes[:sample_size]
+    while pending:
+        real |= run_real_audits(pending[:_BATCH_SIZE])
+        extra = passes if any(map(real.get, passes)) else []
+        pending = [index for index in dict.fromkeys(pending + extra) if index not in real]
+    for index in refusals:
+        if index in real and real[index] is None:
+            raise IntegrityError(f"audit {index} passed, expected it to fail the {predicted[index]} check")
+    return real

@@ -3,6 +3,7 @@
 import copy
 from dataclasses import dataclass
 from functools import cached_property
+from typing import ClassVar
 
 import numpy as np
 
@@ -41,6 +42,8 @@ class Forgery:
     solved_fraction: float = 0.0  # The share of a false matmul's outputs to which the prover fits its mixture.
     seed: int = 0
 
+    changes_tensors: ClassVar[bool] = True  # False spares `VerdictPredictor` the search for false operations.
+
     def prepare_run(self, trainer: "ForgingTrainer", transitions: TrainingExamples) -> None:
         """Called on a private copy of the forgery, before the first step."""
 
@@ -76,6 +79,7 @@ class ForgingTrainer(StepwiseTrainer):
     ) -> None:
         super().__init__(model, recipe, start_weights, thread_count)
         self.forgery, self.start_weights = forgery, start_weights
+        self.watched_indices = np.arange(0)  # A forged step keeps the true gradients of these parameters.
         self.generator = np.random.default_rng(forgery.seed)
         step_count = recipe.local_steps
         forged_count = max(1, round(forgery.step_fraction * step_count))
@@ -93,6 +97,9 @@ class ForgingTrainer(StepwiseTrainer):
         parts = [self.tensors[name][:row_count] for name in matmul.operands]
         return np.hstack([*parts, np.full((row_count, int(matmul.has_bias)), BIAS_INPUT, np.int16)])
 
+    def run_honest_operation(self, operation: Operation) -> None:
+        super().run_operation(operation)
+
     def run_operation(self, operation: Operation) -> None:
         if self.is_step_forged:
             self.forgery.modify_inputs(self, operation)
@@ -105,6 +112,7 @@ class ForgingTrainer(StepwiseTrainer):
         self.forgery.observe_step(self)
         self.gradients = self.compute_weight_gradients()
         if self.is_step_forged:
+            self.watched_true_gradients = self.gradients.take(self.watched_indices)
             self.forgery.modify_gradients(self)
         self.__dict__.pop("operand_corrections", None)
 
