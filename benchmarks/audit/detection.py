@@ -1,25 +1,16 @@
-"""How many of 300 real audits refuse each forgery."""
+"""How many of 300 audits refuse each forgery."""
 
-import multiprocessing
 import re
-import sys
-from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+import time
 from typing import NamedTuple
 
 import msgspec
-import psutil
+import numpy as np
 
-from benchmarks.audit.inputs import get_start_weights, get_transitions
+from benchmarks.audit.inputs import get_honest_delta, get_start_weights, get_transitions
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.testbed.forgers.catalog import (
-    CatalogEntry,
-    list_delta_forgeries,
-    list_narrow_forgeries,
-    list_operation_forgeries,
-)
+from coframe.testbed.forgers import catalog
 from coframe.testbed.forgers.detection import measure_detection
 
 CHALLENGE_COUNT = 300
@@ -28,73 +19,81 @@ CHALLENGE_COUNT = 300
 class Setting(NamedTuple):
     preset: str
     step_count: int
-    batch_size: int  # The number of audits that share one replay.
-    worker_gib: int
     pattern: str = ""  # Selects by `Task.label`.
 
 
-# A forgery takes 10 GB and up to an hour on `full` with 500 steps, so only these run there.
+# A forgery takes minutes on `full`. These leave out variants that differ only in a layer of the same shape.
+_FULL_PATTERNS = (
+    r"^(narrow|weights 2%)",
+    r"^weights 5%.*(chosen: (columns|rows)|few false)",
+    r"^delta (?!.*(8 RMS|x 2,|random,))",
+    r"^25% (?!.*: ((forward|backward|hidden|gradient|layer )[034567]|backward1)$)",
+    r"^one step (?!.*x 16: (?!(forward1|hidden0|gradient2|gradient4|latent|backward5)$))",
+)
 _LONG_RUN_PATTERNS = (
-    r"^25%.*mixture fitted: (forward2|forward5|backward2)$",
-    r"^25%.*(halved: forward1|halved: hidden1|: variance|: layer 1|: tensors|committed)$",
-    r"^delta.*(x 0.9, entries of 1 RMS|10% noise, entries of 1 RMS|one step: gradient)$",
+    r"^weights 2%.*chosen: columns",
+    r"^one step latent",
+    r"^25%.*(fitted: forward2|halved: hidden1)$",
 )
 SETTINGS = {
-    "small": Setting("small", 500, 100, 3),
-    "full": Setting("full", 8, 50, 6, r"^(delta|25%|narrow)"),
-    "full-500": Setting("full", 500, 100, 10, "|".join(_LONG_RUN_PATTERNS)),
+    "small": Setting("small", 500),
+    "full": Setting("full", 40, "|".join(_FULL_PATTERNS)),
+    "full-500": Setting("full", 500, "|".join(_LONG_RUN_PATTERNS)),
 }
 
 
+class DetectionRow(msgspec.Struct):
+    setting: str
+    section: str
+    family: str
+    variant: str
+    refused_count: int
+    real_audit_count: int
+    failed_checks: dict[str, int]
+    distance: float  # From the honest delta, relative to its norm.
+    cpu_s: int
+
+
 class Task(NamedTuple):
-    section: str  # "delta", "narrow", or the share of forged steps.
-    entry: CatalogEntry
+    setting: str
+    section: str
+    entry: catalog.CatalogEntry
 
     @property
     def label(self) -> str:
         return f"{self.section} {self.entry.family}: {self.entry.variant}"
 
 
-class DetectionRow(msgspec.Struct):
-    section: str
-    family: str
-    variant: str
-    refused_count: int
-    challenge_count: int
-    failed_checks: dict[str, int]
-
-
-def list_tasks(setting: Setting) -> list[Task]:
+def list_tasks(name: str) -> list[Task]:
+    setting = SETTINGS[name]
     model = MODEL_PRESETS[setting.preset]
-    tasks = [Task("narrow", entry) for entry in list_narrow_forgeries()]
-    tasks += [Task("delta", entry) for entry in list_delta_forgeries()]
-    tasks += [Task("25%", entry) for entry in list_operation_forgeries(model, 0.25)]
+    sections = {
+        "weights": catalog.list_weight_forgeries(),
+        "one step": catalog.list_single_step_forgeries(model, setting.step_count),
+        "delta": catalog.list_delta_forgeries(),
+        "narrow": catalog.list_narrow_forgeries(model),
+        "25%": catalog.list_operation_forgeries(model, 0.25),
+    }
     for fraction in (0.1, 0.02):
-        first_of_family = {entry.family: entry for entry in reversed(list_operation_forgeries(model, fraction))}
-        tasks += [Task(f"{fraction:.0%}", entry) for entry in reversed(first_of_family.values())]
+        first_of_family = {entry.family: entry for entry in reversed(catalog.list_operation_forgeries(model, fraction))}
+        sections[f"{fraction:.0%}"] = list(reversed(first_of_family.values()))
+    tasks = [Task(name, section, entry) for section, entries in sections.items() for entry in entries]
     return [task for task in tasks if re.search(setting.pattern, task.label)]
 
 
-def run_task(setting: Setting, task: Task) -> DetectionRow:
-    result = measure_detection(
-        MODEL_PRESETS[setting.preset],
-        Recipe(local_steps=setting.step_count),
-        AuditPolicy(),
-        get_start_weights(setting.preset),
-        get_transitions(setting.preset, setting.step_count),
-        task.entry.forgery,
-        CHALLENGE_COUNT,
-        setting.batch_size,
-    )
-    print(f"{task.label}: {result.refused_count} {dict(result.failed_checks)}", file=sys.stderr, flush=True)
+def run_task(task: Task, sample_size: int) -> DetectionRow:
+    (preset, step_count, _), started_at = SETTINGS[task.setting], time.process_time()
+    pool = MODEL_PRESETS[preset], Recipe(local_steps=step_count), AuditPolicy()
+    inputs = get_start_weights(preset), get_transitions(preset, step_count)
+    result = measure_detection(*pool, *inputs, task.entry.forgery, CHALLENGE_COUNT, sample_size)
+    honest = get_honest_delta(preset, step_count)
+    distance = np.linalg.norm((result.delta - honest).astype(np.float32)) / np.linalg.norm(honest.astype(np.float32))
     return DetectionRow(
-        task.section, *task.entry[:2], result.refused_count, CHALLENGE_COUNT, dict(result.failed_checks)
+        *task[:2],
+        *task.entry[:2],
+        result.refused_count,
+        result.real_audit_count,
+        dict(result.failed_checks),
+        round(float(distance), 3),
+        round(time.process_time() - started_at),
     )
-
-
-def measure_rows(setting: Setting, pattern: str, worker_count: int) -> Iterator[DetectionRow]:
-    tasks = [task for task in list_tasks(setting) if re.search(pattern, task.label)]
-    get_start_weights(setting.preset)  # Forked workers inherit it.
-    worker_count = max(1, min(worker_count, psutil.virtual_memory().available // (setting.worker_gib << 30)))
-    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as executor:
-        yield from executor.map(partial(run_task, setting), tasks)

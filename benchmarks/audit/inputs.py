@@ -5,22 +5,29 @@ from functools import cache
 from coframe.model.data import EpisodeSource, Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.step_table import BATCH_SIZE
-from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.model.trainer import train
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import pretrain_genesis
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_mixed_episodes
 
 _PUBLIC_SITE_SEEDS = range(1000, 1016)
-_PRETRAINING_THREAD_COUNT = 4
+_THREAD_COUNT = 4
 
 
 @cache
 def get_start_weights(preset: str) -> Int32Array:
     model = MODEL_PRESETS[preset]
     episodes = generate_mixed_episodes(create_stem(model), _PUBLIC_SITE_SEEDS, 128)
-    return pretrain_genesis(model, episodes, 1, _PRETRAINING_THREAD_COUNT, lambda *_: None)
+    return pretrain_genesis(model, episodes, 1, _THREAD_COUNT, lambda *_: None)
 
 
 @cache
 def get_transitions(preset: str, step_count: int) -> Transitions:
     episodes = generate_episodes(create_stem(MODEL_PRESETS[preset]), site_seed=1, episode_count=1024)
     return EpisodeSource(episodes).sample_transitions(step_count * BATCH_SIZE, b"audit benchmark")
+
+
+@cache
+def get_honest_delta(preset: str, step_count: int) -> Int32Array:
+    weights, transitions = get_start_weights(preset), get_transitions(preset, step_count)
+    return train(MODEL_PRESETS[preset], Recipe(step_count), weights, transitions, None, _THREAD_COUNT) - weights

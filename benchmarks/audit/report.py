@@ -11,6 +11,7 @@ from matplotlib.figure import Figure
 
 from benchmarks.audit.costs import CostRow
 from benchmarks.audit.detection import SETTINGS, DetectionRow, list_tasks
+from benchmarks.audit.patterns import PatternRow
 
 T = TypeVar("T")
 STEP_SECTIONS = ("25%", "10%", "2%")
@@ -25,7 +26,7 @@ def load_rows(directory: Path, name: str, row_type: type[T]) -> list[T]:
 def load_counts(directory: Path, setting_name: str) -> Counts:
     rows = load_rows(directory, f"detection-{setting_name}", DetectionRow)
     counts = {(row.section, row.family, row.variant): row.refused_count for row in rows}
-    keys = [(task.section, *task.entry[:2]) for task in list_tasks(SETTINGS[setting_name])]
+    keys = [(task.section, *task.entry[:2]) for task in list_tasks(setting_name)]
     return {key: counts[key] for key in keys if key in counts}
 
 
@@ -64,37 +65,45 @@ def format_detection(directory: Path) -> list[str]:
         [*key[1:], count, counts["full"].get(key, "")] for key, count in counts["small"].items() if key[0] == "narrow"
     ]
     return [
-        format_families({f"`{name}`": group_by_family(counts[name], "delta") for name in SETTINGS}),
+        *(
+            format_families({f"`{name}`": group_by_family(counts[name], section) for name in SETTINGS})
+            for section in ("weights", "one step", "delta")
+        ),
         format_families(operations),
         format_table(["Forgery", "Variant", "`small`", "`full`"], narrow),
     ]
 
 
-def format_costs(directory: Path) -> str:
-    header = [
-        "Preset",
-        "Steps",
-        "Train and commit, s",
-        "Trace, MB",
-        "Three answers, s",
-        "Verify, ms",
-        "Transcript, MB",
-        "Of the delta",
-    ]
+def format_patterns(directory: Path) -> str:
+    amounts = defaultdict(list)
+    for row in sorted(load_rows(directory, "patterns", PatternRow), key=lambda row: row.setting != "small"):
+        amounts[row.amount].append(row)
+    rows = (
+        [amount, f"{rows[0].bound:.2%}", rows[0].pattern_count, *(f"{row.worst_rate:.2%}" for row in rows)]
+        for amount, rows in amounts.items()
+    )
+    return format_table(["Forged", "Bound", "Patterns", "Worst on `small`", "Worst on `full-500`"], rows)
+
+
+def format_costs(directory: Path) -> list[str]:
+    costs = sorted(load_rows(directory, "costs", CostRow), key=lambda row: list(SETTINGS).index(row.setting))
+    header = ["Setting", "Train and commit, s", "Trace, MB", "Three answers, s", "Verify, ms", "Answers, MB"]
     rows = [
         [
-            f"`{row.preset}`",
-            row.step_count,
+            f"`{row.setting}`",
             f"{row.train_and_commit_s:.2f}",
             f"{row.trace_bytes / 1e6:.0f}",
             format_range(row.answers_s, ".2f"),
             format_range([1000 * duration for duration in row.verify_s], ".0f"),
             format_range([size / 1e6 for size in row.transcript_bytes], ".2f"),
-            f"{median(row.transcript_bytes) / row.delta_bytes:.3f}",
         ]
-        for row in load_rows(directory, "costs", CostRow)
+        for row in costs
     ]
-    return format_table(header, rows)
+    fields = [
+        [name, *(round(row.field_bytes[name] / len(row.transcript_bytes) / 1000) for row in costs)]
+        for name in (costs[0].field_bytes if costs else ())
+    ]
+    return [format_table(header, rows), format_table(["Field, kB", *(f"`{row.setting}`" for row in costs)], fields)]
 
 
 def plot_detection(directory: Path) -> None:
@@ -113,6 +122,6 @@ def plot_detection(directory: Path) -> None:
 def write_report(directory: Path) -> str:
     if load_counts(directory, "small"):
         plot_detection(directory)
-    tables = "\n\n".join([*format_detection(directory), format_costs(directory)])
+    tables = "\n\n".join([format_patterns(directory), *format_detection(directory), *format_costs(directory)])
     (directory / "audit-tables.md").write_text(tables + "\n")
     return tables
