@@ -159,7 +159,7 @@ class Admission:
                 config = await self._records.get_config(state.require_record().config)
                 size = require_size(get_answer_size_limit(config.model, config.recipe, config.audit, exchange_index))
                 answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
-                await self._store_answer(participant, answer, body)
+                await self._store_answer(slot, answer, body)
                 reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
                 # The next seed depends on this answer, so it is released only after the answer is recorded.
                 answered = replace(slot, answers=(*slot.answers, answer))
@@ -306,8 +306,9 @@ class Admission:
             raise InterruptedTransferError(f"a newer answer of {participant!r} has replaced this one")
         self._answer_permits.check_sender(participant, body.received_size, body.get_wait_time(time.monotonic()))
 
-    async def _store_answer(self, participant: str, answer: BlobRef, body: RequestBody) -> None:
-        await self._answer_permits.acquire_permit(participant, answer.size)
+    async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody) -> None:
+        # Audits that have begun go first, so that their evaluation overlaps the rest of a burst.
+        await self._answer_permits.acquire_permit(slot.participant, answer.size, is_first=bool(slot.answers))
         try:
             await self._runtime.blobs.receive_answer(answer, body.read_into)
         except RefusalError as error:
@@ -316,7 +317,7 @@ class Admission:
                 raise RefusalError(Reason.UNAUTHENTICATED, message) from error
             raise
         finally:
-            self._answer_permits.release_permit(participant)
+            self._answer_permits.release_permit(slot.participant)
 
 
 def _is_open(state: RoundState, round_number: int) -> bool:
