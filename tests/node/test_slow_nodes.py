@@ -1,15 +1,20 @@
 """How nodes agree that one of them is slow, and how its work moves to the others."""
 
 import asyncio
+import os
+from types import SimpleNamespace
 
 import pytest
 
 from coframe.node.api import permits
 from coframe.node.api.permits import IN_FLIGHT_BYTES, MIN_PERMIT_COUNT, PermitQueue
+from coframe.node.rounds import peers
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
 from coframe.node.rounds.publisher import assign_participants
 from coframe.node.transfers import TransferReport, UploadQueues
 from coframe.protocol.errors import Reason
+from coframe.storage.blobs.lag import SLOW_DIRECTORY_NAME
+from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 
 @pytest.mark.parametrize(
@@ -74,3 +79,36 @@ async def test_backlogged_node_sheds_its_last_waiters(monkeypatch):
     queue.release_permit("holder-0")
     first, last = await asyncio.gather(*waiters, return_exceptions=True)
     assert (first, last.reason) == (None, Reason.NODE_BUSY)
+
+
+@pytest.mark.parametrize(("delays_s", "expected"), [((0, 0, 3600), (2,)), ((0.2, 0.2, 0.2), ())])
+async def test_node_lags_only_behind_a_majority(monkeypatch, delays_s, expected):
+    monkeypatch.setattr(peers, "MIN_LAG_S", 0.01)
+    settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
+    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, frozenset)
+    tasks = {index: asyncio.create_task(asyncio.sleep(delay_s)) for index, delay_s in enumerate(delays_s)}
+    await group.detect_lag(tasks, tolerance_s=0)
+    tasks[2].cancel()
+    assert group.build_heartbeat().lagging_nodes == expected
+
+
+async def test_slow_node_loses_its_sites_and_etcd_leadership_until_it_recovers(tmp_path):
+    async with start_api_pool(tmp_path, node_count=3) as pool, asyncio.timeout(120):
+        (site,) = await pool.enroll_members("site")
+        payload = os.urandom(PAYLOAD_SIZE)
+        commitment = build_commitment(site, await pool.open_round(), payload)
+        slow_index = await pool.cluster.find_etcd_leader()
+        marker = pool.cluster.get_node_directory(slow_index).blobs_directory / SLOW_DIRECTORY_NAME / str(slow_index)
+        marker.parent.mkdir(exist_ok=True)
+
+        async def is_left_by_site():
+            site.connection.node_index = slow_index
+            await site.get_round()
+            await asyncio.sleep(0.05)
+            return site.connection.node_index != slow_index
+
+        while await pool.cluster.find_etcd_leader() in (slow_index, None) or not await is_left_by_site():
+            marker.touch()
+        assert (await site.submit_payload(commitment, payload)).receipt is not None
+        while await is_left_by_site():
+            pass

@@ -14,6 +14,7 @@ from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
+from coframe.protocol.routing import AVOID_NODES_HEADER
 from coframe.protocol.signatures import SigningKey
 from coframe.site.credentials import Credentials
 from coframe.site.http_session import TCP_NOTSENT_LOWAT
@@ -260,3 +261,23 @@ async def test_capped_upload_limits_the_unsent_bytes_in_the_kernel(credentials, 
         ((protocol, _),) = itertools.chain(*session.connector._conns.values())
         limit = protocol.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT)
     assert limit == (MAX_UNSENT_BYTES if uplink_mbit_s is None else 500_000)
+
+
+async def test_site_that_reaches_only_a_slow_node_stays_on_it(nodes, client, commitment):
+    async def repeat_advice(_name, _request):
+        client.connection.monitor.record_advice({AVOID_NODES_HEADER: "0"})
+
+    nodes[0].on_point = repeat_advice
+    await client.get_head()
+    for node in nodes[1:]:
+        await node.inject_fault("kill")
+    assert (await client.submit_payload(commitment, DATA)).receipt is not None
+
+
+async def test_list_of_nodes_can_shrink_and_grow(nodes, client, exchanges):
+    client.connection.select_node(2)
+    for urls, expected_index in (([nodes[1].url], 0), ([node.url for node in nodes], 2)):
+        client.connection.set_node_urls(urls)
+        await client.get_head()
+        assert exchanges[-1].node_index == expected_index
+    assert [len(node.targets) for node in nodes] == [0, 1, 1]

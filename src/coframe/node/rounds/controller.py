@@ -128,17 +128,14 @@ class Controller:
         return now >= self._due_since.setdefault(action, now) + rank * STAGGER_S + extra_delay_s
 
     async def _restore_sums(self) -> None:
-        """Rebuild what the working nodes' sums lack, once those nodes have been the same for ``FAILURE_TIMEOUT_S``."""
-        node_indices: list[int] = []
-        changed_at = time.monotonic()
+        """Rebuild what the working nodes' sums lack."""
         while True:
-            active = self._follower.active
+            active, node_indices = self._follower.active, self._peers.select_connected_nodes()
             accepted_count = 0 if active is None else active.table.accepted_count
             await asyncio.sleep(REPORT_LIFETIME_S)  # The heartbeats then include all of these deltas.
-            if node_indices != (node_indices := self._peers.select_connected_nodes()):
-                changed_at = time.monotonic()
             # A node that was only paused returns with its partial sum.
-            is_stable = time.monotonic() - changed_at >= FAILURE_TIMEOUT_S
+            is_recent = any(time.monotonic() - lost_at < FAILURE_TIMEOUT_S for lost_at in self._peers.lost_at.values())
+            is_stable = not is_recent and node_indices == self._peers.select_connected_nodes()
             heartbeats = [item for index, item in self._peers.get_available_nodes().items() if index in node_indices]
             is_missing = sum(item.progress.contributor_count for item in heartbeats) < accepted_count
             is_idle_leader = self._peers.get_rank() == 0 and not self._peers.is_publishing

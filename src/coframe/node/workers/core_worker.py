@@ -14,6 +14,7 @@ from coframe.node.dashboard.health import HEALTH_PATH, measure_health
 from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.controller import Controller
+from coframe.node.rounds.leadership import resign_while_slow
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
 from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, Routing
@@ -71,7 +72,12 @@ async def run_core_worker(node_directory: Path) -> None:
         routes |= {ROUND_TIMES_PATH: handle_round_times, ROUTING_PATH: handle_routing}
         async with serve_control(runtime, routes):
             await run_until_first(
-                view.run(runtime.blobs.peers.ping_majority), peers.run(), follower.run(), opener.run(), controller.run()
+                view.run(runtime.blobs.peers.ping_majority),
+                peers.run(),
+                follower.run(),
+                opener.run(),
+                controller.run(),
+                resign_while_slow(runtime, peers),
             )
 
 

@@ -1,0 +1,43 @@
+"""Moves etcd's leadership off a slow node. Every metadata request passes through the leader's link and disk."""
+
+import asyncio
+from contextlib import aclosing
+
+import structlog
+
+from coframe.node.etcd.rejoin import list_members
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.rounds.peers import Peers
+from coframe.node.runtime import NodeRuntime
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata.gateway import EtcdGateway
+
+logger = structlog.get_logger()
+
+
+async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
+    while True:
+        if peers.node_index not in peers.get_slow_nodes():
+            await peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            continue
+        peer_urls = {runtime.settings.nodes[index].etcd_peer_url for index in peers.get_working_nodes()}
+        try:
+            async with aclosing(
+                EtcdGateway.connect_socket(NodeDirectory(runtime.directory).etcd_socket_path)
+            ) as gateway:
+                await _transfer_leadership(gateway, peer_urls)
+        except (UnavailableError, OSError) as error:
+            logger.info("etcd_leadership_not_transferred", error=str(error))
+        await asyncio.sleep(FAILURE_TIMEOUT_S)
+
+
+async def _transfer_leadership(gateway: EtcdGateway, peer_urls: set[str]) -> None:
+    status = await gateway.call_once("maintenance/status", {})
+    if status.get("leader") != status["header"]["member_id"]:
+        return
+    for member in await list_members(gateway):
+        if member.peer_url in peer_urls and not member.is_learner:
+            await gateway.call_once("maintenance/transfer-leadership", {"targetID": member.member_id})
+            logger.warning("etcd_leadership_transferred", peer_url=member.peer_url)
+            return
