@@ -53,6 +53,9 @@ SIGNED_ENDPOINTS = {
     ("PUT", "/v1/admin/members"): ADMINISTRATOR,
     ("PUT", "/v1/admin/settings"): ADMINISTRATOR,
     ("PUT", "/v1/admin/config"): ADMINISTRATOR,
+    ("GET", "/v1/admin/nodes"): STATUS_READERS,
+    ("PUT", "/v1/admin/nodes"): ADMINISTRATOR,
+    ("POST", "/v1/admin/rounds/{round_number}/abort"): ADMINISTRATOR,
     ("PUT", "/v1/admin/assets"): ADMINISTRATOR,
     ("POST", "/v1/admin/revocations"): ADMINISTRATOR,
     ("POST", "/v1/admin/reinstatements"): ADMINISTRATOR,
@@ -101,7 +104,7 @@ def test_table_lists_every_signed_endpoint() -> None:
 @pytest.mark.parametrize(("method", "path"), SIGNED_ENDPOINTS)
 def test_signed_endpoint(pool: LivePool, keys: dict[str, SigningKey], method: str, path: str) -> None:
     config = pool.call_api(lambda client: client.get_settings()).config
-    round_number = 0 if "blobs" in path else 1
+    round_number = 0 if "blobs" in path else 9 if "abort" in path else 1
     target = path.format(
         round_number=round_number, number=0, exchange_index=0, kind=config.kind, digest=config.digest, size=config.size
     )

@@ -19,6 +19,7 @@ from coframe.protocol.gate_config import GateConfig, IncreaseGate, Measurements
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.agent import SiteAgent
+from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.evidence import ForkError
 from coframe.site.local_gates import find_near_limit
 from coframe.site.logs import LogError, LogOptions
@@ -175,6 +176,20 @@ async def test_identical_frames_are_not_submitted(pool, site_directory, tmp_path
     (declined,) = read_status(site_directory, 10).rounds
     assert (declined.result, pool.slots) == ("insufficient_variety", {})
     assert "coframe data preview" in declined.advice
+
+
+@pytest.mark.parametrize("has_known_url", [True, False])
+async def test_node_urls_of_a_signed_record_are_adopted_and_stored(pool, nodes, site_directory, has_known_url):
+    save_node_urls(site_directory, (nodes[0].url,))
+    node_urls = (nodes[1].url, nodes[0 if has_known_url else 2].url)
+    pool.config = replace(pool.config, version=2)
+    pool.records[-1] = replace(pool.open_round(), node_urls=node_urls)
+    agent = start_agent(site_directory)
+    await wait_until(lambda: pool.is_audited(1) or agent.done())
+    pool.end_round()
+    await agent
+    assert bool(nodes[1].uploads) == has_known_url
+    assert load_credentials(site_directory).identity.node_urls == (node_urls if has_known_url else (nodes[0].url,))
 
 
 async def test_fork_ends_the_daemon_and_appears_in_the_status(pool, site_directory):

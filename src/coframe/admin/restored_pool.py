@@ -13,10 +13,10 @@ from coframe.admin.pool_directory import (
     create_node_authority,
     initialize_data_directory,
     load_authorities,
+    read_target_settings,
     write_node_directory,
 )
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.settings import read_settings
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.reconciliation import RESTORE_KEY, RestoreState
@@ -81,9 +81,7 @@ def restore_pool(
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
     if record.identity.public_key != pool:
         raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.public_key}")
-    all_settings = [
-        read_settings(get_node_directory(pool_directory, index)) for index in range(len(record.identity.node_urls))
-    ]
+    all_settings = read_target_settings(pool_directory)
     credentials, administrator = _choose_administrator(backup, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME))
     blobs = backup.list_blobs()
     initial_records = encode_message(build_initial_records(backup, administrator))
@@ -109,6 +107,7 @@ def restore_pool(
                 on_progress(index + 1, len(blobs))
     # Last, so that no node of an interrupted restore can start.
     authorities.save(output_directory)
-    save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials)
+    node_urls = tuple(settings.get_api_url(settings.node_index) for settings in all_settings)
+    save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials.with_node_urls(node_urls))
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)

@@ -125,9 +125,10 @@ class LogContributor(Contributor):
 
 async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
     """Watch for the two conditions in which no round opens: a restore and full disks. Runs until it is cancelled."""
-    async with PoolClient(credentials, options) as pool:
+    async with PoolClient(credentials, replace(options, retry_timeout_s=MAX_ERROR_DELAY_S)) as pool:
         while True:
             try:
+                pool.connection.set_node_urls(load_credentials(directory).identity.node_urls)
                 if not await report_head(pool, directory):
                     await record_pool_capacity(pool, directory)
             except (CoframeError, OSError) as error:

@@ -1,8 +1,13 @@
 """A member's private key and the identity of its pool, stored in one owner-only file."""
 
+import fcntl
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
+
+from msgspec.structs import replace
 
 from coframe.protocol.encoding import Digest, Message, encode_message
 from coframe.protocol.errors import CoframeError
@@ -16,6 +21,7 @@ from coframe.storage.files import (
 )
 
 CREDENTIALS_FILE_NAME = "credentials.json"
+LOCK_FILE_NAME = ".coframe-credentials.lock"
 
 
 @dataclass(frozen=True)
@@ -23,6 +29,9 @@ class Credentials:
     identity: PoolIdentity
     name: str
     key: SigningKey
+
+    def with_node_urls(self, node_urls: tuple[str, ...]) -> "Credentials":
+        return Credentials(replace(self.identity, node_urls=node_urls), self.name, self.key)
 
 
 class _StoredCredentials(Message, frozen=True):
@@ -36,6 +45,21 @@ def save_credentials(directory: Path, credentials: Credentials, file_name: str =
     directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
     stored = _StoredCredentials(credentials.identity, credentials.name, credentials.key.seed.hex())
     write_file_atomically(directory / file_name, encode_message(stored), PRIVATE_FILE_MODE)
+
+
+@contextmanager
+def lock_credentials(directory: Path) -> Iterator[None]:
+    """Keeps an update of the node URLs from writing back a key that a concurrent rotation has replaced."""
+    with (directory / LOCK_FILE_NAME).open("a") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+def save_node_urls(directory: Path, node_urls: tuple[str, ...]) -> None:
+    """Make the credentials in ``directory``, if it has any, name ``node_urls``."""
+    if (directory / CREDENTIALS_FILE_NAME).exists() and load_credentials(directory).identity.node_urls != node_urls:
+        with lock_credentials(directory):
+            save_credentials(directory, load_credentials(directory).with_node_urls(node_urls))
 
 
 def load_credentials(directory: Path, file_name: str = CREDENTIALS_FILE_NAME) -> Credentials:

@@ -7,7 +7,13 @@ from coframe.protocol.api import KeyRotation
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.signatures import SigningKey
-from coframe.site.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_credentials
+from coframe.site.credentials import (
+    CREDENTIALS_FILE_NAME,
+    Credentials,
+    load_credentials,
+    lock_credentials,
+    save_credentials,
+)
 from coframe.site.invitations import Invitation
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.transport import ClientOptions, PoolClient
@@ -76,5 +82,6 @@ def _prepare_next_credentials(directory: Path, identity: PoolIdentity, name: str
 
 
 def _activate_next_credentials(directory: Path) -> None:
-    (directory / NEXT_CREDENTIALS_FILE_NAME).replace(directory / CREDENTIALS_FILE_NAME)
+    with lock_credentials(directory):
+        (directory / NEXT_CREDENTIALS_FILE_NAME).replace(directory / CREDENTIALS_FILE_NAME)
     fsync_directory(directory)

@@ -15,7 +15,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.protocol.signatures import Signed
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
-from coframe.site.credentials import Credentials
+from coframe.site.credentials import Credentials, save_node_urls
 from coframe.site.evidence import Evidence, Violation, save_evidence
 from coframe.site.options import SiteOptions
 from coframe.site.state import SiteStore
@@ -91,6 +91,7 @@ class PoolFollower:
         record = status.record.message
         await self.chain.follow_record(status.record)
         await self.chain.save_head(record=status.record)
+        await self._adopt_node_urls(record)
         entry = await self._load_roster_entry(record)
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
@@ -100,6 +101,12 @@ class PoolFollower:
             await self.synchronize_weights(record.base_weights)
         self._last_round = record.round_number
         return Round(status.record, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
+
+    async def _adopt_node_urls(self, record: RoundRecord) -> None:
+        # A site that uses none of the listed URLs reaches the pool under other names, such as a load balancer's.
+        if record.node_urls and not set(record.node_urls).isdisjoint(self.pool.connection.node_urls):
+            self.pool.connection.set_node_urls(record.node_urls)
+            await asyncio.to_thread(save_node_urls, self.store.directory, record.node_urls)
 
     async def _load_roster_entry(self, record: RoundRecord) -> RosterEntry:
         if record.roster not in self._roster_entries:

@@ -7,8 +7,9 @@ from pathlib import Path
 
 import click
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
+from coframe.admin.node_changes import fetch_node_status
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
@@ -68,6 +69,9 @@ async def _enroll_entries(
             raise CoframeError(f"{entry.name!r} is the caller; use `coframe pool rotate-key` to replace its key")
         _check_entry(entry, existing.get(entry.name.casefold()), is_reissue)
 
+    identity, node_set = client.credentials.identity, (await fetch_node_status(client)).node_set
+    if node_set.generation > 0:
+        identity = replace(identity, node_urls=node_set.list_api_urls(identity.ca_certificate is not None))
     changes: list[Member] = []
     invitations: dict[str, Invitation] = {}
     enrollments: list[Enrollment] = []
@@ -80,7 +84,7 @@ async def _enroll_entries(
             continue
         if entry.public_key is None:
             token, path = secrets.token_bytes(32), output_directory / _format_file_name(entry.name)
-            invitations[path.name] = Invitation(client.credentials.identity, entry.name, role, token.hex())
+            invitations[path.name] = Invitation(identity, entry.name, role, token.hex())
             invitation_hash = hash_bytes(token)
         reinstated_round = previous.reinstated_round if previous else 0
         changes.append(Member(entry.name, role, entry.public_key, invitation_hash, False, reinstated_round))
