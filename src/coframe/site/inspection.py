@@ -10,7 +10,7 @@ import numpy as np
 
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.payload import get_payload_size
-from coframe.aggregation.validation import HORIZON, compute_held_out_ratios
+from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
@@ -67,6 +67,9 @@ class RevisionScore:
     revision_hash: str
     one_step_ratio: float
     five_step_ratio: float
+    shuffled_ratio: float  # The 1-step ratio with the actions of other transitions.
+    ignores_actions: bool
+    measure: str  # "feature", or "latent" for a model without a decoder.
 
 
 def describe_revision_disclosure(quorum: int) -> str:
@@ -182,6 +185,7 @@ async def evaluate_revisions(
             finally:
                 source.close()
         weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
-        ratios = compute_held_out_ratios(config.model, weights, episodes_by_assets[config.assets])
-        scores.append(RevisionScore(number, hash_message(revision), *ratios))
+        ratios = measure_held_out_ratios(config.model, weights, episodes_by_assets[config.assets])
+        measure = "feature" if config.model.has_decoder else "latent"
+        scores.append(RevisionScore(number, hash_message(revision), *ratios, ratios.ignores_actions, measure))
     return scores

@@ -54,8 +54,21 @@ def compare_revisions(
         print_json(scores)
         return
     rows = [
-        (score.revision, score.revision_hash[:16], *map(format_number, (score.one_step_ratio, score.five_step_ratio)))
+        (
+            score.revision,
+            score.revision_hash[:16],
+            score.measure,
+            *map(format_number, (score.one_step_ratio, score.five_step_ratio, score.shuffled_ratio)),
+        )
         for score in scores
     ]
-    print_table([">revision", "hash", ">1-step ratio", ">5-step ratio"], rows)
-    click.echo("A ratio is the prediction error divided by the error of copying the last latent. Lower is better.")
+    print_table([">revision", "hash", "measure", ">1-step ratio", ">5-step ratio", ">shuffled actions"], rows)
+    click.echo("A ratio is the prediction error divided by the error of predicting no change. Lower is better.")
+    if any(score.measure == "latent" for score in scores):
+        click.echo("A latent ratio belongs to a model without a decoder, and is not comparable with a feature ratio.")
+    if revisions := [score.revision for score in scores if score.ignores_actions]:
+        click.echo(
+            f"warning: revisions {', '.join(map(str, revisions))} predict as well with shuffled actions; check with "
+            "`coframe data preview` that the actions are paired with their frames",
+            err=True,
+        )

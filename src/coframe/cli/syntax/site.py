@@ -14,6 +14,7 @@ from coframe.cli.syntax.parameters import (
     JSON_OPTION,
     LOG_OPTIONS,
     POSITIVE_COUNT,
+    create_single_option,
 )
 
 _DIRECTORY_OPTION = Option(
@@ -24,10 +25,10 @@ _DIRECTORY_OPTION = Option(
     show_envvar=True,
     help="The site's key, settings and state.",
 )
-_DATA_OPTION = Option(
-    ["--data"],
-    type=click.Path(exists=True, path_type=Path),
-    help="The site's camera-and-action logs. Overrides `data` in site.toml.",
+_DATA_OPTION = create_single_option(
+    "--data",
+    click.Path(exists=True, path_type=Path),
+    "The site's camera-and-action logs. Overrides `data` in site.toml.",
 )
 
 _COMMANDS = (
