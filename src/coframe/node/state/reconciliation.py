@@ -200,6 +200,12 @@ class Reconciliation:
                     f"but none has supplied the header of revision {progress.head_revision + 1}"
                 )
                 raise RefusalError(Reason.CONFLICT, message)
+            config = await self._records.get_config((await self._ledger.get_settings()).config)
+            if (version := max(state.head.version, state.record.version if state.record else 1)) > config.version:
+                message = (
+                    f"the pool was upgraded to version {version} after the backup; run `coframe pool upgrade` again"
+                )
+                raise RefusalError(Reason.CONFLICT, message)
             await self._swap_state(state, replace(state, is_final=True), {})
 
     async def _adopt_recovered_chain(self, state: RestoreState) -> None:
