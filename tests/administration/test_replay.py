@@ -7,16 +7,14 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
 
 import psutil
 import pytest
 from msgspec.structs import replace
 
 from coframe.alignment import generate_frame
-from coframe.node.node_directory import NodeDirectory
-from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_message
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
@@ -24,8 +22,9 @@ from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import MANIFEST_NAME, Bundle, BundleManifest, get_blob_path
 from coframe.replay.pool_history import PoolHistory, list_genesis_blobs
-from coframe.replay.verification import ReplaySummary, replay_bundle, replay_history
+from coframe.replay.verification import ReplaySummary, replay_bundle
 from coframe.site.contributor import Contributor
+from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import (
     OPEN_GATES,
     LivePool,
@@ -154,50 +153,55 @@ def test_every_byte_of_the_manifest_is_covered(bundle_directory: Path) -> None:
             Bundle(bundle_directory)
 
 
+def test_worker_process_names_a_damaged_payload(bundle_directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
+    bundle = Bundle(bundle_directory)
+    payload = bundle.read_report(bundle.results[0].message).submissions[1].commitment.message.payload
+    get_blob_path(bundle_directory, payload).write_bytes(b"torn")
+    with pytest.raises(IntegrityError, match=f"round 1: site 'honest': .*{payload.digest} is truncated"):
+        run_replay(bundle_directory)
+
+
+def test_oversized_manifest_is_refused_by_its_size(bundle_directory: Path) -> None:
+    os.truncate(bundle_directory / MANIFEST_NAME, 3 * 10**9)
+    with pytest.raises(IntegrityError, match="has 3,000,000,000 bytes; the limit"):
+        run_replay(bundle_directory)
+
+
+def test_export_is_readable_only_by_its_owner(pool: LivePool) -> None:
+    directory = pool.directory / "bundle"
+    assert {path.stat().st_mode & 0o077 for path in (directory, *directory.rglob("*"))} == {0}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "file_name"),
+    [
+        (["export", "."], f"blobs/sha256/{'0' * 64}"),
+        (["backup", "."], f"blobs/sha256/{'0' * 64}"),
+        (["token", "--output", "notes"], "notes"),
+        (["token", "--ca-certificate", "notes"], "notes"),
+        (["enroll", "honest", "--csv", "notes"], "notes"),
+    ],
+)
+def test_output_option_leaves_a_file_of_the_user(
+    pool: LivePool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, arguments: list[str], file_name: str
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    (path := tmp_path / file_name).parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("name\n")
+    with pytest.raises(CoframeError, match="choose a"):
+        pool.run_command(*arguments)
+    assert path.read_text() == "name\n"
+    if file_name == "notes":
+        path.unlink()
+        for _ in range(2):  # The second call replaces the output of the first.
+            pool.run_command(*arguments)
+
+
 def test_added_blob_is_named(bundle_directory: Path) -> None:
     get_blob_path(bundle_directory, describe_blob(BlobKind.RECORD, 1, b"extra")).write_bytes(b"extra")
     with pytest.raises(IntegrityError, match="belongs to no round"):
         run_replay(bundle_directory)
-
-
-class Forgery:
-    """A coordinator that holds the pool's key and signs an altered report for one round."""
-
-    def __init__(self, pool: LivePool, round_number: int) -> None:
-        self.key = SigningKey(bytes.fromhex(NodeDirectory(pool.directory / "pool/node-0").load_secrets().signing_key))
-        self.bundle = Bundle(pool.directory / "bundle")
-        self.result = self.bundle.results[round_number - 1].message
-        self.report = self.bundle.read_report(self.result)
-        self.blobs: dict[BlobRef, bytes] = {}
-
-    def store_blob(self, data: bytes) -> BlobRef:
-        blob = describe_blob(BlobKind.RECORD, 0, data)
-        self.blobs[blob] = data
-        return blob
-
-    def change_record(self, **changes: Any) -> RoundReport:
-        return replace(self.report, record=replace(self.report.record, **changes))
-
-    def change_submission(self, index: int, **changes: Any) -> RoundReport:
-        submissions = list(self.report.submissions)
-        submissions[index] = replace(submissions[index], **changes)
-        return replace(self.report, submissions=tuple(submissions))
-
-    def change_measurements(self, **changes: Any) -> RoundReport:
-        measurements = replace(self.report.submissions[0].verdict.measurements, **changes)
-        return self.change_submission(0, verdict=Verdict(None, measurements))
-
-    def replay_report(self, report: RoundReport, **result_changes: Any) -> ReplaySummary:
-        result = replace(self.result, report=self.store_blob(encode_message(report)), **result_changes)
-        results = (*self.bundle.results[: result.round_number - 1], self.key.sign_message(result))
-        revisions = self.bundle.history.revisions[: result.head_revision + 1]
-        return self.replay_history(PoolHistory(self.bundle.pool, revisions, results))
-
-    def replay_history(self, history: PoolHistory) -> ReplaySummary:
-        async def read_blob(blob: BlobRef) -> Bytes:
-            return self.blobs[blob] if blob in self.blobs else self.bundle.read_blob(blob)
-
-        return asyncio.run(replay_history(history, read_blob, 2))
 
 
 def replace_answer(forgery: Forgery) -> RoundReport:

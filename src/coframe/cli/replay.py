@@ -1,6 +1,7 @@
 """``coframe replay``."""
 
 import asyncio
+from collections.abc import Sequence
 from pathlib import Path
 
 import click
@@ -8,8 +9,19 @@ import click
 from coframe.cli.client import choose_source, run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
-from coframe.protocol.errors import CoframeError, IntegrityError
-from coframe.replay.verification import replay_bundle, replay_pool
+from coframe.protocol.api import MAX_WAIT_MS
+from coframe.protocol.cosignatures import Cosignature
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.signatures import Signed
+from coframe.replay.bundle import Bundle
+from coframe.replay.cosigning import load_own_cosignature
+from coframe.replay.member_replay import Expectations, MemberReplay, describe_lost_rounds, record_cosignatures
+from coframe.replay.verification import ReplaySummary, create_pool_recomputer, replay_bundle
+from coframe.site.network_settings import load_network_settings
+from coframe.site.transport import PoolClient
+from coframe.storage.files import read_message_file
+
+RETRY_DELAY_S = 5.0
 
 
 def replay_history(
@@ -17,30 +29,64 @@ def replay_history(
     credentials: Path | None,
     first_round: int,
     last_round: int | None,
+    is_following: bool,
     pool_key: str | None,
     head_hash: str | None,
+    auditor_keys: Sequence[str],
+    cosignature_paths: Sequence[Path],
     thread_count: int | None,
     allows_lost_rounds: bool,
     as_json: bool,
 ) -> None:
-    source = choose_source(credentials, bundle_directory)
-    if bundle_directory is not None and (first_round != 1 or last_round is not None):
-        raise CoframeError("--first-round and --last-round need --credentials; a bundle is replayed whole")
-    with show_progress("Replaying rounds") as on_progress:
-        if bundle_directory is None:
-            summary = run_with_client(
-                source, lambda client: replay_pool(client, thread_count, on_progress, first_round, last_round)
+    directory = choose_source(credentials, bundle_directory)
+    if bundle_directory is not None and (first_round != 1 or last_round is not None or is_following):
+        raise CoframeError("--follow, --first-round and --last-round need --credentials; a bundle is replayed whole")
+    if is_following and (head_hash or auditor_keys):
+        raise CoframeError("--head-hash and --auditor-key apply to one head, so they cannot be used with --follow")
+    cosignatures = [read_message_file(path, Signed[Cosignature]) for path in cosignature_paths]
+    expectations = Expectations(pool_key, head_hash, auditor_keys, cosignatures, allows_lost_rounds)
+
+    async def replay_offline() -> None:
+        with show_progress("Replaying rounds") as on_progress:
+            summary = await replay_bundle(directory, thread_count, on_progress)
+        checked = await expectations.check_replay(None, Bundle(directory).history, summary)
+        _print_summary(record_cosignatures(summary, checked), as_json)
+
+    async def replay_live(client: PoolClient, start: int = first_round, end: int | None = last_round) -> int:
+        download_mbit_s = load_network_settings(directory).download_mbit_s
+        with (
+            create_pool_recomputer(client, thread_count, download_mbit_s) as recomputer,
+            show_progress("Replaying rounds") as on_progress,
+        ):
+            summary = await MemberReplay(client, directory, recomputer, expectations).replay_rounds(
+                start, end, on_progress
             )
-        else:
-            summary = asyncio.run(replay_bundle(source, thread_count, on_progress))
-    for name, actual, expected in (("pool key", summary.pool, pool_key), ("head hash", summary.head_hash, head_hash)):
-        if expected is not None and actual != expected.strip().lower():
-            raise IntegrityError(f"the {name} is {actual}, expected {expected}")
+        _print_summary(summary, as_json)
+        return summary.last_round
+
+    async def follow_pool(client: PoolClient) -> None:
+        own = load_own_cosignature(directory)
+        start = max(first_round, own.message.round_number + 1 if own else 1)
+        while last_round is None or start <= last_round:
+            try:
+                if await client.get_outcome(start, MAX_WAIT_MS) is not None:
+                    has_last_round = last_round is not None and await client.get_outcome(last_round) is not None
+                    start = await replay_live(client, start, last_round if has_last_round else None) + 1
+            except UnavailableError as error:
+                click.echo(f"warning: retrying from round {start}: {error}", err=True)
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    if bundle_directory is not None:
+        asyncio.run(replay_offline())
+    elif is_following:
+        run_with_client(directory, follow_pool)
+    else:
+        run_with_client(directory, replay_live)
+
+
+def _print_summary(summary: ReplaySummary, as_json: bool) -> None:
     if summary.lost_rounds:
-        lost = f"rounds {', '.join(map(str, summary.lost_rounds))} were lost in a restore and cannot be rechecked"
-        if not allows_lost_rounds:
-            raise IntegrityError(f"{lost}; the other rounds match, and --allow-lost-rounds accepts that")
-        click.echo(f"warning: {lost}", err=True)
+        click.echo(f"warning: {describe_lost_rounds(summary)}", err=True)
     if as_json:
         print_json(summary)
         return
@@ -50,3 +96,7 @@ def replay_history(
         f"Pool key:  {summary.pool}\n"
         f"Head hash: {summary.head_hash} (revision {summary.head_revision})"
     )
+    for auditor, round_number in summary.cosigned_rounds.items():
+        click.echo(f"Cosigned:  up to round {round_number}, by {auditor}")
+    for subject in summary.unchecked:
+        click.echo(f"Not checked: {subject}.")

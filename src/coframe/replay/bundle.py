@@ -8,14 +8,23 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from coframe.aggregation.base_weights import needs_conversion
 from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.blobs import BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import RoundReport, RoundResult
+from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
-from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost, list_genesis_blobs
+from coframe.replay.pool_history import (
+    PoolHistory,
+    ProgressCallback,
+    fetch_history,
+    is_round_aborted,
+    is_round_lost,
+    list_genesis_blobs,
+    list_replayed_blobs,
+)
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
@@ -50,7 +59,7 @@ class Bundle:
         self.results = list(self.history.results)
 
     def read_blob(self, blob: BlobRef) -> Bytes:
-        return _map_verified_file(get_blob_path(self.directory, blob), blob)
+        return read_bundle_blob(self.directory, blob)
 
     def read_report(self, result: RoundResult) -> RoundReport:
         return decode_message(self.read_blob(result.report), RoundReport)
@@ -64,6 +73,10 @@ class Bundle:
 
 def get_blob_path(directory: Path, blob: BlobRef) -> Path:
     return directory / BLOB_DIRECTORY_NAME / f"{blob.round_number:06d}" / blob.digest
+
+
+def read_bundle_blob(directory: Path, blob: BlobRef) -> Bytes:
+    return _map_verified_file(get_blob_path(directory, blob), blob)
 
 
 async def export_bundle(
@@ -95,12 +108,21 @@ async def export_bundle(
         await save_blob(blob)
         return decode_message(get_blob_path(directory, blob).read_bytes(), message_type)
 
+    async def list_indirect_blobs(record: RoundRecord) -> list[BlobRef]:
+        config, base = await save_message(record.config, PoolConfig), history.revisions[record.base_revision].message
+        if not needs_conversion(base, config):
+            return [config.assets]
+        genesis_config = await save_message(history.revisions[0].message.config, PoolConfig)
+        return [config.assets, base.weights, genesis_config.assets]
+
     await map_concurrently(save_blob, list_genesis_blobs(history), DOWNLOAD_CONCURRENCY)
     for index, result in enumerate(history.results):
         report = await save_message(result.message.report, RoundReport)
         if not is_round_lost(result.message):
-            config = await save_message(report.record.config, PoolConfig)
-            await map_concurrently(save_blob, [config.assets, *report.list_blobs()], DOWNLOAD_CONCURRENCY)
+            blobs = list_replayed_blobs(report)
+            if not is_round_aborted(report):
+                blobs += await list_indirect_blobs(report.record)
+            await map_concurrently(save_blob, blobs, DOWNLOAD_CONCURRENCY)
         if on_progress is not None:
             on_progress(index + 1, len(history.results))
 

@@ -3,10 +3,13 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from coframe.aggregation.base_weights import needs_conversion
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.report_proofs import build_round_result
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Commitment,
@@ -54,7 +57,7 @@ def check_chain(history: PoolHistory) -> None:
             require_equal("the parent hash", revision.parent_hash, parent_hash)
         parent_hash = hash_message(revision)
 
-    first_round = history.results[0].message.round_number if history.results else 1
+    first_round = history.first_round
     head = sum(revision.message.round_number < first_round for revision in history.revisions[1:])
     for round_number, signed_result in enumerate(history.results, first_round):
         with locate_errors(f"round {round_number}"):
@@ -82,7 +85,9 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
     ):
         if number > parent.number:
             raise IntegrityError(f"the {name} revision is {number}, expected at most the parent, {parent.number}")
-        require_equal(f"the {name} weights blob", weights, _get_revision(history, number).weights)
+        revision = _get_revision(history, number)
+        is_converted = number == record.base_revision and needs_conversion(revision, config)  # The caller checks it.
+        require_equal(f"the {name} weights blob", weights, record.base_weights if is_converted else revision.weights)
     require_equal("the quorum", record.quorum, config.rounds.quorum)
     require_equal("the hash of the round secret", hash_round_secret(report.secret), record.secret_hash)
     require_equal("the report's skip", report.skip, result.skip)
@@ -91,6 +96,9 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
     participants = [submission.commitment.message.participant for submission in report.submissions]
     if participants != sorted(set(participants)):
         raise IntegrityError("the report lists a site twice, or its sites are not sorted")
+    require_equal("the record's version", record.version, config.version)
+    require_equal("the report's version", report.version, config.version)
+    require_equal("the result", result, build_round_result(report, result.report, published or parent))
 
 
 def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
@@ -103,12 +111,28 @@ def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
         require_equal("the best revision after a revert", record.best_revision, record.base_revision)
     elif record.best_revision != record.base_revision:
         require_equal("the best revision", record.best_revision, previous.best_revision if previous else 0)
+    _check_gate_history(record, previous)
     standings = update_standings(previous.standings if previous else {}, record.round_number, report.submissions)
     for name in sorted(standings.keys() | report.standings.keys()):
         require_equal(f"the standing of site {name!r}", report.standings.get(name), standings.get(name))
 
 
-def check_commitment(signed: Signed[Commitment], record: RoundRecord, roster: Roster) -> None:
+def _check_gate_history(record: RoundRecord, previous: RoundReport | None) -> None:
+    actual, expected = record.get_history(), previous.get_next_history() if previous else GateHistory()
+    if record.best_revision == record.base_revision and actual == GateHistory(expected.penalties):
+        return  # An administrator's revert keeps only the penalties.
+    require_equal("the history of the gates", actual, expected)
+    if previous is not None and actual.reverts_to_best:
+        require_equal("the base revision after a regression", record.base_revision, previous.best_revision)
+
+
+def check_commitments(report: RoundReport, roster: Roster) -> None:
+    for submission in report.submissions:
+        with locate_errors(f"site {submission.participant!r}"):
+            _check_commitment(submission.commitment, report.record, roster)
+
+
+def _check_commitment(signed: Signed[Commitment], record: RoundRecord, roster: Roster) -> None:
     public_key = roster.public_keys.get(signed.message.participant)
     if public_key is None:
         raise IntegrityError("the site is not on the round's roster")

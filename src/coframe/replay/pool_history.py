@@ -5,7 +5,7 @@ from collections.abc import Callable
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Digest, Message
 from coframe.protocol.errors import CoframeError, Reason, UnavailableError
-from coframe.protocol.rounds import Revision, RoundResult
+from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
 from coframe.protocol.signatures import Signed
 from coframe.site.transport import PoolClient
 
@@ -20,6 +20,14 @@ class PoolHistory(Message, frozen=True):
     revisions: tuple[Signed[Revision], ...]
     results: tuple[Signed[RoundResult], ...]
 
+    @property
+    def first_round(self) -> int:
+        return self.results[0].message.round_number if self.results else 1
+
+    @property
+    def last_round(self) -> int:
+        return self.first_round + len(self.results) - 1
+
 
 def list_genesis_blobs(history: PoolHistory) -> list[BlobRef]:
     genesis = history.revisions[0].message
@@ -29,6 +37,23 @@ def list_genesis_blobs(history: PoolHistory) -> list[BlobRef]:
 def is_round_lost(result: RoundResult) -> bool:
     """Return whether the round ran after the backup that the pool was restored from. Its report is a placeholder."""
     return result.skip is not None and result.skip.reason == Reason.ROUND_LOST
+
+
+def is_round_aborted(report: RoundReport) -> bool:
+    return report.skip is not None and report.skip.reason == Reason.ROUND_ABORTED
+
+
+def is_recomputable(submission: Submission) -> bool:
+    """Return False if the verdict records a failure of the nodes, which may have lost the submission's blobs."""
+    return submission.verdict.refusal is None or submission.verdict.refusal.reason != Reason.EVALUATION_FAILED
+
+
+def list_replayed_blobs(report: RoundReport) -> list[BlobRef]:
+    """Return the blobs that ``report`` names and that a replay from all deltas reads."""
+    if is_round_aborted(report):
+        return [report.record.config, report.record.roster]
+    submissions = filter(is_recomputable, report.submissions)
+    return [*report.list_shared_blobs(), *(blob for submission in submissions for blob in submission.list_blobs())]
 
 
 async def fetch_history(client: PoolClient, first_round: int = 1, last_round: int | None = None) -> PoolHistory:

@@ -1,29 +1,30 @@
 """Runs the revision function of an ended round on this machine, for replay and for ``pool explain``."""
 
 import asyncio
-import threading
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple, Self, TypeVar
 
-import numpy as np
 import psutil
 
-from coframe.aggregation.assets import PoolAssets, decode_assets
 from coframe.aggregation.context import FinishedRevision, RoundContext
-from coframe.aggregation.partial_sum import PartialSum, Stripe
+from coframe.aggregation.loading import BlobReader, ContextLoader
+from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.tasks import TaskCache
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
-from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Commitment, RoundReport, Submission, Verdict
-from coframe.replay.verdict_process import VerdictProcess
+from coframe.protocol.rounds import RoundReport, Submission, Verdict, select_accepted
+from coframe.replay.sources import BlobSource
+from coframe.replay.worker import ReplayWorker, read_submission
 
-MEMORY_PER_THREAD = 1 << 30  # Ample for a child process with a model of 20 million parameters.
+MEMORY_PER_THREAD = 1 << 30  # Ample for a worker process with a model of 20 million parameters.
+MAX_WINDOW_SIZE = 3
+MAX_DOWNLOAD_COUNT = 60  # Below the number of requests that an API worker lets an auditor have open.
+CACHED_BLOB_COUNT = 6  # A round's configuration, assets, base, best and new weights, and one spare.
 
 T = TypeVar("T")
-BlobReader = Callable[[BlobRef], Awaitable[Bytes]]
-"""Returns a blob's content after it has checked the hash."""
 
 
 class RoundComputation(NamedTuple):
@@ -31,8 +32,13 @@ class RoundComputation(NamedTuple):
     partial_sum: PartialSum
 
 
+class Evaluations(NamedTuple):
+    verdicts: dict[str, Verdict]  # By site.
+    worker_sums: list[bytes]  # The exports of the deltas that are not in the computation's own partial sum.
+
+
 def list_accepted(report: RoundReport) -> list[Submission]:
-    return [submission for submission in report.submissions if submission.verdict.refusal is None]
+    return select_accepted(report.submissions)
 
 
 def _choose_thread_count() -> int:
@@ -40,28 +46,40 @@ def _choose_thread_count() -> int:
 
 
 class Recomputer:
-    """A thread pool and a blob source. It serves one round at a time, and reuses memory from one to the next.
+    """A thread pool and a blob reader. It serves one round at a time, and reuses memory from one to the next.
 
-    With ``uses_processes``, each thread evaluates submissions in a child process of its own.
+    With a ``source``, it can evaluate submissions in ``thread_count`` worker processes, which read from that source.
     """
 
-    def __init__(self, read_blob: BlobReader, thread_count: int | None = None) -> None:
+    def __init__(
+        self, read_blob: BlobReader, thread_count: int | None = None, source: BlobSource | None = None
+    ) -> None:
         self.read_blob = read_blob
         self.thread_count = thread_count or _choose_thread_count()
-        self.uses_processes = False
+        self._source = source
         self._executor = ThreadPoolExecutor(self.thread_count)
-        self._assets: dict[BlobRef, tuple[Bytes, PoolAssets]] = {}
-        self._processes: dict[int, VerdictProcess] = {}  # By thread identifier.
-        self._evaluation_lock = threading.Lock()
+        self._blob_cache: TaskCache[BlobRef, Bytes] = TaskCache(CACHED_BLOB_COUNT)
+        self._loader = ContextLoader(self.read_cached_blob, self.run_in_thread)
+        self._workers: list[ReplayWorker] = []
         self._partial_sum: PartialSum | None = None
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
+        for worker in self._workers:
+            worker.kill()
         self._executor.shutdown(cancel_futures=True)
-        for process in self._processes.values():
-            process.close()
+        for worker in self._workers:
+            worker.close()
+
+    async def read_cached_blob(self, blob: BlobRef, verified_content: Bytes | None = None) -> Bytes:
+        """Read a blob that the next round may need too. ``verified_content`` replaces the read."""
+
+        async def read_content() -> Bytes:
+            return await self.read_blob(blob) if verified_content is None else verified_content
+
+        return await self._blob_cache.get_result(blob, read_content)
 
     async def read_message(self, blob: BlobRef, message_type: type[T]) -> T:
         return decode_message(await self.read_blob(blob), message_type)
@@ -69,50 +87,57 @@ class Recomputer:
     async def run_in_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
 
+    def start_workers(self, submission_count: int) -> None:
+        """Use up to one worker process for each submission from now on, if there is a source."""
+        if self._source is not None and self.thread_count > 1:
+            for index in range(len(self._workers), min(self.thread_count, submission_count)):
+                self._workers.append(ReplayWorker(self._source, index, self.thread_count))
+
     async def start_round(self, report: RoundReport) -> RoundComputation:
-        record = report.record
-        config = await self.read_message(record.config, PoolConfig)
-        if config.assets not in self._assets:
-            data = await self.read_blob(config.assets)
-            self._assets = {config.assets: (data, decode_assets(data))}
-        _, assets = self._assets[config.assets]
-        base_weights = best_weights = np.frombuffer(await self.read_blob(record.base_weights), "<i4")
-        if record.best_weights != record.base_weights:
-            best_weights = np.frombuffer(await self.read_blob(record.best_weights), "<i4")
-        context = await self.run_in_thread(
-            lambda: RoundContext(config, assets, record, report.secret, base_weights, best_weights)
-        )
+        context = await self._loader.load_context(report.record, report.secret)
         self._partial_sum = context.create_partial_sum(self._partial_sum)
         return RoundComputation(context, self._partial_sum)
 
-    def evaluate_submission(
-        self, computation: RoundComputation, commitment: Commitment, payload: Bytes, answers: Sequence[Bytes]
-    ) -> Verdict:
-        """Return the verdict, and add an accepted delta to the partial sum. Call it through ``run_in_thread``."""
+    async def evaluate_submissions(
+        self, computation: RoundComputation, submissions: Sequence[Submission]
+    ) -> Evaluations:
+        """Return the verdicts, and sum the accepted deltas."""
         context, partial_sum = computation
-        if not self.uses_processes:
-            with self._evaluation_lock:  # Threads that compete for the GIL are slower than one; see journal/replay.md.
-                return context.evaluate_submission(commitment, payload, answers, partial_sum)
-        if (process := self._processes.get(threading.get_ident())) is None:
-            process = self._processes[threading.get_ident()] = VerdictProcess()
-        assets_data, _ = self._assets[context.config.assets]
-        verdict = process.evaluate_submission(context, assets_data, commitment, payload, answers)
-        if verdict.refusal is None and verdict.measurements is not None:
-            context.accumulate(commitment, payload, verdict.measurements, partial_sum)
-        return verdict
+        if self._workers:
+            return await self._evaluate_in_workers(context, submissions)
+        verdicts = {}
+        for submission in submissions:  # Threads that compete for the GIL are slower than one; see journal/replay.md.
+            arguments = submission.commitment.message, *await read_submission(self.read_blob, submission), partial_sum
+            verdicts[submission.participant] = await self.run_in_thread(
+                partial(context.evaluate_submission, *arguments)
+            )
+        return Evaluations(verdicts, [])
+
+    async def _evaluate_in_workers(self, context: RoundContext, submissions: Sequence[Submission]) -> Evaluations:
+        references = context.record.config, context.config.assets, context.record.base_weights
+        blobs = {blob: await self.read_cached_blob(blob) for blob in references}
+        window_size = max(1, min(MAX_WINDOW_SIZE, min(MAX_DOWNLOAD_COUNT, len(submissions)) // len(self._workers)))
+        queue = iter(list(submissions))  # A list's iterator is thread-safe.
+        shares = await asyncio.gather(
+            *(
+                self.run_in_thread(partial(worker.evaluate_submissions, context, blobs, queue, window_size))
+                for worker in self._workers[: len(submissions)]
+            )
+        )
+        verdicts = {name: verdict for worker_verdicts, _ in shares for name, verdict in worker_verdicts.items()}
+        return Evaluations(verdicts, [export for _, export in shares])
 
     async def combine_deltas(
-        self, computation: RoundComputation, accepted: Sequence[Submission]
+        self, computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes] = ()
     ) -> tuple[Bytes, FinishedRevision]:
-        """Return the update blob and its result. The partial sum must hold exactly the ``accepted`` deltas."""
+        """Return the update blob and its result. The sums together must hold exactly the ``accepted`` deltas."""
         context, partial_sum = computation
 
-        async def combine_stripe(stripe: Stripe) -> tuple[Bytes, int]:
-            return await self.run_in_thread(
-                lambda: context.combine_stripe(stripe, [partial_sum.export_stripe(stripe)], accepted)
+        def compute_revision() -> tuple[Bytes, FinishedRevision]:
+            (stripe,) = context.split_stripes(1)
+            update, checksum = context.combine_stripe(
+                stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted
             )
+            return context.shorten_revision(update, context.finish_revision(update, [checksum], accepted), accepted)
 
-        stripes = await asyncio.gather(*map(combine_stripe, context.split_stripes(self.thread_count)))
-        update, checksums = b"".join(data for data, _ in stripes), [checksum for _, checksum in stripes]
-        finished = await self.run_in_thread(lambda: context.finish_revision(update, checksums, accepted))
-        return await self.run_in_thread(lambda: context.shorten_revision(update, finished, accepted))
+        return await self.run_in_thread(compute_revision)

@@ -75,13 +75,27 @@ _SIMULATE_COMMAND = LazyCommand(
 _REPLAY_COMMAND = LazyCommand(
     "replay",
     "replay:replay_history",
-    "Recheck every signature, audit, verdict and revision hash of a bundle or a live pool.",
+    "Recheck every signature, audit, verdict and revision hash of a bundle or a live pool.\n\n"
+    "An auditor then cosigns the head. A site, which reads only its own deltas, recomputes its own verdicts and each "
+    "revision hash, and checks the cosignatures.",
     Argument(["bundle_directory"], type=DIRECTORY, required=False, help="A bundle from `pool export` or `simulate`."),
     _LIVE_POOL_OPTION,
     Option(["--first-round"], type=POSITIVE_COUNT, default=1, help="With --credentials: the first round to recheck."),
     Option(["--last-round"], type=POSITIVE_COUNT, help="With --credentials: the last round."),
+    Option(
+        ["--follow", "is_following"],
+        is_flag=True,
+        help="With --credentials: recheck each round as it ends. An auditor resumes after its last cosignature.",
+    ),
     Option(["--pool-key"], help="Fail unless the pool has this public key."),
     Option(["--head-hash"], help="Fail unless the last revision has this hash."),
+    Option(["--auditor-key", "auditor_keys"], multiple=True, help="Fail unless this key has cosigned the last round."),
+    Option(
+        ["--cosignature", "cosignature_paths"],
+        type=FILE,
+        multiple=True,
+        help="Also check against this cosignature.json, which an auditor sent directly.",
+    ),
     Option(
         ["--threads", "thread_count"], type=POSITIVE_COUNT, show_default="all cores", help="Deltas rechecked at once."
     ),

@@ -1,0 +1,88 @@
+"""The replay of a live pool by one member. What it checks and signs depends on the member's role."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from coframe.protocol.cosignatures import Cosignature
+from coframe.protocol.errors import IntegrityError
+from coframe.protocol.members import Role
+from coframe.protocol.signatures import Signed
+from coframe.replay.cosigning import check_cosignature, cosign_head, list_uncosigned_rounds, require_auditors
+from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history
+from coframe.replay.recomputation import Recomputer
+from coframe.replay.site_replay import SiteReplay
+from coframe.replay.verification import ReplaySummary, replay_live_history
+from coframe.site.transport import PoolClient
+
+
+@dataclass(frozen=True)
+class Expectations:
+    """What the caller knows from outside the pool."""
+
+    pool_key: str | None = None
+    head_hash: str | None = None
+    auditor_keys: Sequence[str] = ()  # Each must have cosigned the last replayed round, or a later one.
+    cosignatures: Sequence[Signed[Cosignature]] = ()
+    allows_lost_rounds: bool = False
+
+    async def check_replay(
+        self, client: PoolClient | None, history: PoolHistory, summary: ReplaySummary
+    ) -> list[Cosignature]:
+        """Raise ``IntegrityError`` unless the replay meets the expectations. Return the cosignatures that count."""
+        for name, actual, expected in (
+            ("pool key", summary.pool, self.pool_key),
+            ("head hash", summary.head_hash, self.head_hash),
+        ):
+            if expected is not None and actual != expected.strip().lower():
+                raise IntegrityError(f"the {name} is {actual}, expected {expected}")
+        if summary.lost_rounds and not self.allows_lost_rounds:
+            message = f"{describe_lost_rounds(summary)}; the other rounds match, and --allow-lost-rounds accepts that"
+            raise IntegrityError(message)
+        required_keys = {public_key.strip().lower() for public_key in self.auditor_keys}
+        known_keys: set[str | None] = {*required_keys, *(signed.message.public_key for signed in self.cosignatures)}
+        signed_cosignatures = list(self.cosignatures)
+        if client is not None:
+            signed_cosignatures += await client.list_cosignatures()
+            known_keys |= {reader.public_key for reader in await client.list_readers() if reader.role == Role.AUDITOR}
+        for signed in signed_cosignatures:
+            await check_cosignature(client, history, signed)
+        cosignatures = [signed.message for signed in signed_cosignatures if signed.message.public_key in known_keys]
+        require_auditors(summary, cosignatures, required_keys)
+        return cosignatures
+
+
+def describe_lost_rounds(summary: ReplaySummary) -> str:
+    return f"rounds {', '.join(map(str, summary.lost_rounds))} were lost in a restore and cannot be rechecked"
+
+
+def record_cosignatures(summary: ReplaySummary, cosignatures: Sequence[Cosignature]) -> ReplaySummary:
+    return replace(summary, cosigned_rounds=dict(sorted((item.auditor, item.round_number) for item in cosignatures)))
+
+
+@dataclass(frozen=True)
+class MemberReplay:
+    client: PoolClient
+    directory: Path  # Of the member's credentials.
+    recomputer: Recomputer
+    expectations: Expectations
+
+    async def replay_rounds(
+        self, first_round: int = 1, last_round: int | None = None, on_progress: ProgressCallback | None = None
+    ) -> ReplaySummary:
+        """Raises ``IntegrityError`` with the first difference. An auditor otherwise cosigns the head."""
+        client, role = self.client, (await self.client.get_member()).role
+        site = SiteReplay(client, self.directory) if role == Role.SITE else None
+        history = await fetch_history(client, first_round, last_round)
+        if site is None:
+            summary = await replay_live_history(client, self.recomputer, history, on_progress)
+        else:
+            summary = await site.replay_history(self.recomputer, history, last_round is None, on_progress)
+        cosignatures = await self.expectations.check_replay(client, history, summary)
+        if role == Role.AUDITOR:
+            cosignatures.append(await cosign_head(client, self.directory, history, summary))
+        elif role == Role.SITE:
+            summary = replace(summary, unchecked=(*summary.unchecked, *list_uncosigned_rounds(summary, cosignatures)))
+        return record_cosignatures(summary, cosignatures)

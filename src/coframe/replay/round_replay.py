@@ -1,0 +1,114 @@
+"""Rechecks one round: from all its deltas, or as a site that can read only its own."""
+
+from collections.abc import Mapping, Sequence
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from coframe.aggregation.review import review_round
+from coframe.aggregation.update import apply_update
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.rounds import Refusal, RoundReport, Submission, Verdict, build_revision, select_accepted
+from coframe.replay.history_checks import locate_errors, require_equal
+from coframe.replay.pool_history import is_recomputable
+from coframe.replay.recomputation import Evaluations, Recomputer, RoundComputation
+from coframe.replay.worker import read_submission
+
+
+async def recompute_round(recomputer: Recomputer, report: RoundReport) -> None:
+    """Recompute every verdict, the revision and the review. Raises ``IntegrityError`` with the first difference."""
+    computation = await recomputer.start_round(report)
+    verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
+    best_revision = report.record.best_revision
+    if _check_quorum(report):
+        best_revision = await _recompute_revision(recomputer, computation, report, worker_sums)
+    require_equal("the next best revision", report.best_revision, best_revision)
+    _check_review(computation, report, verdicts)
+
+
+async def recompute_verdicts(
+    recomputer: Recomputer, computation: RoundComputation, submissions: Sequence[Submission]
+) -> Evaluations:
+    audited = []
+    for submission in filter(is_recomputable, submissions):
+        if len(submission.answers) >= EXCHANGE_COUNT:
+            audited.append(submission)
+            continue
+        await read_submission(recomputer.read_blob, submission)
+        # Only the nodes saw the time pass. What can be rechecked is that an answer is missing.
+        refusal = submission.verdict.refusal
+        if refusal is None or refusal.reason != Reason.ROUND_TIMEOUT:
+            with locate_errors(f"site {submission.participant!r}"):
+                subject = f"the verdict on {len(submission.answers)} of {EXCHANGE_COUNT} answers"
+                _require_same_reason(subject, refusal, Refusal(Reason.AUDIT_TIMEOUT, "an answer is missing"))
+    evaluations = await recomputer.evaluate_submissions(computation, audited)
+    for submission in audited:
+        reported, verdict = submission.verdict, evaluations.verdicts[submission.participant].without_sketch()
+        with locate_errors(f"site {submission.participant!r}"):
+            _require_same_reason("the verdict", reported.refusal, verdict.refusal)
+            require_equal("the verdict", reported, replace(verdict, refusal=reported.refusal))
+    return evaluations
+
+
+async def recompute_header(recomputer: Recomputer, report: RoundReport) -> None:
+    """Recompute the revision hash from the listed commitments and the published update, which is taken as given."""
+    if not _check_quorum(report) or report.revision is None:
+        return
+    record, accepted, update_blob = report.record, select_accepted(report.submissions), report.revision.update
+    if update_blob is None or report.metrics is None:
+        raise IntegrityError("the revision has no update, or the report no measurements")
+    total_weight = sum(entry.verdict.measurements.weight for entry in accepted if entry.verdict.measurements)
+    require_equal("the total weight", report.metrics.total_weight, total_weight)
+    base_weights = np.frombuffer(await recomputer.read_cached_blob(record.base_weights), "<i4")
+    update = await recomputer.read_blob(update_blob)
+    weights = (await recomputer.run_in_thread(partial(apply_update, base_weights, update))).data.cast("B")
+    weights_blob = describe_blob(BlobKind.REVISION, record.round_number, weights)
+    require_equal("the revision", report.revision, build_revision(record, accepted, update_blob, weights_blob))
+    await recomputer.read_cached_blob(weights_blob, weights)
+
+
+def _check_quorum(report: RoundReport) -> bool:
+    """Return whether the round has its quorum. Raises ``IntegrityError`` if it has not, and reports otherwise."""
+    accepted_count, quorum = len(select_accepted(report.submissions)), report.record.quorum
+    if accepted_count < quorum:
+        message = f"{accepted_count} deltas are accepted and the quorum is {quorum}"
+        _require_same_reason("the round", report.skip, Refusal(Reason.BELOW_QUORUM, message))
+        require_equal("the measurement of a round below its quorum", report.metrics, None)
+    return accepted_count >= quorum
+
+
+async def _recompute_revision(
+    recomputer: Recomputer, computation: RoundComputation, report: RoundReport, worker_sums: Sequence[bytes]
+) -> int:
+    """Return the number of the best revision after the round."""
+    record, accepted = report.record, select_accepted(report.submissions)
+    update, finished = await recomputer.combine_deltas(computation, accepted, worker_sums)
+    _require_same_reason("the round", report.skip, finished.skip)
+    require_equal("the round measurement", report.metrics, finished.metrics)
+    if finished.skip is not None:
+        return record.best_revision
+    update_blob = describe_blob(BlobKind.REVISION, record.round_number, update)
+    weights_blob = describe_blob(BlobKind.REVISION, record.round_number, finished.weights.data.cast("B"))
+    revision = build_revision(record, accepted, update_blob, weights_blob)
+    require_equal("the revision", report.revision, revision)
+    # The stored copies, which sites download, must be intact too.
+    await recomputer.read_blob(update_blob)
+    await recomputer.read_cached_blob(weights_blob)
+    return revision.number if finished.is_new_best else record.best_revision
+
+
+def _check_review(computation: RoundComputation, report: RoundReport, recomputed: Mapping[str, Verdict]) -> None:
+    verdicts = {entry.participant: recomputed.get(entry.participant, entry.verdict) for entry in report.submissions}
+    review = review_round(computation.context.config.gates, report.record, verdicts, report.metrics)
+    require_equal("the review", report.review, review)
+
+
+def _require_same_reason(subject: str, reported: Refusal | None, expected: Refusal | None) -> None:
+    """Compare reason codes only: the wording of a message may differ between releases."""
+    if (reported and reported.reason) != (expected and expected.reason):
+        actual_text = reported.reason if reported else "accepted"
+        expected_text = f"{expected.reason} ({expected.message})" if expected else "accepted"
+        raise IntegrityError(f"{subject} is reported as {actual_text}, expected {expected_text}")

@@ -1,0 +1,204 @@
+"""Who reads a delta, a site's replay and the auditors' cosignatures, on a real pool."""
+
+import json
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.cosignatures import Cosignature
+from coframe.protocol.encoding import Bytes, encode_message, hash_message
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Refusal, RoundReport, Verdict
+from coframe.replay.bundle import Bundle
+from coframe.replay.cosigning import load_own_cosignature
+from coframe.replay.recomputation import Recomputer
+from coframe.replay.site_replay import SiteReplay
+from coframe.site.credentials import load_credentials
+from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.options import SiteOptions
+from coframe.site.settings import load_settings
+from coframe.site.transport import PoolClient
+from tests.administration.forged_reports import Forgery
+from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool
+from tests.node.api_pool import expect_refusal
+
+pytestmark = pytest.mark.xdist_group("delta_access")
+
+
+def set_delta_access(pool: LivePool, delta_access: str) -> None:
+    async def put_config(client: PoolClient) -> None:
+        settings = await client.get_settings()
+        config = replace(await client.download_message(settings.config, PoolConfig), delta_access=delta_access)
+        await client.put_settings(replace(settings, config=await client.put_config(config)))
+
+    pool.call_api(put_config)
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+    """Three sites, and three rounds, of which the second has open deltas."""
+    with start_pool(tmp_path_factory.mktemp("delta_access"), create_definition(local_steps=20, quorum=2)) as pool:
+        for name in "abc":
+            pool.add_site(name)
+            pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
+        pool.run_command("configure", *OPEN_GATES)
+        pool.run_round()
+        for delta_access in ("open", "restricted"):
+            set_delta_access(pool, delta_access)
+            pool.run_round()
+        pool.run_command("export", pool.directory / "bundle")
+        yield pool
+
+
+@pytest.fixture
+def auditor_directory(pool: LivePool, tmp_path: Path) -> Iterator[Path]:
+    yield pool.add_member(tmp_path.name, "--role", "auditor")
+    pool.run_command("revoke", tmp_path.name)
+
+
+def run_replay(directory: Path, *options: object) -> Any:
+    return json.loads(invoke_command("replay", "--credentials", directory, "--threads=2", "--json", *options))
+
+
+def is_readable(pool: LivePool, directory: Path, blob: BlobRef) -> bool:
+    try:
+        pool.call_api(lambda client: client.download_blob(blob), load_credentials(directory))
+    except RefusalError as error:
+        assert error.reason in (Reason.FORBIDDEN, Reason.NOT_FOUND)
+        return False
+    return True
+
+
+def list_submitted_blobs(pool: LivePool, round_number: int, site_index: int) -> list[BlobRef]:
+    bundle = Bundle(pool.directory / "bundle")
+    return bundle.read_report(bundle.results[round_number - 1].message).submissions[site_index].list_blobs()
+
+
+@pytest.mark.parametrize("round_number", [1, 2, 3])
+def test_readers_of_a_delta(pool: LivePool, auditor_directory: Path, round_number: int) -> None:
+    for blob in list_submitted_blobs(pool, round_number, 0):
+        for directory in (pool.sites["a"].store.directory, auditor_directory, pool.admin_directory):
+            assert is_readable(pool, directory, blob)
+        assert is_readable(pool, pool.sites["b"].store.directory, blob) == (round_number == 2)
+
+
+def test_no_other_kind_round_or_command_gives_a_site_the_delta(pool: LivePool, tmp_path: Path) -> None:
+    directory, (payload, *_) = pool.sites["b"].store.directory, list_submitted_blobs(pool, 3, 0)
+    # A node stores a blob under whichever kind it was requested with, while it has a working copy.
+    (path,) = (pool.directory / "pool").rglob(f"submission/3/{payload.digest}*")
+    shutil.copy(path, path.parents[2] / "record" / "3")
+    assert is_readable(pool, pool.admin_directory, replace(payload, kind=BlobKind.RECORD))
+    for kind in BlobKind:
+        for round_number in range(5):
+            assert not is_readable(pool, directory, replace(payload, kind=kind, round_number=round_number))
+    for command in ("export", "backup"):
+        with expect_refusal(Reason.FORBIDDEN, "administrator"):
+            pool.run_command(command, tmp_path / command, member_directory=directory)
+
+
+def test_disclosure_lists_the_readers_and_the_limits_of_an_existing_settings_file(
+    pool: LivePool, auditor_directory: Path, tmp_path: Path
+) -> None:
+    (enrollment,) = pool.run_json_command("enroll", "d", "--output-directory", tmp_path)
+    (tmp_path / "site.toml").write_text("thread_count = 2\n")
+    invoke_command("site", "join", enrollment["invitation"], "-d", tmp_path)
+    assert load_settings(tmp_path).disclosure == DisclosurePolicy(min_local_steps=20, min_quorum=2)
+    assert (tmp_path / "site.toml").read_text() == "thread_count = 2\n"
+    report = json.loads(invoke_command("site", "disclosure", "-d", tmp_path, "--json"))
+    assert [reader["name"] for reader in report["readers"]] == [pool.credentials.name, tmp_path.name]
+    assert "The other site can subtract its own" in invoke_command("site", "disclosure", "-d", tmp_path)
+
+
+def test_site_reproduces_each_hash_and_says_what_it_did_not_check(pool: LivePool, auditor_directory: Path) -> None:
+    directory, auditor = pool.sites["a"].store.directory, load_credentials(auditor_directory)
+    summary = run_replay(directory)
+    assert summary["revision_hashes"] == run_replay(pool.admin_directory)["revision_hashes"]
+    other_deltas, uncosigned = summary["unchecked"]
+    assert "4 deltas of other sites" in other_deltas and "rounds 1 to 3" in uncosigned
+
+    run_replay(auditor_directory, "--last-round=2")
+    assert "rounds 3 to 3" in run_replay(directory)["unchecked"][1]
+    with pytest.raises(IntegrityError, match="has cosigned 2 rounds, expected 3"):
+        run_replay(directory, "--auditor-key", auditor.key.public_key)
+
+    assert run_replay(auditor_directory, "--follow", "--last-round=3")["first_round"] == 3
+    for last_round in (1, 3):
+        summary = run_replay(directory, "--auditor-key", auditor.key.public_key, "--last-round", last_round)
+        assert (summary["cosigned_rounds"], len(summary["unchecked"])) == ({auditor.name: 3}, 1)
+
+
+def test_cosignature_counts_the_rounds_that_the_auditor_skipped(
+    pool: LivePool, auditor_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    run_replay(auditor_directory, "--first-round=3")
+    assert run_replay(pool.sites["a"].store.directory)["unchecked"][1].startswith("2 rounds that auditor")
+    monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
+    run_replay(auditor_directory)
+    assert load_own_cosignature(auditor_directory).message.unchecked_round_count == 0
+
+
+@pytest.mark.parametrize("last_round", [1, 3])
+def test_cosignature_of_another_head_fails_the_replay(
+    pool: LivePool, auditor_directory: Path, tmp_path: Path, last_round: int
+) -> None:
+    auditor, path = load_credentials(auditor_directory), auditor_directory / "cosignature.json"
+    cosignature = Cosignature(auditor.identity.public_key, auditor.name, auditor.key.public_key, 2, 2, "22" * 32)
+    path.write_bytes(encode_message(signed := auditor.key.sign_message(cosignature)))
+    site_arguments, expected = (
+        (pool.sites["a"].store.directory, "--last-round", last_round),
+        "another head after round 2",
+    )
+    with pytest.raises(IntegrityError, match=expected):
+        run_replay(*site_arguments, "--cosignature", path)
+    with pytest.raises(IntegrityError, match=expected):  # The auditor does not sign both sides of a fork.
+        run_replay(auditor_directory, "--first-round=3")
+    pool.call_api(lambda client: client.put_cosignature(signed), auditor)
+    with pytest.raises(IntegrityError, match=expected):
+        run_replay(*site_arguments)
+
+
+def change_revision(forgery: Forgery, **changes: Any) -> RoundReport:
+    revision = replace(forgery.report.revision, **changes)
+    forgery.bundle.revisions[-1] = forgery.key.sign_message(revision)
+    forgery.bundle.history = replace(forgery.bundle.history, revisions=tuple(forgery.bundle.revisions))
+    return replace(forgery.report, revision=revision)
+
+
+FORGERIES: dict[str, Callable[[Forgery], RoundReport]] = {
+    "omits a delta that has a receipt": lambda forgery: replace(
+        forgery.report, submissions=forgery.report.submissions[1:]
+    ),
+    "site 'a': the verdict: measurements: weight is 7": lambda forgery: forgery.change_measurements(weight=7),
+    "site 'a': the verdict is reported as residual_limit": lambda forgery: forgery.change_submission(
+        0, verdict=Verdict(Refusal(Reason.RESIDUAL_LIMIT, "forged"))
+    ),
+    "the revision: accepted_hash": lambda forgery: change_revision(forgery, accepted_hash=hash_message(forgery.result)),
+    "the revision: weights: digest": lambda forgery: change_revision(
+        forgery, update=forgery.bundle.revisions[1].message.update
+    ),
+}
+
+
+@pytest.mark.parametrize("expected", FORGERIES)
+def test_site_detects_a_signed_but_wrong_round(pool: LivePool, expected: str) -> None:
+    forgery, site = Forgery(pool, 3), pool.sites["a"]
+    history = forgery.sign_report(FORGERIES[expected](forgery))
+
+    async def read_blob(blob: BlobRef) -> Bytes:
+        return forgery.blobs.get(blob) or await site.pool.download_blob(blob)
+
+    with Recomputer(read_blob, 1) as recomputer, pytest.raises(IntegrityError, match=f"^round 3: .*{expected}"):
+        pool.run_coroutine(SiteReplay(site.pool, site.store.directory).replay_history(recomputer, history, True, None))
+
+
+def test_token_from_a_machine_with_a_slow_clock_is_valid(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
+    with monkeypatch.context() as patches:
+        patches.setattr("time.time", lambda: 1e9)
+        token = pool.run_command("token").strip()
+    assert pool.send_request("GET", "/metrics", f"Bearer {token}")[0] == 200
