@@ -112,7 +112,9 @@ def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
     elif record.best_revision != record.base_revision:
         require_equal("the best revision", record.best_revision, previous.best_revision if previous else 0)
     _check_gate_history(record, previous)
-    standings = update_standings(previous.standings if previous else {}, record.round_number, report.submissions)
+    standings = update_standings(
+        previous.standings if previous else {}, record.round_number, report.submissions, version=record.version
+    )
     for name in sorted(standings.keys() | report.standings.keys()):
         require_equal(f"the standing of site {name!r}", report.standings.get(name), standings.get(name))
 
