@@ -103,6 +103,13 @@ static inline void prefetch_next_panel(const int32_t *row) {
         __builtin_prefetch(row + PANEL_WIDTH + column, 0, 2);
 }
 
+/* Fetches one row's share of the lines that store_strips is about to write. */
+static inline __attribute__((always_inline)) void prefetch_strips(const struct matrix *strips, ptrdiff_t panel,
+                                                                  ptrdiff_t block, ptrdiff_t row) {
+    for (int column = 0; panel < strips->row_count && column < PANEL_WIDTH; column += CACHE_LINE_SIZE / sizeof(int16_t))
+        __builtin_prefetch(get_row16(strips, panel) + (block * PANEL_WIDTH + row) * PANEL_WIDTH + column, 1, 2);
+}
+
 TARGET static inline void quantize_row(int16_t *restrict target, const int32_t *restrict weights) {
     for (int column = 0; column < PANEL_WIDTH; column++) target[column] = quantize_weight(weights[column]);
 }
@@ -135,8 +142,8 @@ TARGET static void update_block(const struct matrix *weights, ptrdiff_t step, pt
     ptrdiff_t first_row = block * PANEL_WIDTH, row_count = get_minimum(PANEL_WIDTH, weights->row_count - first_row);
     int16_t values[PANEL_WIDTH][PANEL_WIDTH] ALIGNED;
     for (; start < end; start += PANEL_WIDTH) {
-        struct tile tile = get_transposed_tile(weights + 2, weights + 3, block, start / PANEL_WIDTH, sums[0]);
-        ptrdiff_t count = get_minimum(PANEL_WIDTH, weights->column_count - start);
+        ptrdiff_t panel = start / PANEL_WIDTH, count = get_minimum(PANEL_WIDTH, weights->column_count - start);
+        struct tile tile = get_transposed_tile(weights + 2, weights + 3, block, panel, sums[0]);
         for (ptrdiff_t row = 0; row < row_count;) {
             ptrdiff_t tile_row_count = multiply_rows(&tile, row_count - row);
             for (ptrdiff_t index = 0; index < tile_row_count; index++, row++, tile.left++) {
@@ -148,11 +155,13 @@ TARGET static void update_block(const struct matrix *weights, ptrdiff_t step, pt
                 }
                 prefetch_next_panel(weight_row);
                 prefetch_next_panel(momentum_row);
+                prefetch_strips(forward, panel, block, row);
+                prefetch_strips(forward + 1, block, panel, row);
                 apply_row(weight_row, momentum_row, sums[index], PANEL_WIDTH, step_size);
                 quantize_row(values[row], weight_row);
             }
         }
-        if (forward->data) store_strips(values, row_count, forward, forward + 1, block, start / PANEL_WIDTH);
+        if (forward->data) store_strips(values, row_count, forward, forward + 1, block, panel);
     }
 }
 
