@@ -9,21 +9,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.privacy.recovery import Attacker, Score
-from benchmarks.privacy.scenarios import LogScenario, WarehouseScenario
+from benchmarks.privacy.scenarios import LogScenario, WarehouseScenario, create_definition, run_rounds
 from coframe.aggregation.definition import PoolDefinition
-from coframe.model.data import Episodes, EpisodeSource
-from coframe.protocol.model_config import VERSION_2_PRESETS, Recipe
-from coframe.protocol.pool_config import RoundPolicy
-from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
-from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-
-
-def run_rounds(definition: PoolDefinition, sites: list[Episodes], count: int, thread_count: int) -> PoolDefinition:
-    """Return a pool that starts from the last revision. No gate refuses a site, so each has the same weight."""
-    federation = Federation(definition, 1, thread_count, create_plain_average(definition.config.gates))
-    for _ in range(count):
-        federation.run_round([TrainingSite(EpisodeSource(episodes)) for episodes in sites])
-    return PoolDefinition(definition.config, definition.assets_bytes, federation.weights)
+from coframe.protocol.model_config import VERSION_2_PRESETS
 
 
 def print_scores(trials: Sequence[dict[str, Score]]) -> None:
@@ -73,16 +61,7 @@ def main() -> None:
     model = VERSION_2_PRESETS[arguments.preset]
     model = replace(model, architecture=replace(model.get_architecture(), activation=arguments.activation))
     scenario = LogScenario(model, arguments.logs) if arguments.logs else WarehouseScenario(model, arguments.episodes)
-    definition = create_pool_definition(
-        scenario.model,
-        Recipe(),
-        RoundPolicy(quorum=1),
-        1,
-        scenario.public_data,
-        thread_count=arguments.threads,
-        cache_directory=get_cache_directory(),
-        require_improvement=False,
-    )
+    definition = create_definition(scenario.model, scenario.public_data, arguments.threads)
     for previous, revision in zip([0, *arguments.revisions], arguments.revisions, strict=False):
         definition = run_rounds(definition, scenario.list_earlier_episodes(), revision - previous, arguments.threads)
         print(f"Base revision {revision}")

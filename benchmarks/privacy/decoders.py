@@ -54,7 +54,7 @@ class WeightDecoder:
         return np.float32(np.vstack([candidates[0], candidates[-1]]))
 
 
-class TranscriptObserver:
+class GradientObserver:
     """Records more than any audit opens: whole gradient columns of each step, and all weights after the first step."""
 
     def __init__(self) -> None:

@@ -4,11 +4,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.privacy.decoders import TranscriptObserver, WeightDecoder, fit_ridge
+from benchmarks.privacy.decoders import GradientObserver, WeightDecoder, fit_ridge
+from benchmarks.privacy.histories import HistoryDecoder
 from benchmarks.privacy.scenarios import Frames, Site
 from coframe.model.data import EpisodeSource
 from coframe.model.step_table import BATCH_SIZE
-from coframe.model.trainer import train
+from coframe.model.trainer import Trainer, train
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 CORRELATION_LIMIT = 0.9
@@ -57,13 +58,19 @@ class Attacker:
 
     def attack_site(self, recipe: Recipe, site: Site, seed: bytes) -> tuple[dict[str, Score], int]:
         """Train one delta. Return each decoder's score, and the number of exact features in the gradients."""
-        observer = TranscriptObserver()
+        observer, history_decoder = GradientObserver(), HistoryDecoder(self.model, recipe, site.similar_episodes, seed)
+
+        def observe_step(trainer: Trainer) -> None:
+            observer(trainer)
+            history_decoder(trainer)
+
         transitions = EpisodeSource(site.episodes).sample_transitions(recipe.local_steps * BATCH_SIZE, seed)
-        delta = train(self.model, recipe, self.base_weights, transitions, observer) - self.base_weights
+        delta = train(self.model, recipe, self.base_weights, transitions, observe_step) - self.base_weights
         candidates = {
             "audit: strips after one step": self._decoder.decode_units(observer.first_step_weights - self.base_weights),
-            "audit: gradient columns": np.array(observer.columns),
+            "audit: histories": np.array(history_decoder.candidates),
             "audit: exact batch means": np.array(observer.batch_means),
+            "control: a gradient column": np.array(observer.columns),
         }
         scores = {name: self.score_candidates(rows, site) for name, rows in candidates.items()}
         return self.attack_weights("delta", delta, site) | scores, observer.exact_count

@@ -7,10 +7,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from coframe.model.data import Episodes
+from coframe.aggregation.definition import PoolDefinition
+from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.formats import BIAS_INPUT
 from coframe.model.stem import Stem, center_pixels
-from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.pool_config import RoundPolicy
+from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
+from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import PublicData
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
 from coframe.site.logs import open_logs, read_public_data
@@ -29,6 +33,20 @@ class Site(NamedTuple):
     episodes: Episodes
     training_frames: Frames
     unused_frames: Frames
+    similar_episodes: Episodes  # Further episodes of the same scene, which the attacker has.
+
+
+def create_definition(model: ModelConfig, public_data: PublicData | None, thread_count: int) -> PoolDefinition:
+    options = {"thread_count": thread_count, "cache_directory": get_cache_directory(), "require_improvement": False}
+    return create_pool_definition(model, Recipe(), RoundPolicy(quorum=1), 1, public_data, **options)
+
+
+def run_rounds(definition: PoolDefinition, sites: list[Episodes], count: int, thread_count: int) -> PoolDefinition:
+    """Return a pool that starts from the last revision. No gate refuses a site, so each has the same weight."""
+    federation = Federation(definition, 1, thread_count, create_plain_average(definition.config.gates))
+    for _ in range(count):
+        federation.run_round([TrainingSite(EpisodeSource(episodes)) for episodes in sites])
+    return PoolDefinition(definition.config, definition.assets_bytes, federation.weights)
 
 
 def describe_frames(stem: Stem, frames: np.ndarray) -> Frames:
@@ -45,7 +63,7 @@ class WarehouseScenario:
     def create_site(self, index: int) -> Site:
         seed, count = 5000 + index, self._episode_count
         halves = (describe_frames(self.stem, generate_raw_episodes(seed, count, half).frames) for half in range(2))
-        return Site(generate_episodes(self.stem, seed, count), *halves)
+        return Site(generate_episodes(self.stem, seed, count), *halves, generate_episodes(self.stem, seed, 512, 2))
 
     def list_earlier_episodes(self) -> list[Episodes]:
         """Return the episodes of each site of the rounds before the attacked one."""
@@ -71,13 +89,14 @@ class LogScenario:
             return reader.cut_windows(self.stem, clips), describe_frames(self.stem, frames)
 
         self.model, self.stem, episodes = read_public_data(replace(logs, episodes=logs.episodes[np.arange(2)]), model)
-        self.public_data, self.public_frames = PublicData(self.stem, episodes), read_episodes((0, 1))[1]
+        self.public_data = PublicData(self.stem, episodes)
+        self._public_episodes, self.public_frames = read_episodes((0, 1))
         self._pairs = [read_episodes(pair) for pair in combinations(range(2, 6), 2)]
 
     def create_site(self, index: int) -> Site:
         """Sites 2i and 2i + 1 swap their training episodes and their unused ones."""
-        first, complement = self._pairs[index // 2 % 3], self._pairs[-1 - index // 2 % 3]
-        return Site(*complement, first[1]) if index % 2 else Site(*first, complement[1])
+        halves = self._pairs[index // 2 % 3], self._pairs[-1 - index // 2 % 3]
+        return Site(*halves[index % 2], halves[1 - index % 2][1], self._public_episodes)
 
     def list_earlier_episodes(self) -> list[Episodes]:
         return [episodes for episodes, _ in self._pairs]

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.privacy.decoders import TranscriptObserver
+from benchmarks.privacy.decoders import GradientObserver
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.model.trainer import train
@@ -21,7 +21,7 @@ def shrink_outgoing_weights(matrices):
 
 
 def count_exact_features(model, modify_weights):
-    weights, observer = initialize_weights(model, 0), TranscriptObserver()
+    weights, observer = initialize_weights(model, 0), GradientObserver()
     modify_weights(split_layers(model, weights))
     transitions = EpisodeSource(generate_episodes(create_stem(model), 0, 128)).sample_transitions(1024, b"")
     train(model, Recipe(16, step_size=1), weights, transitions, observer)
