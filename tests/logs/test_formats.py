@@ -1,5 +1,6 @@
 import json
 import os
+import pickle
 from functools import partial
 from pathlib import Path
 
@@ -35,7 +36,7 @@ def test_each_frame_is_paired_with_its_action(tmp_path, name):
     assert result.exit_code == 0
     assert (report["format"], report["episode_count"], report["transition_count"]) == (name.split("-")[0], 3, 96)
     assert (report["action_width"], len(report["cameras"]), report["missing_episode_count"]) == (3, 1, 0)
-    logs = open_logs(tmp_path)
+    logs = pickle.loads(pickle.dumps(open_logs(tmp_path)))
     for index, (episode, length) in enumerate(zip(logs.episodes, writers.LENGTHS, strict=True)):
         expected_frames = resize_frames(writers.create_frames(index, length), 1, 2).astype(int)
         for start, stop in ((0, length), (5, 8), (length - 4, length)):

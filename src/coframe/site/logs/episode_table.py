@@ -43,10 +43,16 @@ def _load_record(descriptor: int, offset: int) -> Any:
 class EpisodeFile:
     """Pickled records in a file without a name, which only this process can write."""
 
-    def __init__(self) -> None:
+    def __init__(self, content: bytes = b"") -> None:
         self._file = tempfile.TemporaryFile(prefix="coframe-index-")  # noqa: SIM115 (closed with this object)
         weakref.finalize(self, self._file.close)
         self._load_source = lru_cache(1)(partial(_load_record, self._file.fileno()))
+        self._file.write(content)
+        self._file.flush()
+
+    def __reduce__(self) -> tuple[type["EpisodeFile"], tuple[bytes]]:
+        """Another process gets its own copy."""
+        return EpisodeFile, (os.pread(self._file.fileno(), self._file.tell(), 0),)
 
     def _append_record(self, record: object) -> int:
         data, offset = pickle.dumps(record, pickle.HIGHEST_PROTOCOL), self._file.tell()

@@ -185,7 +185,7 @@ def read_public_data(
     step = Step.from_stride(stride, period_s)
     logs, exclusions = exclude_unfit_episodes(logs, step)
     for message in logs.findings.summarize() + exclusions:
-        structlog.get_logger().warning("public logs", note=message)
+        structlog.get_logger().info("public logs", note=message)
     reader = ClipReader(logs, frame_size, step, HORIZON)
     clips = list(read_clips("Reading public logs", reader, _MAX_WINDOW_COUNT))
     # Few distinct frames support few components: with more, the encoder memorizes the public scene.

@@ -81,15 +81,15 @@ class Survey(NamedTuple):
 
 def survey_topic(topic: Topic, kind: VectorKind, field_paths: Sequence[str]) -> Survey:
     survey = Survey({}, {}, set())
-    for messages in _sample_blocks(topic):
-        for group in _group_messages(messages, kind, field_paths):
-            times = np.array([messages[index].time for index in group.message_indices])
-            for field, has_number in zip(group.fields, ~np.isnan(group.values.T), strict=True):
-                survey.columns.setdefault(field.label, field)
-                survey.matched_field_paths.update(filter(field.is_selected_by, field_paths))
-                if has_number.any():
-                    start_time = int(times[has_number].min())
-                    survey.start_times[field.label] = min(start_time, survey.start_times.get(field.label, start_time))
+    messages = [message for block in _sample_blocks(topic) for message in block]
+    for group in _group_messages(messages, kind, field_paths):
+        times = np.array([messages[index].time for index in group.message_indices])
+        for field, has_number in zip(group.fields, ~np.isnan(group.values.T), strict=True):
+            survey.columns.setdefault(field.label, field)
+            survey.matched_field_paths.update(filter(field.is_selected_by, field_paths))
+            if has_number.any():
+                start_time = int(times[has_number].min())
+                survey.start_times[field.label] = min(start_time, survey.start_times.get(field.label, start_time))
     return survey
 
 
