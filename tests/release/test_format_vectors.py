@@ -24,6 +24,7 @@ from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.read_tokens import create_read_token, verify_read_token
+from coframe.protocol.report_proofs import ReportIndex, ReportProof, verify_report_proof
 from coframe.protocol.status import MaintenanceStatus
 from coframe.replay.pool_history import PoolHistory
 from coframe.site import evidence
@@ -59,7 +60,7 @@ SITE_STATE = SiteState(last_committed_round=7, commitment_times_ms=(UNIX_TIME_S 
 
 def raise_version(data: bytes) -> bytes:
     """Return a later version of a JSON or TOML file, whose first field is one that version 1 lacks."""
-    changed = re.sub(rb'(version"?(?::| = ))1', rb"\g<1>3", data)
+    changed = re.sub(rb'(version"?(?::| = ))[12]', rb"\g<1>3", data)
     return b'{"added":0,' + changed[1:] if changed.startswith(b"{") else b"added = 0\n" + changed
 
 
@@ -73,6 +74,13 @@ def test_message(page: str, name: str) -> None:
     assert decode_message(vector, message_type) == message
     with pytest.raises(RefusalError, match=UNKNOWN_VERSION):
         decode_message(raise_version(vector), message_type)
+
+
+@pytest.mark.parametrize(("participant", "expected"), [("north", vectors.SUBMISSIONS[1]), ("south", None)])
+def test_report_proof(participant: str, expected: Any) -> None:
+    vector = read_vector("proofs", f"ReportProof for {participant}")
+    assert encode_message(ReportIndex(vectors.REPORT_2).build_proof(participant)) == vector
+    assert verify_report_proof(decode_message(vector, ReportProof), vectors.RESULT_2, participant) == expected
 
 
 def append_site_history(directory: Path) -> None:

@@ -1,21 +1,15 @@
 """What users stored with a release opens in every later one. Never regenerate an archive or change its hashes."""
 
-import tarfile
-from dataclasses import replace as replace_fields
-from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 import safetensors.numpy
-from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
-from coframe.admin.ports import allocate_loopback_address
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.cli.model import export_revision
 from coframe.model.world_model import WorldModel
-from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.encoding import decode_message, hash_bytes, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.pool_config import PoolConfig
@@ -27,25 +21,15 @@ from coframe.site.site_frame import align_to_site_frame
 from coframe.site.state import SiteStore, read_history
 from coframe.site.transport import PoolClient
 from coframe.site.work_directory import WorkDirectoryBuilder, get_work_directory
+from tests.release.stored_pool import REVISION_HASHES, extract_archive, move_to_free_ports
 from tests.release.vectors import read_vector
 from tests.release.write_fixture import create_contributor
 from tests.site.user_files import USER_FILE_NAMES, write_user_files
 
-# The last revision is not in the archive: it is what finishing the open round must give.
-REVISION_HASHES = {
-    "v1": (
-        "20b553bfa139c20f1f558e528e65f9ea0b29bbd9b7f0bd7d1f9adc862853ff1c",
-        "b8db1fc904d8c69d11bb727f6db525c7d247f85f38c1f3af4d6e007b0ae8a007",
-        "c076be4896e24604c3f3f54bf771bff54f338e4165dbf1f7bcdbf288e9b1df7e",
-    )
-}
-
 
 @pytest.fixture(params=REVISION_HASHES)
 def stored_state(request, tmp_path):
-    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added the filters.
-        archive.extractall(tmp_path)
+    extract_archive(request.param, tmp_path)
     return tmp_path, REVISION_HASHES[request.param]
 
 
@@ -56,12 +40,8 @@ async def test_bundle_replays(stored_state):
 
 async def test_node_and_site_finish_the_open_round(stored_state):
     directory, expected_hashes = stored_state
-    node_directory = directory / "pool" / "node-0"
-    settings = replace(read_settings(node_directory), nodes=(allocate_loopback_address(),))
-    save_settings(node_directory, settings)
+    move_to_free_ports(directory)
     credentials = load_credentials(directory / "site")
-    identity = replace(credentials.identity, node_urls=(settings.get_api_url(0),))
-    credentials = replace_fields(credentials, identity=identity)
     async with (
         LocalCluster(directory / "pool"),
         PoolClient(credentials) as client,

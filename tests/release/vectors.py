@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.write_ahead_log import LogPosition
 from coframe.node.node_directory import NodeSecrets, PoolRecord
@@ -12,29 +14,34 @@ from coframe.node.state.reconciliation import RestoreState
 from coframe.protocol.api import KeyRotation, PoolSettings
 from coframe.protocol.audit_policy import VERSION_1_AUDIT_POLICY
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Message, encode_message, hash_message
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import GateConfig, IncreaseGate, Measurements
-from coframe.protocol.members import Member, PoolIdentity, Role, Roster, Standing
+from coframe.protocol.gate_config import GateConfig, GateHistory, IncreaseGate, Measurements, RoundReview
+from coframe.protocol.members import KeyCertificate, KeyChange, Member, PoolIdentity, Role, Roster, Standing
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.report_proofs import build_round_result
 from coframe.protocol.restore import HeadReport
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Commitment,
     Receipt,
     Refusal,
+    RefusedAttempt,
     Revision,
     RoundRecord,
     RoundReport,
     RoundResult,
     Submission,
     Verdict,
+    build_revision,
     hash_round_secret,
 )
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import BundleManifest
 from coframe.replay.pool_history import PoolHistory
+from coframe.site.disclosure_policy import PinnedLimits
 from coframe.site.invitations import Invitation
 
 FORMATS_DIRECTORY = Path(__file__).parents[2] / "docs" / "formats"
@@ -81,6 +88,18 @@ POOL_CONFIG = PoolConfig(
     describe_blob(BlobKind.RECORD, 0, b"assets"),
 )
 
+RECORD_2 = replace(RECORD, version=2, node_urls=IDENTITY.node_urls, history=GateHistory())
+SUBMISSIONS = tuple(
+    replace(SUBMISSION, commitment=KEY.sign_message(replace(COMMITMENT, participant=name)))
+    for name in ("east", "north", "west")
+)
+REVISION_2 = build_revision(RECORD_2, SUBMISSIONS, WEIGHTS, WEIGHTS)
+LATE_ATTEMPT = RefusedAttempt("south", Refusal(Reason.LATE, "closed"), 1)
+REPORT_2 = RoundReport(
+    RECORD_2, SECRET, SUBMISSIONS, REVISION_2, None, None, 0, {}, 2, (LATE_ATTEMPT,), RoundReview({}, GateHistory())
+)
+RESULT_2 = build_round_result(REPORT_2, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT_2)), REVISION_2)
+
 # By page and name. The files with a reader and a writer of their own are in test_format_vectors.py.
 MESSAGES: dict[tuple[str, str], Message] = {
     ("messages", "RoundRecord"): KEY.sign_message(RECORD),
@@ -103,6 +122,15 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("backup", "restore/state"): RestoreState("44" * 32, 0, GENESIS, GENESIS),
     ("bundle", "manifest.json"): KEY.sign_message(BundleManifest(PoolHistory("11" * 32, (), ()), KEY.public_key)),
     ("credentials", "invitation.json"): Invitation(IDENTITY, "north", Role.SITE, "55" * 32),
+    ("proofs", "RoundReport"): REPORT_2,
+    ("proofs", "RoundResult"): KEY.sign_message(RESULT_2),
+    ("proofs", "Cosignature"): KEY.sign_message(
+        Cosignature(KEY.public_key, "auditor", KEY.public_key, 1, 1, RESULT_2.head_hash)
+    ),
+    ("proofs", "KeyCertificate"): KEY.sign_message(
+        KeyCertificate("north", KEY.public_key, KeyChange(1_800_000_000_000, 1))
+    ),
+    ("site-state", ".coframe-limits.json"): PinnedLimits(),
 }
 
 

@@ -36,4 +36,8 @@ def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json
     click.echo(f"The backup ended at revision {progress.backup_revision}; the head is {progress.head_revision}.")
     if progress.round_number > progress.backup_round:
         click.echo(f"The reports of rounds {progress.backup_round + 1} to {progress.round_number} are lost.")
+    click.echo(
+        f"Repeat each revocation since round {max(progress.roster_round, progress.backup_round)} opened, and that of "
+        "any auditor or administrator since the backup. A replaced key works until its member next contacts the pool."
+    )
     click.echo(f"Round {progress.round_number + 1} can open, with the weights of revision {progress.weights_revision}.")

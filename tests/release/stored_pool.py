@@ -1,0 +1,32 @@
+"""The archives of stored state. Never regenerate one or change its hashes."""
+
+import tarfile
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from coframe.admin.ports import allocate_loopback_address
+from coframe.node.settings import read_settings, save_settings
+from coframe.site.credentials import save_node_urls
+
+# The last revision is not in the archive: it is what finishing the open round must give.
+REVISION_HASHES = {
+    "v1": (
+        "20b553bfa139c20f1f558e528e65f9ea0b29bbd9b7f0bd7d1f9adc862853ff1c",
+        "b8db1fc904d8c69d11bb727f6db525c7d247f85f38c1f3af4d6e007b0ae8a007",
+        "c076be4896e24604c3f3f54bf771bff54f338e4165dbf1f7bcdbf288e9b1df7e",
+    )
+}
+
+
+def extract_archive(name: str, directory: Path) -> None:
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added the filters.
+        archive.extractall(directory)
+
+
+def move_to_free_ports(directory: Path) -> None:
+    settings = replace(read_settings(directory / "pool" / "node-0"), nodes=(allocate_loopback_address(),))
+    save_settings(directory / "pool" / "node-0", settings)
+    for member_directory in (directory / "site", directory / "pool" / "admin"):
+        save_node_urls(member_directory, (settings.get_api_url(0),))
