@@ -1,9 +1,8 @@
 """The revision function. Nodes, replay and calibration all call it, and it depends only on its arguments."""
 
-import math
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from typing import Literal, NamedTuple, Protocol, cast
+from typing import Literal, Protocol, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,8 +10,9 @@ from numpy.typing import NDArray
 
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.gates import GatedDelta, Gates, check_frame, describe_excess
-from coframe.aggregation.networks import Layers, borrow_network
+from coframe.aggregation.gates import GatedDelta, Gates, check_frame
+from coframe.aggregation.networks import Layers
+from coframe.aggregation.outer_step import FACTOR_BITS, compute_outer_step
 from coframe.aggregation.partial_sum import (
     CHECKSUM_MODULUS,
     MAX_CONTRIBUTION_COUNT,
@@ -25,34 +25,27 @@ from coframe.aggregation.partial_sum import (
     split_stripes,
 )
 from coframe.aggregation.payload import Payload, parse_payload
+from coframe.aggregation.result_check import AppliedRevision, References, ResultCheck
+from coframe.aggregation.result_check import FinishedRevision as FinishedRevision
 from coframe.aggregation.threads import map_in_threads
-from coframe.aggregation.update import OuterStep, apply_and_measure_update, encode_update, halve_update
-from coframe.aggregation.validation import draw_validation_sample, measure_network, measure_weights
-from coframe.alignment.procrustes import ROTATION_BITS, compute_mean_cosine, solve_procrustes
+from coframe.aggregation.update import OuterStep, apply_and_measure_update, encode_update
 from coframe.audit.verifier import verify_transcript
-from coframe.model.formats import ACTIVATION_BITS
-from coframe.model.layout import split_layers
-from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
-from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, FrameChange, Measurements, Ratios, RoundMetrics
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
+from coframe.protocol.gate_config import Measurements
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import (
     Commitment,
     Refusal,
-    Revision,
     RoundRecord,
-    Submission,
     Verdict,
     derive_challenge_seed,
     derive_trace_context,
-    hash_accepted_commitments,
 )
 
 _PUBLICATION_THREAD_COUNT = 8  # Every site waits for the revision, and the evaluator threads are idle by then.
 _MIN_THREADED_WEIGHTS = 1 << 20
-_TYPICAL_WEIGHT = 160  # Of an honest delta.
-_FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and both factors of the outer step.
 
 
 class Decided(Protocol):
@@ -60,18 +53,6 @@ class Decided(Protocol):
 
     @property
     def verdict(self) -> Verdict: ...
-
-
-class AppliedRevision(NamedTuple):
-    weights: NDArray[np.int32]
-    update_norm: int
-
-
-class FinishedRevision(NamedTuple):
-    weights: NDArray[np.int32]
-    metrics: RoundMetrics
-    skip: Refusal | None
-    is_new_best: bool
 
 
 def _list_measurements(accepted: Sequence[Decided]) -> list[Measurements]:
@@ -86,12 +67,6 @@ def _list_measurements(accepted: Sequence[Decided]) -> list[Measurements]:
 
 def _sum_weights(accepted: Sequence[Decided]) -> int:
     return sum(entry.weight for entry in _list_measurements(accepted))
-
-
-def _measure_frame_change(embeddings: NDArray[np.int16], reference: NDArray[np.int16]) -> FrameChange:
-    rotation, residual = solve_procrustes(embeddings, reference)
-    matrix = (rotation + (1 << ROTATION_BITS - 15) >> ROTATION_BITS - 14).astype("<i2")
-    return FrameChange(compute_mean_cosine(rotation), residual, matrix.tobytes())
 
 
 class RoundContext:
@@ -113,16 +88,9 @@ class RoundContext:
         self.config, self.assets, self.record, self.secret = config, assets, record, secret
         self.base_weights = base_weights
         self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
-        self._gates = Gates(config, assets, base_weights, bytes.fromhex(secret))
-        # The result is validated once a round, so it can afford a larger sample, which no delta was selected on.
-        counts = 2 * config.gates.validation_count, 2 * config.gates.rollout_count
-        self._sample = draw_validation_sample(assets.validation, bytes.fromhex(secret) + b"result", *counts)
-        self._base_ratios = measure_weights(config.model, self._sample, split_layers(config.model, base_weights)).ratios
-        self._best_ratios = self._base_ratios
-        if record.best_weights.digest != record.base_weights.digest:
-            self._best_ratios = measure_weights(
-                config.model, self._sample, split_layers(config.model, best_weights)
-            ).ratios
+        self._gates = Gates(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
+        references = References(base_weights, best_weights, self._gates.base_embeddings)
+        self._result_check = ResultCheck(config, assets, record, bytes.fromhex(secret), references)
 
     def evaluate_submission(
         self,
@@ -143,7 +111,7 @@ class RoundContext:
             start_layers = self._gates.compute_start_layers(parsed)
             steps: list[Callable[[], object]] = [
                 partial(self._audit_delta, commitment, start_layers, parsed, answers),
-                partial(self._gates.check_delta, parsed, start_layers, delta_id, thread_count),
+                partial(self._gates.check_delta, parsed, start_layers, delta_id, commitment.participant, thread_count),
             ]
             _, gated = map_in_threads(
                 lambda run_step: run_step(), steps, thread_count
@@ -153,13 +121,15 @@ class RoundContext:
         return self._add_gated_delta(cast(GatedDelta, gated), partial_sum, thread_count)
 
     def evaluate_without_audit(
-        self, payload: Bytes, partial_sum: PartialSum | None = None, delta_id: bytes = b""
+        self, payload: Bytes, partial_sum: PartialSum | None = None, delta_id: bytes = b"", participant: str = ""
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
         parsed = parse_payload(self.config.model, payload)
         start_layers = self._gates.compute_start_layers(parsed)
         try:
-            return self._add_gated_delta(self._gates.check_delta(parsed, start_layers, delta_id), partial_sum)
+            return self._add_gated_delta(
+                self._gates.check_delta(parsed, start_layers, delta_id, participant), partial_sum
+            )
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
 
@@ -242,58 +212,20 @@ class RoundContext:
 
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
-        weights, update_norm = applied
-        with borrow_network(self.config.model, self._limit_thread_count(_PUBLICATION_THREAD_COUNT)) as network:
-            network.load(weights)
-            embeddings, ratios = network.encode(self.assets.probes), measure_network(network, self._sample).ratios
-        squared_latents = int(np.square(embeddings, dtype=np.int64).sum())
-        best = self._best_ratios
-        metrics = RoundMetrics(
-            ratios=ratios,
-            base_ratios=self._base_ratios,
-            best_ratios=best,
-            total_weight=_sum_weights(accepted),
-            update_norm=update_norm,
-            latent_rms=math.isqrt((squared_latents << 2 * (16 - ACTIVATION_BITS)) // embeddings.size),
-            to_base=_measure_frame_change(embeddings, self._gates.base_embeddings),
-            to_genesis=_measure_frame_change(embeddings, self.assets.genesis_embeddings),
-        )
-        skip = self._check_regression(ratios)
-        is_new_best = skip is None and ratios.total <= best.total
-        return FinishedRevision(weights, metrics, skip, is_new_best)
+        thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
+        return self._result_check.validate_revision(applied, _sum_weights(accepted), thread_count)
 
     def shorten_revision(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
     ) -> tuple[Bytes, FinishedRevision]:
-        """Return the round's final update and result: the arguments, unless a fraction of a harmful update does better.
+        """Return the round's final update and result. This never writes to ``finished.weights``."""
 
-        Every accepted delta is harmless at a small share, so a coalition that is harmful at its full share cannot stall
-        the pool. This never writes to ``finished.weights``.
-        """
-        limits, halved = self.config.gates, update
-        for halving_count in range(1, limits.max_halving_count + 1):
-            total = finished.metrics.ratios.total
-            if finished.skip is None and total - self._base_ratios.total <= limits.regression_limit // 2:
-                break
-            halved, weights = halve_update(halved, len(self.base_weights)), np.empty_like(finished.weights)
+        def finish_update(halved: Bytes) -> FinishedRevision:
+            weights = np.empty_like(finished.weights)
             update_norm = apply_and_measure_update(self.base_weights, halved, weights, _PUBLICATION_THREAD_COUNT)
-            candidate = self.validate_revision(AppliedRevision(weights, update_norm), accepted)
-            if (candidate.skip is not None, candidate.metrics.ratios.total) < (finished.skip is not None, total):
-                update = halved
-                finished = candidate._replace(metrics=replace(candidate.metrics, halving_count=halving_count))
-        return update, finished
+            return self.validate_revision(AppliedRevision(weights, update_norm), accepted)
 
-    def build_revision(self, accepted: Sequence[Submission], update_ref: BlobRef, weights_ref: BlobRef) -> Revision:
-        return Revision(
-            number=self.record.parent_revision + 1,
-            parent_hash=self.record.parent_hash,
-            round_number=self.record.round_number,
-            config=self.record.config,
-            accepted_hash=hash_accepted_commitments(submission.commitment.message for submission in accepted),
-            base_revision=self.record.base_revision,
-            weights=weights_ref,
-            update=update_ref,
-        )
+        return self._result_check.halve_harmful_update(update, finished, finish_update)
 
     def _limit_thread_count(self, thread_count: int) -> int:
         return thread_count if len(self.base_weights) >= _MIN_THREADED_WEIGHTS else 1
@@ -326,29 +258,11 @@ class RoundContext:
         checksum = add_contribution(
             self._describe_contribution(layers, verdict.measurements), partial_sum, thread_count
         )
-        return Verdict(None, replace(verdict.measurements, checksum=checksum))
+        return replace(verdict, measurements=replace(verdict.measurements, checksum=checksum))
 
     def _describe_contribution(self, layers: Layers, measurements: Measurements, sign: int = 1) -> Contribution:
-        shift = _FACTOR_BITS + self.config.gates.contribution_shift
+        shift = FACTOR_BITS + self.config.gates.contribution_shift
         return Contribution(layers, measurements.weight * measurements.clip, shift, self._checksum_key, sign)
 
     def compute_outer_step(self, total_weight: int) -> OuterStep:
-        limits = self.config.gates
-        # A rate above 1 would overshoot with the noisy mean of few or poor deltas, and with the large first updates.
-        eighths = min(total_weight // _TYPICAL_WEIGHT, 8 + self.record.parent_revision)
-        rate_limit = max(8, eighths) * Q16_ONE // 8
-        full_rate = min(limits.outer_rate, rate_limit) << _FACTOR_BITS - 16
-        rate = min(full_rate, full_rate * limits.full_rate_revisions // (self.record.parent_revision + 1))
-        if total_weight == 0:  # No delta was accepted.
-            return OuterStep(0, 0, limits.update_bits)
-        sum_factor = (rate * FULL_WEIGHT << limits.contribution_shift) // total_weight
-        return OuterStep(sum_factor, rate * limits.weight_decay >> 16, limits.update_bits)
-
-    def _check_regression(self, ratios: Ratios) -> Refusal | None:
-        best, limit = self._best_ratios, self.config.gates.regression_limit
-        increases = {"1-step": ratios.one_step - best.one_step, "5-step": ratios.five_step - best.five_step}
-        for name, increase in increases.items():
-            if increase > limit:
-                subject = f"the increase of the {name} validation ratio over revision {self.record.best_revision}"
-                return Refusal(Reason.REGRESSION, describe_excess(subject, increase, limit))
-        return None
+        return compute_outer_step(self.config.gates, self.record, total_weight)

@@ -5,19 +5,12 @@ from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.model.data import Episodes, Transitions
+from coframe.model.extension import extend_episodes, extend_weights
 from coframe.model.formats import MASTER_LIMIT
-from coframe.model.layout import (
-    LATENT_WIDTH,
-    get_layer_shapes,
-    get_parameter_count,
-    initialize_weights,
-    list_layers,
-    split_layers,
-)
+from coframe.model.layout import LATENT_WIDTH, get_parameter_count, list_layers, split_layers
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.encoding import derive_bytes
-from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import Recipe
 from coframe.protocol.pool_config import PoolConfig
 
@@ -45,11 +38,8 @@ def convert_weights(
 
     The result does not depend on ``thread_count``.
     """
-    model, old_shapes = new_config.model, get_layer_shapes(old_config.model)
-    if (shapes := get_layer_shapes(model))[: len(old_shapes)] != old_shapes:
-        raise CoframeError(f"the new model has layers of shapes {shapes}, expected {old_shapes} and then a decoder")
-    converted = initialize_weights(model, 0)
-    converted[: len(weights)] = weights
+    model = new_config.model
+    converted = extend_weights(weights, old_config.model, model)
     # The whitening term held the latent near unit variance. The decoder loss converges to less than half of that RMS.
     for layer, matrix in zip(list_layers(old_config.model), split_layers(model, converted), strict=False):
         if layer.writes_latent:
@@ -59,7 +49,7 @@ def convert_weights(
     episodes, _ = split_validation(old_assets.validation)
     epoch_limit = _MAX_EPOCH_COUNT * episodes.transition_count // BATCH_SIZE
     step_count = max(1, min(_MAX_STEP_COUNT, _TRAINING_BUDGET // get_parameter_count(model), epoch_limit))
-    transitions = _draw_transitions(episodes, step_count * BATCH_SIZE)
+    transitions = _draw_transitions(extend_episodes(episodes, model), step_count * BATCH_SIZE)
     return train(model, Recipe(step_count, _STEP_SIZE, "exact"), converted, transitions, thread_count=thread_count)
 
 

@@ -13,13 +13,13 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.networks import Layers, borrow_network, embed_probes
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.threads import Segment, map_in_threads, split_segments
-from coframe.alignment.frames import FRAME_ENTRY_LIMIT, FRAME_LAYERS, rotate_layers
+from coframe.alignment.frames import FRAME_ENTRY_LIMIT, fold_layers, list_frame_layers
 from coframe.alignment.procrustes import (
     Alignment,
     solve_procrustes,
 )
 from coframe.model.formats import MASTER_LIMIT
-from coframe.model.layout import LAYER_COUNT, split_layers
+from coframe.model.layout import split_layers
 from coframe.model.network import Network
 from coframe.model.optimizer import get_displacement_limits
 from coframe.protocol.errors import Reason, RefusalError
@@ -64,7 +64,7 @@ class DeltaAligner:
         if magnitude > FRAME_ENTRY_LIMIT:
             message = f"the starting frame has an entry of magnitude {magnitude}, limit {FRAME_ENTRY_LIMIT} (Q24)"
             raise RefusalError(Reason.INVALID_FRAME, message)
-        return rotate_layers(self._base_layers, payload.frame)
+        return fold_layers(self._model, self._base_layers, payload.frame)
 
     def align_delta(self, payload: Payload, start_layers: Layers) -> tuple[Alignment, Layers]:
         """Return the alignment, and the trained weights in the base frame minus the base weights.
@@ -73,18 +73,18 @@ class DeltaAligner:
         """
         alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings)
         layers = list(split_layers(self._model, payload.delta))
-        for index in FRAME_LAYERS:
+        for index in list_frame_layers(self._model):
             layers[index] = (start_layers[index] + layers[index]).clip(-MASTER_LIMIT, MASTER_LIMIT)
         if self._is_aligned:
-            layers = rotate_layers(layers, alignment.rotation)
-        for index in FRAME_LAYERS:
+            layers = fold_layers(self._model, layers, alignment.rotation)
+        for index in list_frame_layers(self._model):
             layers[index] -= self._base_layers[index]
         return alignment, layers
 
     def measure_aligned_delta(self, payload: Payload, start_layers: Layers, extents: list[Extent]) -> AlignedDelta:
         """Align the delta. ``extents`` is the result of ``check_range``."""
         alignment, layers = self.align_delta(payload, start_layers)
-        for index in FRAME_LAYERS:
+        for index in list_frame_layers(self._model):
             extents[index] = _measure_delta(layers[index], self._base_layers[index])
         norm = math.isqrt(sum(extent.squared_norm for extent in extents))
         return AlignedDelta(alignment, layers, norm, sum(max(extent.dot_product, 0) for extent in extents))
@@ -95,7 +95,8 @@ class DeltaAligner:
         def measure_segment(segment: Segment) -> Extent:
             return _measure_delta(segment.values, self._base_weights[segment.offset :][: len(segment.values)])
 
-        segments, extents = split_segments(split_layers(self._model, payload.delta)), [Extent(0, 0, 0)] * LAYER_COUNT
+        segments = split_segments(split_layers(self._model, payload.delta))
+        extents = [Extent(0, 0, 0)] * len(self._base_layers)
         for segment, extent in zip(segments, map_in_threads(measure_segment, segments, thread_count), strict=True):
             extents[segment.layer_index] = _merge_extents(extents[segment.layer_index], extent)
         for index, (extent, limit) in enumerate(zip(extents, self._delta_limits, strict=True)):
@@ -105,6 +106,10 @@ class DeltaAligner:
                     f"a weight of layer {index} moves by {extent.magnitude}, above the recipe's limit of {limit} (Q24)",
                 )
         return extents
+
+    def gather_values(self, layers: Layers, layer_index: int, indices: NDArray[np.int64]) -> NDArray[np.int32]:
+        """Return the values of one aligned layer at the flat ``indices``."""
+        return layers[layer_index].take(indices)
 
     def embed_with_delta(
         self, frames: NDArray[np.int16], payload: Payload, start_layers: Layers, thread_count: int

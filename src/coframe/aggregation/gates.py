@@ -1,5 +1,6 @@
 """Alignment and the gates: everything that decides a delta's weight, apart from the audit."""
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -71,7 +72,7 @@ class Gates(DeltaAligner):
     ) -> None:
         super().__init__(config, assets, base_weights)
         self._limits, self._probes, self._seed = config.gates, assets.probes, seed
-        self._median_norm = (history or GateHistory()).median_norm
+        self._history = history or GateHistory()
         self._sample = draw_validation_sample(
             assets.validation, seed, config.gates.validation_count, config.gates.rollout_count
         )
@@ -80,11 +81,16 @@ class Gates(DeltaAligner):
             self._base_ratios, self._base_latent_norm = measure_network(network, self._sample)
 
     def check_delta(
-        self, payload: Payload, start_layers: Layers, delta_id: bytes = b"", thread_count: int = 1, penalty: int = 0
+        self,
+        payload: Payload,
+        start_layers: Layers,
+        delta_id: bytes = b"",
+        participant: str = "",
+        thread_count: int = 1,
     ) -> GatedDelta:
         """Run every gate. A refusal that has no measurements is raised as ``RefusalError``.
 
-        Each ``delta_id`` gets independent random draws. ``penalty`` is the site's entry in the round's history.
+        Each ``delta_id`` gets independent random draws. ``participant`` selects the penalty.
         """
         extents, checked_count = self.check_range(payload, thread_count), self._limits.checked_probe_count
         if checked_count is UNSET:
@@ -93,7 +99,7 @@ class Gates(DeltaAligner):
         if checked_count is not UNSET:
             rows = self._select_probes(payload, alignment, checked_count, delta_id)
             self._check_probes(payload, start_layers, rows, thread_count)
-        clip = min(Q16_ONE, min(self._limits.clip_norm, self._median_norm) * Q16_ONE // max(norm, 1))
+        clip = min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
         # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
         growth = min(MAX_RATIO, clip * outward_product // max(self.base_squared_norm, 1))
         measurements = Measurements(
@@ -102,7 +108,7 @@ class Gates(DeltaAligner):
         if refusal := self._check_alignment(payload, alignment):
             return GatedDelta(Verdict(refusal, measurements), layers)
         verdict = self._validate_delta(layers, measurements, delta_id, thread_count)
-        return GatedDelta(self._prepare_review(verdict, layers, penalty), layers)
+        return GatedDelta(self._prepare_review(verdict, layers, self._history.penalties.get(participant, 0)), layers)
 
     def _prepare_review(self, verdict: Verdict, layers: Layers, penalty: int) -> Verdict:
         """Apply the site's penalty to an accepted delta, and attach the sketch from which its next one follows."""
@@ -111,12 +117,12 @@ class Gates(DeltaAligner):
             return verdict
         reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
         weight = measured.weight * reputation // FULL_WEIGHT
-        if self._median_norm != MAX_INTEGER:  # A delta that is far shorter than the others only dilutes their mean.
-            weight = min(weight, weight * (2 * measured.norm) ** 2 // self._median_norm**2)
+        if (
+            self._history.median_norm != MAX_INTEGER
+        ):  # A delta that is far shorter than the others only dilutes their mean.
+            weight = min(weight, weight * (2 * measured.norm) ** 2 // self._history.median_norm**2)
         measured = replace(measured, weight=max(1, weight), reputation=reputation)
-        return Verdict(
-            None, measured, self._projection.compute_sketch(lambda index, indices: layers[index].take(indices))
-        )
+        return Verdict(None, measured, self._projection.compute_sketch(partial(self.gather_values, layers)))
 
     def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
         """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret.

@@ -56,7 +56,7 @@ class TrainingSite:
         delta = train(config.model, config.recipe, start_weights, transitions, thread_count=self.thread_count)
         delta -= start_weights
         payload = build_payload(config, context.assets, self.frame, start_weights, delta)
-        return context.evaluate_without_audit(payload, partial_sum, seed)
+        return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed))
 
 
 class SiteResult(NamedTuple):

@@ -10,9 +10,9 @@ from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.conversion import convert_weights, split_validation
 from coframe.aggregation.definition import PoolDefinition
 from coframe.concurrency.processes import count_available_cores
+from coframe.model.extension import extend_episodes, extend_model, extend_stem
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.model_config import Architecture
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.round_budget import fit_round_policy
 from coframe.simulation.calibration import StageCallback, calibrate_gates, choose_calibration_size
@@ -32,23 +32,21 @@ def derive_upgrade(
     if config.version != 1:
         raise CoframeError(f"the pool's configuration has version {config.version}, expected 1")
     progress, thread_count = progress or (lambda *_: None), count_available_cores()
-    assets, upgraded = (
-        decode_assets(assets_bytes),
-        create_open_config(replace(config.model, architecture=Architecture()), config.recipe),
-    )
+    assets, upgraded = decode_assets(assets_bytes), create_open_config(extend_model(config.model), config.recipe)
     progress("Converting the weights", 0, 1)
     weights = convert_weights(config, assets, upgraded, head_weights, thread_count)
     progress("Converting the weights", 1, 1)
-    _, validation = split_validation(assets.validation)
-    assets_bytes = encode_assets(build_assets(upgraded.model, assets.stem, validation, weights))
+    stem, episodes = extend_stem(assets.stem, upgraded.model), extend_episodes(assets.validation, upgraded.model)
+    _, validation = split_validation(episodes)
+    assets_bytes = encode_assets(build_assets(upgraded.model, stem, validation, weights))
     upgraded = replace(upgraded, assets=describe_blob(BlobKind.RECORD, 0, assets_bytes))
     definition = PoolDefinition(upgraded, assets_bytes, weights)
 
     site_count, round_count = choose_calibration_size(upgraded)
     if np.array_equal(assets.stem.frame_projection, create_stem(config.model).frame_projection):
-        sites = generate_calibration_sites(assets.stem, site_count)
+        sites = generate_calibration_sites(stem, site_count)
     else:  # Of its public logs, a pool stores only the validation episodes.
-        sites = split_sites(assets.validation, site_count)
+        sites = split_sites(episodes, site_count)
     gates, _, _ = calibrate_gates(definition, sites, round_count, 1, thread_count, progress)
     rounds = fit_round_policy(config.rounds)
     upgraded = replace(upgraded, gates=gates, rounds=rounds, delta_access=config.delta_access)
