@@ -4,52 +4,81 @@ import struct
 from typing import NamedTuple
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
 from coframe.aggregation.networks import embed_probes
+from coframe.aggregation.threads import split_segments
 from coframe.alignment import Rotation
-from coframe.model.layout import LATENT_WIDTH, get_parameter_count, split_layers
+from coframe.model.layout import LATENT_WIDTH, get_layer_offsets, get_parameter_count, split_layers
+from coframe.model.rounding import compute_codes, get_rounding_grid
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 
-_VERSION = 1
+_EXACT_VERSION, _COMPACT_VERSION = 1, 2
+_EXACT_RECIPE = Recipe(delta_encoding="exact")
 _HEADER = struct.Struct("<4s5I40x")  # Magic, version, the three widths, probe count. 64 bytes, to align the arrays.
 _EMBEDDINGS_OFFSET = _HEADER.size + 4 * LATENT_WIDTH**2
 DELTA_OFFSET = _EMBEDDINGS_OFFSET + 2 * PROBE_COUNT * LATENT_WIDTH
+# Codes hardly repeat, so the smallest match finder leaves only Huffman coding, which is smaller and faster.
+_COMPRESSION = zstandard.ZstdCompressionParameters(
+    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7, write_content_size=1
+)
 
 
 class Payload(NamedTuple):
-    """Views of a payload's buffer, writable if the buffer is."""
+    """Views of a payload's buffer, writable if the buffer is. A compact delta is decoded into new memory."""
 
     frame: Rotation  # The site started from the base weights with this matrix folded in.
     probe_embeddings: NDArray[np.int16]
     delta: NDArray[np.int32]  # Trained weights minus starting weights.
 
 
-def get_payload_size(model: ModelConfig) -> int:
-    return DELTA_OFFSET + 4 * get_parameter_count(model)
+def get_payload_size(model: ModelConfig, recipe: Recipe = _EXACT_RECIPE) -> int:
+    """Return the size of an exact payload, or the limit on the size of a compact one."""
+    if not recipe.has_compact_delta:
+        return DELTA_OFFSET + 4 * get_parameter_count(model)
+    # Half a bit more than a fixed-width code covers the tables and the matches of the entropy coder.
+    half_bits = [2 * int(2 * limit).bit_length() + 1 for limit in get_rounding_grid(model, recipe).code_limits]
+    return DELTA_OFFSET + int(np.diff(get_layer_offsets(model)) @ half_bits) // 16 + (64 << 10)
 
 
-def _encode_header(model: ModelConfig) -> bytes:
+def check_payload_size(model: ModelConfig, recipe: Recipe, size: int) -> None:
+    limit = get_payload_size(model, recipe)
+    if not (DELTA_OFFSET < size <= limit if recipe.has_compact_delta else size == limit):
+        expected = f"{DELTA_OFFSET + 1} to {limit}" if recipe.has_compact_delta else limit
+        raise RefusalError(Reason.MALFORMED_REQUEST, f"payload has {size} bytes, expected {expected}")
+
+
+def _encode_header(model: ModelConfig, recipe: Recipe) -> bytes:
     widths = model.feature_width, model.action_feature_width, model.hidden_width
-    return _HEADER.pack(b"CFPL", _VERSION, *widths, PROBE_COUNT)
+    return _HEADER.pack(b"CFPL", _COMPACT_VERSION if recipe.has_compact_delta else _EXACT_VERSION, *widths, PROBE_COUNT)
 
 
-def parse_payload(model: ModelConfig, buffer: Bytes) -> Payload:
-    """Return views of ``buffer``. Raises ``RefusalError`` if its size or its header is wrong."""
+def get_frame(buffer: Bytes) -> Rotation:
+    return np.frombuffer(buffer, "<i4", LATENT_WIDTH**2, _HEADER.size).reshape(LATENT_WIDTH, LATENT_WIDTH)
+
+
+def get_probe_embeddings(buffer: Bytes) -> NDArray[np.int16]:
+    return np.frombuffer(buffer, "<i2", PROBE_COUNT * LATENT_WIDTH, _EMBEDDINGS_OFFSET).reshape(-1, LATENT_WIDTH)
+
+
+def parse_payload(model: ModelConfig, buffer: Bytes, recipe: Recipe = _EXACT_RECIPE) -> Payload:
+    """Raises ``RefusalError`` if the size, the header or the compression of ``buffer`` is wrong."""
     data = np.frombuffer(buffer, np.uint8)
-    if len(data) != (expected_size := get_payload_size(model)):
-        raise RefusalError(Reason.MALFORMED_REQUEST, f"payload has {len(data)} bytes, expected {expected_size}")
-    if (header := data[: _HEADER.size].tobytes()) != (expected := _encode_header(model)):
+    check_payload_size(model, recipe, len(data))
+    if (header := data[: _HEADER.size].tobytes()) != (expected := _encode_header(model, recipe)):
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload header is {header.hex()}, expected {expected.hex()}")
-    return Payload(
-        data[_HEADER.size : _EMBEDDINGS_OFFSET].view("<i4").reshape(LATENT_WIDTH, LATENT_WIDTH),
-        data[_EMBEDDINGS_OFFSET:DELTA_OFFSET].view("<i2").reshape(PROBE_COUNT, LATENT_WIDTH),
-        data[DELTA_OFFSET:].view("<i4"),
-    )
+    body = data[DELTA_OFFSET:]
+    if recipe.has_compact_delta:
+        delta = _expand_codes(model, recipe, _decompress_codes(body.data, get_parameter_count(model)))
+    else:
+        delta = body.view("<i4")
+    return Payload(get_frame(buffer), get_probe_embeddings(buffer), delta)
 
 
 def build_payload(
@@ -59,14 +88,57 @@ def build_payload(
     start_weights: NDArray[np.int32],
     delta: NDArray[np.int32],
 ) -> memoryview:
-    """Return a writable payload. ``start_weights`` is ``fold_rotation(config.model, base_weights, frame)``."""
-    model = config.model
-    buffer = np.empty(get_payload_size(model), np.uint8).data
-    buffer[: _HEADER.size] = _encode_header(model)
-    payload = parse_payload(model, buffer)
-    payload.frame[:] = frame
-    payload.delta[:] = delta
-    payload.probe_embeddings[:] = embed_probes(
+    """Return a writable payload for the exact ``delta``. ``start_weights`` are the base weights in ``frame``."""
+    model, recipe = config.model, config.recipe
+    if recipe.has_compact_delta:
+        codes = _round_delta(model, recipe, delta)
+        body = np.frombuffer(_compress_codes(split_layers(model, codes)), np.uint8)
+        delta = _expand_codes(model, recipe, codes)
+    else:
+        body = np.ascontiguousarray(delta, "<i4").view(np.uint8)
+    buffer = np.empty(DELTA_OFFSET + len(body), np.uint8).data
+    buffer[: _HEADER.size], buffer[DELTA_OFFSET:] = _encode_header(model, recipe), body.data
+    get_frame(buffer)[:] = frame
+    get_probe_embeddings(buffer)[:] = embed_probes(
         model, assets.probes, split_layers(model, start_weights), split_layers(model, delta)
     )
     return buffer
+
+
+def _round_delta(model: ModelConfig, recipe: Recipe, delta: NDArray[np.int32]) -> NDArray[np.int8]:
+    codes, (steps, code_limits) = np.empty(len(delta), np.int8), get_rounding_grid(model, recipe)
+    for index, offset, values in split_segments(split_layers(model, delta)):
+        codes[offset : offset + len(values)] = compute_codes(values, steps[index], code_limits[index])
+    return codes
+
+
+def _expand_codes(model: ModelConfig, recipe: Recipe, codes: NDArray[np.int8]) -> NDArray[np.int32]:
+    delta, grid = np.frombuffer(allocate_buffer(4 * len(codes)), np.int32), get_rounding_grid(model, recipe)
+    for index, (source, target) in enumerate(zip(split_layers(model, codes), split_layers(model, delta), strict=True)):
+        if (magnitude := max(int(source.max()), -int(source.min()))) > grid.code_limits[index]:
+            message = f"a code of layer {index} has magnitude {magnitude}, limit {grid.code_limits[index]}"
+            raise RefusalError(Reason.OUT_OF_RANGE, message)
+        np.multiply(source, grid.steps[index], out=target)
+    return delta
+
+
+def _compress_codes(layers: list[NDArray[np.int8]]) -> bytes:
+    """Return one Zstandard frame, in which each layer starts a new block and so has its own code table."""
+    stream = zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj(sum(layer.size for layer in layers))
+    blocks = [stream.compress(layer.tobytes()) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK) for layer in layers]
+    return b"".join([*blocks, stream.flush()])
+
+
+def _decompress_codes(body: memoryview, code_count: int) -> NDArray[np.int8]:
+    # The message is part of the verdict, so it must not quote the library's.
+    error = RefusalError(Reason.MALFORMED_REQUEST, f"the delta is not a Zstandard frame of {code_count} codes")
+    output = allocate_buffer(code_count + 1)
+    try:
+        if zstandard.frame_content_size(body) != code_count:
+            raise error
+        with zstandard.ZstdDecompressor().stream_reader(body, read_across_frames=True) as reader:
+            if reader.readinto(output) != code_count:
+                raise error
+    except zstandard.ZstdError:
+        raise error from None
+    return np.frombuffer(output, np.int8, code_count)
