@@ -1,6 +1,7 @@
 """Time training and inference for each preset and kernel. Prints the best and worst of three runs."""
 
 import argparse
+import math
 import os
 import time
 from collections.abc import Callable
@@ -8,13 +9,14 @@ from collections.abc import Callable
 import numpy as np
 
 from coframe.model.data import EpisodeSource
-from coframe.model.layout import get_layer_shapes, initialize_weights
+from coframe.model.layout import initialize_weights, list_layers
 from coframe.model.network import UNIT_SCALE, Network
 from coframe.model.program import KERNEL_NAMES, KERNEL_VARIABLE
-from coframe.model.step_table import BATCH_SIZE
-from coframe.model.trainer import StepwiseTrainer, train
+from coframe.model.step_table import BATCH_SIZE, build_step_table
+from coframe.model.trainer import train
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.warehouse import create_stem, generate_episodes
+from coframe.testbed.stepwise_trainer import StepwiseTrainer
 
 ROW_COUNT = 512
 
@@ -37,8 +39,16 @@ def measure_preset(preset: str, step_count: int, thread_counts: list[int]) -> No
     episodes = generate_episodes(create_stem(model), 0, 256)
     transitions = EpisodeSource(episodes).sample_transitions(max(step_count * BATCH_SIZE, ROW_COUNT), b"benchmark")
     weights = initialize_weights(model, 0)
-    sizes = [rows * columns for rows, columns in get_layer_shapes(model)]
-    training_count = step_count * BATCH_SIZE * (6 * sum(sizes[:3]) - 2 * sizes[0] + 3 * sum(sizes[3:]))
+    table = build_step_table(model)
+    counts = {
+        name: table.tensors[name].row_count * math.prod(table.get_strip_shape(matmul))
+        for name, matmul in table.matmuls.items()
+    }
+    # The weight gradients cost as much as the forward products.
+    training_count = step_count * sum(count * (1 + name.startswith("forward")) for name, count in counts.items())
+    encoder_size, predictor_size = (
+        sum(math.prod(layer.shape) for layer in list_layers(model, part)) for part in ("encoder", "predictor")
+    )
     for count in thread_counts:
         label = f"train {step_count} steps, {count} threads"
         report_time(label, lambda count=count: train(model, recipe, weights, transitions, None, count), training_count)
@@ -51,9 +61,9 @@ def measure_preset(preset: str, step_count: int, thread_counts: list[int]) -> No
     report_time(
         f"encode {ROW_COUNT} rows with weights + scaled delta",
         lambda: network.encode(features),
-        ROW_COUNT * sum(sizes[:3]),
+        ROW_COUNT * encoder_size,
     )
-    report_time(f"predict {ROW_COUNT} rows", lambda: network.predict(latents, actions), ROW_COUNT * sum(sizes[3:]))
+    report_time(f"predict {ROW_COUNT} rows", lambda: network.predict(latents, actions), ROW_COUNT * predictor_size)
 
 
 def main() -> None:
