@@ -12,9 +12,10 @@ from coframe.audit.masks import assign_tree_ranges
 from coframe.audit.reference import ReferenceCommitter
 from coframe.model.reference import compute_step
 from coframe.model.trainer import train
-from coframe.protocol.encoding import derive_bytes
+from coframe.protocol.encoding import derive_bytes, hash_bytes
 from coframe.protocol.model_config import Architecture, ModelConfig
 from tests.audit.runs import CONTEXT, MODEL, SECRET, Run, derive_seeds
+from tests.release.vectors import read_block
 
 STEP_COUNT = 10  # The last step reuses the seed trees of the hidden units.
 
@@ -39,6 +40,16 @@ def test_step_root_matches_the_reference(
     assert trained.trace_root == derive_bytes("trace root", CONTEXT, roots).hex()
     weights = train(MODEL, run.recipe, run.start_weights, run.transitions)
     assert np.array_equal(trained.delta, weights - run.start_weights)
+
+
+def test_vector(tmp_path: Path) -> None:
+    run = Run(tmp_path, has_step_records=True)
+    answers = run.answer_all(derive_seeds("vector"))
+    actual = {"trace_root": run.trained.trace_root}
+    actual |= {f"answer_{index}": hash_bytes(answer) for index, answer in enumerate(answers)}
+    actual |= {path.name: hash_bytes(path.read_bytes()) for path in tmp_path.glob("*.bin")}
+    assert actual == dict(line.split() for line in read_block("audit-2", "digests").decode().splitlines())
+    assert (tmp_path / "trace.json").read_bytes() == read_block("audit-2", "trace.json").strip()
 
 
 @pytest.mark.parametrize("field", ["secret", "context"])

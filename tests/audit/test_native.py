@@ -95,6 +95,7 @@ def test_packed_tensors_round_trip_at_every_bit_width(simd_level: int) -> None:
     generator = np.random.default_rng(0)
     cells = (generator.integers(-(1 << 15), 1 << 15, (128, 48)) >> np.arange(48) % 16).astype(np.int16)
     cells[:, 40] = -7
+    cells[:, :16] |= 1
     data, unpacked = np.frombuffer(_native.pack_tensor(cells), np.uint8), np.empty_like(cells)
     assert _native.unpack_tensor(data, unpacked) == len(data) < 0.6 * cells.nbytes
     assert np.array_equal(unpacked, cells)

@@ -76,7 +76,8 @@ ALWAYS_INLINE void transpose_tile(uint64_t words[16][LANE_COUNT]) {
         }
 }
 
-/* A tile is each unit's int16 minimum, each unit's plane count, then each unit's planes of value - minimum. */
+/* A tile is each unit's int16 minimum, each unit's byte 2 * plane count + first plane, then each unit's planes of
+ * value - minimum. The first plane is 1 if plane 0 is zero, as in the odd gradients of a leaky activation. */
 ALWAYS_INLINE void pack_tensor_body(const tensor_t *tensor, uint8_t *output, size_t *size) {
     uint8_t *cursor = output;
     size_t width = tensor->width;
@@ -107,8 +108,12 @@ ALWAYS_INLINE void pack_tensor_body(const tensor_t *tensor, uint8_t *output, siz
             uint8_t *plane_counts = cursor + sizeof minima;
             cursor += TILE_HEADER_SIZE;
             FOR_EACH_LANE {
-                size_t plane_count = plane_counts[lane] = 31 - __builtin_clz(2 * (maxima[lane] - minima[lane]) + 1);
-                for (size_t plane = 0; plane < 16; plane++) memcpy(cursor + 8 * plane, &words[plane][lane], 8);
+                size_t first_plane = words[0][lane] == 0;
+                size_t plane_count = 31 - __builtin_clz(2 * ((maxima[lane] - minima[lane]) >> first_plane) + 1);
+                plane_counts[lane] = 2 * plane_count + first_plane;
+                memcpy(cursor, &words[0][lane], 8);
+                for (size_t plane = 1; plane < 16; plane++)
+                    memcpy(cursor + 8 * (plane - first_plane), &words[plane][lane], 8);
                 cursor += 8 * plane_count;
             }
         }
@@ -129,13 +134,14 @@ ALWAYS_INLINE void unpack_tensor_body(const uint8_t *input, size_t input_size, c
             const uint8_t *plane_counts = input + offset + sizeof minima;
             offset += TILE_HEADER_SIZE;
             FOR_EACH_LANE {
-                size_t plane_count = plane_counts[lane];
-                if (plane_count > 16 || offset + 8 * plane_count > input_size) return;
+                size_t plane_count = plane_counts[lane] / 2, first_plane = plane_counts[lane] % 2;
+                if (first_plane + plane_count > 16 || offset + 8 * plane_count > input_size) return;
                 /* A loop over plane_count would mispredict its end for most units. */
                 if (offset + sizeof planes <= input_size) memcpy(planes, input + offset, sizeof planes);
                 else memcpy(memset(planes, 0, sizeof planes), input + offset, 8 * plane_count);
-                for (size_t plane = 0; plane < 16; plane++) words[plane][lane] = planes[plane];
-                value_masks[lane] = (1u << plane_count) - 1;
+                words[0][lane] = planes[0];
+                for (size_t plane = 1; plane < 16; plane++) words[plane][lane] = planes[plane - first_plane];
+                value_masks[lane] = ((1u << plane_count) - 1) << first_plane;
                 offset += 8 * plane_count;
             }
             transpose_tile(words);
