@@ -8,6 +8,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down, cut off, or refuses the scrape token."
+      - alert: CoframeNodeSlow
+        expr: max by (node) (coframe_peer_slow) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} lags behind the others. Check its disk, link and CPU."
       - alert: CoframeQuorumLost
         expr: (sum(coframe_node_available) or vector(0)) * 2 <= count(up{job="coframe"})
         for: 1m
@@ -62,10 +68,10 @@ groups:
         annotations:
           summary: No round has opened for far longer than the schedule allows. Run `coframe pool status`.
       - alert: CoframeRoundsSkipped
-        expr: max(increase(coframe_rounds_total{outcome="skipped"}[1h])) > 1.5
+        expr: max(coframe_rounds_since_revision) > 1 or max(increase(coframe_rounds_total{outcome="skipped"}[1h])) > 1.5
         labels: {severity: warning}
         annotations:
-          summary: Several rounds were skipped within an hour. Run `coframe pool explain --round N`.
+          summary: Several rounds were skipped in a row, or within an hour. Run `coframe pool explain --round N`.
       - alert: CoframeManyRefusals
         expr: >
           sum(max by (verdict) (coframe_last_round_deltas{verdict!="accepted"}))
@@ -81,8 +87,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The validation error is higher than a day ago. Run `coframe pool explain`.
-      - alert: CoframeLatentsCollapsing
-        expr: max(coframe_latent_rms) < 0.3
+      - alert: CoframeModelIgnoresActions
+        expr: max(coframe_shuffled_ratio) - max(coframe_validation_ratio{steps="1"}) < 0.05
         labels: {severity: warning}
         annotations:
-          summary: The latents are shrinking, which the scale-free validation error does not show.
+          summary: Shuffling the actions hardly raises the error, so the model cannot plan.

@@ -7,6 +7,9 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from selenium import webdriver
+from selenium.common.exceptions import WebDriverException
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
 
 ARGUMENTS = (
     "--headless",
@@ -46,3 +49,22 @@ def open_browser(profile_directory: Path) -> Iterator[webdriver.Chrome]:
 def log_in(browser: webdriver.Chrome, node_url: str, token: str) -> None:
     """Answer the password prompt. The browser repeats the answer on later requests to the node."""
     browser.get(node_url.replace("://", f"://viewer:{token}@") + "/dashboard")
+
+
+def list_texts(browser: webdriver.Chrome, selector: str) -> list[str]:
+    return [element.text for element in browser.find_elements(By.CSS_SELECTOR, selector)]
+
+
+def wait_for_text(browser: webdriver.Chrome, selector: str, expected: str, reloads: bool = False) -> None:
+    def has_text(_: object) -> bool:
+        if reloads:
+            browser.refresh()
+        return any(expected in text for text in list_texts(browser, selector))
+
+    WebDriverWait(browser, 120, 0.2, [WebDriverException]).until(has_text, f"no {selector} has the text {expected!r}")
+
+
+def assert_page_is_inert(browser: webdriver.Chrome) -> None:
+    assert not browser.find_elements(By.CSS_SELECTOR, "script, img")
+    assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
+    assert browser.get_log("browser") == []  # The log would hold any breach of the content security policy.

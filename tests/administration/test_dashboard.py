@@ -1,7 +1,10 @@
 import csv
-import os
 import re
+import ssl
 import time
+from contextlib import closing
+from http.client import HTTPSConnection
+from urllib.parse import urlsplit
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,13 +14,14 @@ from selenium.webdriver import Chrome
 from selenium.webdriver.common.by import By
 
 from coframe.protocol.read_tokens import create_read_token
-from tests.administration.browser import has_browser, log_in, open_browser
+from tests.administration.browser import assert_page_is_inert, list_texts, log_in, wait_for_text
 from tests.administration.live_pool import OPEN_GATES, LivePool, WrongRootContributor, create_definition, start_pool
 
 pytestmark = pytest.mark.xdist_group("dashboard")
 
 MARKUP_NAME = '"><img src=x onerror=alert(1)><script>document.title=1</script>'
 FORMULA_NAME = '=HYPERLINK("x"&A1,"[bold]{{7*7}}[/] :smile: ../?#&%41")'
+DATE = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC"
 NAMES = [FORMULA_NAME, MARKUP_NAME, "Zürich"]
 
 
@@ -40,24 +44,6 @@ def token(pool: LivePool) -> str:
     return pool.run_command("token").strip()
 
 
-@pytest.fixture(scope="module")
-def browser(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Chrome]:
-    if not has_browser() and not os.environ.get("CI"):
-        pytest.skip("needs chromium and chromedriver on PATH")
-    with open_browser(tmp_path_factory.mktemp("profile")) as browser:
-        yield browser
-
-
-def list_texts(browser: Chrome, selector: str) -> list[str]:
-    return [element.text for element in browser.find_elements(By.CSS_SELECTOR, selector)]
-
-
-def assert_page_is_inert(browser: Chrome) -> None:
-    assert not browser.find_elements(By.CSS_SELECTOR, "script, img")
-    assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
-    assert browser.get_log("browser") == []  # The log would hold any breach of the content security policy.
-
-
 def scrape_metrics(pool: LivePool, token: str, node_index: int = 0) -> dict[tuple[str, ...], float]:
     status, text = pool.send_request("GET", "/metrics", f"Bearer {token}", node_index=node_index)
     assert status == 200, text
@@ -76,7 +62,7 @@ def test_every_node_serves_the_overview(pool: LivePool, token: str, browser: Chr
     assert list_texts(browser, "#nodes td:nth-child(2)") == ["leader", "follower", "follower"]
     assert list_texts(browser, "#refusals tr") == ["audit_failed 1"]
     assert list_texts(browser, "#rounds td:nth-child(2)") == ["revision 2", "revision 1"]
-    assert len(browser.find_elements(By.TAG_NAME, "polyline")) == 6
+    assert len(browser.find_elements(By.TAG_NAME, "polyline")) == 7
     assert browser.find_element(By.TAG_NAME, "header").value_of_css_property("display") == "flex"
     assert_page_is_inert(browser)
 
@@ -94,6 +80,77 @@ def test_site_name_stays_text_in_the_browser(pool: LivePool, token: str, browser
     assert_page_is_inert(browser)
 
 
+def test_open_round_has_a_page_that_names_the_missing_sites(pool: LivePool, token: str, browser: Chrome) -> None:
+    log_in(browser, pool.credentials.identity.node_urls[0], token)
+    browser.find_element(By.CSS_SELECTOR, "#tiles a").click()
+    assert list_texts(browser, "h1") == ["Round 3: open"]
+    assert list_texts(browser, "#absent a") == [FORMULA_NAME, "Zürich"]
+    assert re.match(f"Round 3 opened at {DATE}. It closes by {DATE}.", list_texts(browser, "#schedule")[0])
+    assert f"Missing: {FORMULA_NAME}, Zürich." in pool.run_command("status")
+    assert_page_is_inert(browser)
+
+
+def test_chart_shows_values_and_links_to_rounds(pool: LivePool, token: str, browser: Chrome) -> None:
+    log_in(browser, pool.credentials.identity.node_urls[0], token)
+    error = pool.run_json_command("explain", 1)["summary"]["one_step_after"]
+    band = browser.find_element(By.CSS_SELECTOR, "svg rect")
+    assert band.get_attribute("textContent").startswith(f"Round 1: 1-step {error:.4g}")
+    assert re.fullmatch(DATE, list_texts(browser, "#rounds .time")[0])
+    band.click()
+    wait_for_text(browser, "h1", "Round 1: revision 1")
+
+
+def test_sites_can_be_searched_and_sorted(pool: LivePool, token: str, browser: Chrome) -> None:
+    log_in(browser, pool.credentials.identity.node_urls[0], token)
+    browser.find_element(By.LINK_TEXT, "Sites").click()
+    assert list_texts(browser, "#sites .name") == [MARKUP_NAME, FORMULA_NAME, "Zürich"]
+    browser.find_element(By.LINK_TEXT, "Site").click()
+    assert list_texts(browser, "#sites th")[0] == "Site ▾"
+    browser.find_element(By.NAME, "search").send_keys("ZÜR\n")
+    wait_for_text(browser, "h1", "1 site")
+    assert list_texts(browser, "#sites .name") == ["Zürich"]
+    assert_page_is_inert(browser)
+
+
+def test_verdict_is_visible_at_the_width_of_a_phone(pool: LivePool, token: str, browser: Chrome) -> None:
+    url = pool.credentials.identity.node_urls[0]
+    log_in(browser, url, token)
+    screen = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    try:
+        browser.get(f"{url}/dashboard/rounds/1")
+        edges = [cell.rect["x"] + cell.rect["width"] for cell in browser.find_elements(By.CLASS_NAME, "verdict")]
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert len(edges) == 3 and max(edges) <= 360
+
+
+@pytest.mark.parametrize(
+    ("path", "title"),
+    [("/", "Overview"), ("/dashboard/", "Overview"), ("/dashboard/rounds/9", "No such page"), ("/x", "No such page")],
+)
+def test_every_address_gives_a_page(pool: LivePool, token: str, browser: Chrome, path: str, title: str) -> None:
+    url = pool.credentials.identity.node_urls[0]
+    log_in(browser, url, token)
+    browser.get(url + path)
+    assert browser.title == f"{title} · Coframe"
+    browser.get_log("browser")  # Drops the entry for the status code.
+
+
+def test_expired_token_gets_a_password_challenge_over_verified_tls(pool: LivePool, tmp_path: Path) -> None:
+    pool.run_command("token", "--ca-certificate", tmp_path / "ca.pem")
+    expired = create_read_token(pool.credentials.key, pool.credentials.identity.public_key, 1)
+    address = urlsplit(pool.credentials.identity.node_urls[0]).netloc
+    with closing(HTTPSConnection(address)) as connection, pytest.raises(ssl.SSLCertVerificationError):
+        connection.connect()
+    with closing(HTTPSConnection(address, context=ssl.create_default_context(cafile=tmp_path / "ca.pem"))) as connection:
+        connection.request("GET", "/dashboard", headers={"Accept": "text/html", "Authorization": f"Bearer {expired}"})
+        response = connection.getresponse()
+        page = response.read().decode()
+    assert (response.status, response.getheader("WWW-Authenticate")[:12]) == (401, "Basic realm=")
+    assert "<h1>Sign in</h1>" in page and "expired" in page
+
+
 @pytest.mark.parametrize("command", [("members",), ("explain", 1)])
 def test_site_name_stays_text_in_tables_and_csv(pool: LivePool, tmp_path: Path, command: tuple[object, ...]) -> None:
     output = pool.run_command(*command, "--csv", tmp_path / "table.csv")
@@ -109,7 +166,7 @@ def test_site_name_does_not_leave_the_invitation_directory(pool: LivePool) -> No
     assert all(name.removesuffix(".json").replace("-", "").isalnum() for name in names)
 
 
-@pytest.mark.parametrize("target", ["/dashboard/rounds/3", "/dashboard/rounds/0", "/dashboard/site?name=%00%ff"])
+@pytest.mark.parametrize("target", ["/dashboard/rounds/4", "/dashboard/rounds/0", "/dashboard/site?name=%00%ff"])
 def test_missing_page_is_not_found(pool: LivePool, token: str, target: str) -> None:
     assert pool.send_request("GET", target, f"Bearer {token}")[0] == 404
 

@@ -7,7 +7,7 @@ from coframe.node.dashboard.charts import BOTTOM, LEFT, RIGHT, TOP, build_chart
 from coframe.node.dashboard.request_counters import RequestCounters
 from coframe.node.dashboard.round_index import RoundIndex, SiteTotals
 from coframe.protocol.errors import Reason, UnavailableError
-from coframe.protocol.rounds import Refusal, Verdict
+from coframe.protocol.rounds import Refusal, RefusedAttempt, Verdict
 from tests.administration.synthetic_reports import build_report, build_verdict
 
 ROUTES = [("GET", "/a"), ("PUT", "/b")]
@@ -53,6 +53,16 @@ def test_index_counts_each_round_of_the_window_once(tmp_path: Path, monkeypatch:
     assert [summary.round for summary in index.list_summaries()] == [2, 4]
 
 
+def test_index_counts_a_refused_attempt_unless_the_site_saved_a_delta(tmp_path: Path) -> None:
+    index = RoundIndex(tmp_path / "index")
+    attempts = [RefusedAttempt(name, Refusal(Reason.STALE_PARENT, "stale"), 1) for name in "ab"]
+    index.add_attempts(attempts, 1)
+    assert index.get_site_history("a")[1].reason == "stale_parent"
+    index.add_report(build_report(1, {"a": build_verdict(0.01, weight=1)}))
+    index.add_attempts(attempts, 1)
+    assert index.get_site_totals() == {"a": SiteTotals(1, 0, 1, damped_count=1), "b": SiteTotals(0, 1, 1)}
+
+
 def test_damaged_index_names_the_fix(tmp_path: Path) -> None:
     (tmp_path / "index").write_bytes(b"not a database" * 100)
     with pytest.raises(UnavailableError, match="may be deleted"):
@@ -61,7 +71,7 @@ def test_damaged_index_names_the_fix(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("values", [[0.0], [0.3], [-0.02, 0.05], [0.0, 1000.0, None], [-3.0, -3.0], [1e-9, 2e-9]])
 def test_chart_stays_inside_its_area(values: list[float | None]) -> None:
-    chart = build_chart("title", "x", {"line": list(enumerate(values, 998))})
+    chart = build_chart("title", {"line": list(enumerate(values, 998))})
     points = [tuple(map(float, point.split(","))) for point in chart.lines["line"].split()]
     assert all(LEFT <= x <= RIGHT and TOP <= y <= BOTTOM for x, y in points)
     assert 2 <= len(chart.y_ticks) <= 7

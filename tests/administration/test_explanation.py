@@ -2,10 +2,16 @@ from msgspec.structs import replace
 
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import Refusal, Verdict
-from coframe.replay.explanation import explain_round
+from coframe.replay import explanation as explanations
+from coframe.replay.contributions import convert_verdict
+from coframe.replay.round_facts import RoundFacts
 from tests.administration.synthetic_reports import build_report, build_verdict
 
 HONEST = {f"honest {index}": build_verdict(0.01 + 0.001 * index) for index in range(9)}
+
+
+def explain_round(*facts, **named_facts) -> explanations.Explanation:
+    return explanations.explain_round(RoundFacts(*facts, **named_facts))
 
 
 def test_ordinary_round_names_no_cause() -> None:
@@ -31,7 +37,7 @@ def test_outlier_that_the_gates_damped_still_comes_first() -> None:
 
 def test_large_harmful_minority_does_not_hide_itself() -> None:
     increases = [-0.012, -0.008, -0.004, 0.0, 0.004, 0.008, 0.012, 0.05, 0.055, 0.06]
-    report = build_report(1, {str(index): build_verdict(increase) for index, increase in enumerate(increases)})
+    report = build_report(1, {str(index): build_verdict(increase) for index, increase in enumerate(increases)}, 0.03)
     assert [cause.site for cause in explain_round(report).causes] == ["9", "8", "7"]
 
 
@@ -39,9 +45,44 @@ def test_causes_that_are_not_sites() -> None:
     report = build_report(5, dict(list(HONEST.items())[:3]))
     report = replace(report, record=replace(report.record, base_revision=1))
     explanation = explain_round(report, build_report(4, HONEST), ["recipe.local_steps from 500 to 5"])
-    assert [cause.kind for cause in explanation.causes] == ["revert", "configuration", "participation"]
+    assert [cause.kind for cause in explanation.causes] == ["configuration", "participation"]
+    assert explanation.notes == ["After a revert: the round started from revision 1, not 4."]
 
 
 def test_round_without_deltas() -> None:
     explanation = explain_round(build_report(1, {}))
     assert (explanation.summary.accepted_count, explanation.summary.median_residual) == (0, None)
+
+
+def test_one_harmful_site_of_four_is_named() -> None:
+    verdicts = {str(index): build_verdict(increase) for index, increase in enumerate([0.001, -0.004, 0.05, 0.006])}
+    assert [cause.site for cause in explain_round(build_report(1, verdicts, 0.02)).causes] == ["2"]
+
+
+def test_round_below_the_quorum_names_only_the_absent_and_the_refused() -> None:
+    report = build_report(1, HONEST | {"outlier": build_verdict(0.5)})
+    report = replace(report, revision=None, metrics=None, skip=Refusal(Reason.BELOW_QUORUM, "10 of 12"))
+    late = convert_verdict("slow", Verdict(Refusal(Reason.LATE, "closed")))
+    explanation = explain_round(report, roster=[*HONEST, "outlier", "slow", "silent"], attempts=[late])
+    assert [(cause.kind, cause.site) for cause in explanation.causes] == [("absence", "silent"), ("refusal", "slow")]
+    assert explanation.causes_heading == "Why the round was skipped"
+    assert {item.outcome for item in explanation.contributions} == {"unused", "refused"}
+
+
+def test_harmful_new_sites_are_named_and_a_new_deadline_is_not() -> None:
+    report = build_report(2, HONEST | {f"new {index}": build_verdict(0.07) for index in range(3)}, 0.02)
+    causes = explain_round(report, build_report(1, HONEST), ["rounds.deadline_s from 60 to 90"]).causes
+    assert [cause.site for cause in causes] == ["new 0", "new 1", "new 2"]
+    assert causes[0].description.endswith("new in this round")
+
+
+def test_regression_after_a_revert_has_no_known_cause() -> None:
+    report = build_report(5, HONEST, 0.02)
+    report = replace(report, record=replace(report.record, base_revision=1))
+    assert [cause.kind for cause in explain_round(report, build_report(1, HONEST)).causes] == ["unknown"]
+
+
+def test_damped_delta_has_its_weight_and_a_remedy() -> None:
+    (item,) = explain_round(build_report(1, {"site": build_verdict(0.1, weight=1)})).contributions
+    assert item.describe_outcome().startswith("damped: weight 0.004")
+    assert "coframe data preview" in item.message

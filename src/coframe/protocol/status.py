@@ -6,10 +6,13 @@ from msgspec import UNSET, Struct, UnsetType
 
 from coframe.protocol.api import Phase
 from coframe.protocol.encoding import Count, Message
+from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
+from coframe.protocol.rounds import RefusedAttempt
 
 STATUS_PATH = "/v1/status"
 MEMBER_STATUS_PATH = "/v1/status/members"
+MIN_REGRESSION = 0.002  # Of the mean of both errors. Smaller changes are within the noise of an honest pool.
 
 MemberState = Literal["active", "invited", "suspended", "revoked"]
 
@@ -28,6 +31,7 @@ class MaintenanceStatus(Message, frozen=True):
     unarchived_bytes: Count
     last_error: str | None  # Of a round that is still pending.
     version: Literal[1] = 1
+    tolerated_loss_count: int | UnsetType = UNSET  # The least among the missing blobs; -1 if one is unreadable now.
     generation: Count | UnsetType = UNSET  # Of the node set that was checked; absent for the first.
 
     @property
@@ -43,13 +47,14 @@ class NodeHealth(Message, frozen=True):
     resident_bytes: int  # Of the supervisor and all of its children.
     certificate_expires_at_s: int
     maintenance: MaintenanceStatus | None  # None until the maintenance worker has made its first pass.
+    slow_nodes: tuple[int, ...] = ()
 
     @property
     def storage_problems(self) -> list[str]:
         if (status := self.maintenance) is None:
             return ["not checked yet"]
         problems = [] if self.has_capacity else ["no capacity for a round"]
-        counts = {"lost blobs": status.lost_count, "blobs await repair": status.missing_blob_count}
+        counts = {"lost blobs": status.lost_count, "blobs with reduced redundancy": status.missing_blob_count}
         problems += [f"{count} {description}" for description, count in counts.items() if count]
         return [*problems, status.last_error] if status.last_error else problems
 
@@ -59,10 +64,22 @@ class NodeStatus(Struct, frozen=True):
     url: str
     state: Literal["leader", "follower", "no quorum", "unreachable"]
     health: NodeHealth | None
+    is_slow: bool = False  # The other nodes leave it out until it keeps up again.
 
     @property
     def is_available(self) -> bool:
         return self.state in ("leader", "follower")
+
+    @property
+    def description(self) -> str:
+        return f"{self.state}, slow" if self.is_slow and self.is_available else self.state
+
+
+class Durability(Struct, frozen=True):
+    lost_blob_count: int
+    tolerated_failure_count: int  # How many more nodes may fail, disks included, with no loss and no outage.
+    is_degraded: bool
+    description: str
 
 
 class MemberStatus(Struct, frozen=True):
@@ -90,6 +107,15 @@ class LiveRound(Struct, frozen=True):
     auditing_count: int
     accepted_count: int
     refusals: dict[str, int]
+    absent_sites: list[str]  # On the roster, and not heard from in this round.
+    # Unix times. The last two are estimates, and None where they do not apply.
+    opened_at_s: float
+    closes_at_s: float | None
+    next_opening_at_s: float | None
+
+    @property
+    def description(self) -> str:
+        return "extended" if self.phase == "open" and self.age_s > self.deadline_s else self.phase
 
 
 class RoundSummary(Struct, frozen=True):
@@ -110,12 +136,20 @@ class RoundSummary(Struct, frozen=True):
     five_step_after: float | None = None
     drift_degrees: float | None = None  # From the frame of the genesis.
     latent_rms: float | None = None
+    shuffled_after: float | None = None  # The 1-step ratio with the actions of other transitions.
+    last_verdict_at_s: int | None = None  # Unix time.
+
+    @property
+    def error_change(self) -> float | None:
+        """The change of the mean of both errors."""
+        if self.one_step_after is None:
+            return None
+        before = (self.one_step_before or 0) + (self.five_step_before or 0)
+        return (self.one_step_after + (self.five_step_after or 0) - before) / 2
 
     @property
     def is_regression(self) -> bool:
-        """Whether the round published nothing, or raised either error."""
-        pairs = (self.one_step_before, self.one_step_after), (self.five_step_before, self.five_step_after)
-        return self.revision is None or any((after or 0) > (before or 0) for before, after in pairs)
+        return self.skip_reason == Reason.REGRESSION or (self.error_change or 0) > MIN_REGRESSION
 
 
 class PoolStatus(Struct, frozen=True):
@@ -129,3 +163,6 @@ class PoolStatus(Struct, frozen=True):
     site_counts: dict[MemberState, int]
     nodes: list[NodeStatus]
     notices: list[str]  # What keeps the next round from opening, or sets it apart.
+    durability: Durability
+    skipped_round_count: int  # Since the head revision.
+    pending_attempts: list[RefusedAttempt]  # Refused before a receipt, and in no report yet.

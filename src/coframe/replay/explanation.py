@@ -1,43 +1,28 @@
 """Why a round changed the model: what each delta contributed, and the likely causes of a regression."""
 
-import math
 import statistics
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE, Ratios
-from coframe.protocol.rounds import RoundReport, Submission
+from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import Q16_ONE, Ratios
+from coframe.protocol.rounds import RoundReport, select_accepted
 from coframe.protocol.status import RoundSummary
+from coframe.replay.contributions import Contribution, list_contributions
+from coframe.replay.outliers import compute_outlier_threshold
+from coframe.replay.round_facts import RoundFacts
 
-# journal/explain.md compares these thresholds.
-TRIM_DEVIATIONS = 3.0  # In median absolute deviations of all deltas.
-OUTLIER_DEVIATIONS = 5.0  # In standard deviations of the deltas that the trim keeps.
-MIN_COMPARISON_COUNT = 4
 PARTICIPATION_DROP = 2 / 3
-
-
-class Contribution(Struct, frozen=True):
-    """One saved delta, in real units. A value is None if the delta was refused before it was measured."""
-
-    site: str
-    reason: str | None  # None if the delta was accepted.
-    message: str | None
-    rotation_degrees: float | None = None
-    residual: float | None = None
-    norm: float | None = None
-    growth: float | None = None  # How much it lengthens the weights, as a fraction.
-    weight: float = 0.0  # From 0 to 1.
-    one_step_increase: float | None = None  # Of the validation ratio, with a fixed part of this delta applied.
-    five_step_increase: float | None = None
-    effect: float | None = None  # What it added to the mean of the round's two ratios; positive is harmful.
+MIN_ACTION_GAP = 0.05  # A model that uses its actions has an error that is this much higher with shuffled ones.
+MAX_LISTED_NAMES = 10
 
 
 class Cause(Struct, frozen=True):
-    kind: Literal["site", "revert", "configuration", "participation"]
+    kind: Literal["site", "absence", "refusal", "configuration", "participation", "unknown"]
     site: str | None
     effect: float | None
     description: str
@@ -48,19 +33,18 @@ class Explanation(Struct, frozen=True):
     effect_method: Literal["estimated", "recomputed"]
     causes: list[Cause]  # The most likely first.
     contributions: list[Contribution]  # The outliers, then the other accepted ones by effect, then the refused ones.
+    absent_sites: list[str]  # On the roster, and neither saved a delta nor were refused.
+    notes: list[str]  # Facts that are no cause.
+
+    @property
+    def causes_heading(self) -> str:
+        if self.summary.is_regression:
+            return "Likely causes of the regression"
+        return "Why the round was skipped" if self.summary.skip_reason else "No regression, but note"
 
 
 def average_ratios(ratios: Ratios) -> float:
     return (ratios.one_step + ratios.five_step) / (2 * Q16_ONE)
-
-
-def list_contributions(report: RoundReport, effects: Mapping[str, float] | None = None) -> list[Contribution]:
-    """Return the ranked contributions. Without recomputed ``effects`` they are estimated from the verdicts."""
-    contributions = [_convert_submission(submission) for submission in report.submissions]
-    if effects is None:
-        effects = _estimate_effects([item for item in contributions if item.reason is None])
-    contributions = [replace(item, effect=effects.get(item.site)) for item in contributions]
-    return sorted(contributions, key=lambda item: (item.reason or "", -(item.effect or 0), item.site))
 
 
 def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) -> RoundSummary:
@@ -78,6 +62,7 @@ def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) 
         median_rotation_degrees=statistics.median(rotations) if rotations else None,
         median_residual=statistics.median(residuals) if residuals else None,
         max_residual=max(residuals, default=None),
+        last_verdict_at_s=max((item.decided_at_ms // 1000 for item in report.submissions), default=0) or None,
     )
     if (metrics := report.metrics) is None:
         return summary
@@ -89,95 +74,87 @@ def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) 
         five_step_after=metrics.ratios.five_step / Q16_ONE,
         drift_degrees=metrics.to_genesis.degrees,
         latent_rms=metrics.latent_rms / Q16_ONE,
+        shuffled_after=None if metrics.ratios.shuffled is UNSET else metrics.ratios.shuffled / Q16_ONE,
     )
 
 
-def explain_round(
-    report: RoundReport,
-    previous: RoundReport | None = None,
-    config_changes: Sequence[str] = (),
-    effects: Mapping[str, float] | None = None,
-) -> Explanation:
-    """``previous`` is the report of the parent revision, and ``config_changes`` describes what changed since."""
-    contributions = list_contributions(report, effects)
-    summary = summarize_round(report, contributions)
-    causes = _list_site_causes([item for item in contributions if item.reason is None])
+def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None) -> Explanation:
+    contributions = list_contributions(facts.report, effects)
+    summary = summarize_round(facts.report, contributions)
+    saved_sites = {item.site for item in contributions}
+    contributions += {item.site: item for item in facts.attempts if item.site not in saved_sites}.values()
+    absent_sites = sorted(set(facts.roster) - {item.site for item in contributions})
+    causes = []
+    if facts.report.metrics is not None:
+        causes = _list_change_causes(facts, summary, [item for item in contributions if item.reason is None])
+    elif summary.skip_reason == Reason.BELOW_QUORUM:
+        causes = [Cause("absence", site, None, "on the roster, but saved no delta") for site in absent_sites]
+        causes += [Cause("refusal", item.site, None, item.describe_outcome()) for item in contributions if item.reason]
+        if len(facts.roster) < facts.report.record.quorum:
+            description = f"the roster has {len(facts.roster)} sites; enroll or reinstate more, or lower the quorum"
+            causes.insert(0, Cause("participation", None, None, description))
     # An outlier that the gates damped has almost no effect, but it is the site to look at.
-    outliers = {cause.site for cause in causes}
+    outliers = {cause.site for cause in causes if cause.kind == "site"}
     contributions.sort(key=lambda item: item.site not in outliers)
-    record = report.record
-    if record.base_revision != record.parent_revision:
-        description = f"a revert: the round started from revision {record.base_revision}, not {record.parent_revision}"
-        causes.append(Cause("revert", None, None, description))
-    if config_changes:
-        causes.append(Cause("configuration", None, None, f"the configuration changed: {'; '.join(config_changes)}"))
-    previous_count = sum(item.verdict.refusal is None for item in previous.submissions) if previous else 0
-    if summary.accepted_count < PARTICIPATION_DROP * previous_count:
-        description = f"{summary.accepted_count} deltas were accepted, down from {previous_count}"
+    notes = _list_notes(facts.report, summary)
+    return Explanation(
+        summary, "estimated" if effects is None else "recomputed", causes, contributions, absent_sites, notes
+    )
+
+
+def format_names(names: Collection[str]) -> str:
+    omitted_count = len(names) - MAX_LISTED_NAMES
+    return ", ".join(sorted(names)[:MAX_LISTED_NAMES]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+
+
+def _list_change_causes(facts: RoundFacts, summary: RoundSummary, accepted: Sequence[Contribution]) -> list[Cause]:
+    sites = {item.site for item in accepted}
+    previous_sites = (
+        {item.participant for item in select_accepted(facts.previous.submissions)} if facts.previous else sites
+    )
+    causes = _list_site_causes(accepted, sites - previous_sites, summary.is_regression)
+    if summary.is_regression and not causes and sites - previous_sites:
+        description = f"sites joined since revision {summary.base_revision}: {format_names(sites - previous_sites)}"
         causes.append(Cause("participation", None, None, description))
-    return Explanation(summary, "estimated" if effects is None else "recomputed", causes, contributions)
+    # The schedule and the quorum act only through the participation, which has a cause of its own.
+    if changes := [change for change in facts.config_changes if change.startswith(("recipe.", "gates.", "model"))]:
+        causes.append(Cause("configuration", None, None, f"the configuration changed: {'; '.join(changes)}"))
+    if len(sites) < PARTICIPATION_DROP * len(previous_sites):
+        description = f"{len(sites)} deltas were accepted, down from {len(previous_sites)}"
+        other_changes = [change for change in facts.config_changes if change not in changes]
+        causes.append(Cause("participation", None, None, "; ".join([description, *other_changes])))
+    if summary.is_regression and not causes:
+        description = "no known cause: no delta stands out, and the configuration and the sites did not change"
+        causes.append(Cause("unknown", None, None, description))
+    return causes
 
 
-def _convert_submission(submission: Submission) -> Contribution:
-    refusal, measured = submission.verdict.refusal, submission.verdict.measurements
-    contribution = Contribution(
-        submission.commitment.message.participant,
-        refusal.reason.value if refusal else None,
-        refusal.message if refusal else None,
-    )
-    if measured is None:
-        return contribution
-    return replace(
-        contribution,
-        rotation_degrees=measured.rotation_degrees,
-        residual=measured.residual / Q16_ONE,
-        norm=measured.norm / Q24_ONE,
-        growth=measured.growth / Q16_ONE,
-        weight=measured.weight / FULL_WEIGHT,
-        one_step_increase=None if measured.one_step_increase is None else measured.one_step_increase / Q16_ONE,
-        five_step_increase=None if measured.five_step_increase is None else measured.five_step_increase / Q16_ONE,
-    )
-
-
-def _average_increases(contribution: Contribution) -> float:
-    return ((contribution.one_step_increase or 0) + (contribution.five_step_increase or 0)) / 2
-
-
-def _estimate_effects(accepted: Sequence[Contribution]) -> dict[str, float]:
-    """Return each delta's share of the update, times how much more it raises the error than the median delta.
-
-    An honest delta alone usually raises the error too, because it fits one site. Only the excess is its own harm.
-    """
-    if not accepted:
-        return {}
-    median = statistics.median(map(_average_increases, accepted))
-    total_weight = sum(item.weight for item in accepted)
-    return {item.site: item.weight / total_weight * (_average_increases(item) - median) for item in accepted}
-
-
-def compute_outlier_threshold(values: Sequence[float], deviation_count: float = OUTLIER_DEVIATIONS) -> float:
-    """Return the value above which a delta stands out. The trim keeps a harmful minority from widening the spread."""
-    median = statistics.median(values)
-    trim_limit = median + TRIM_DEVIATIONS * statistics.median(abs(value - median) for value in values)
-    kept = [value for value in values if value <= trim_limit]
-    if len(kept) < MIN_COMPARISON_COUNT:
-        return math.inf
-    return statistics.fmean(kept) + deviation_count * statistics.stdev(kept)
-
-
-def _list_site_causes(ranked_accepted: Sequence[Contribution]) -> list[Cause]:
-    if not ranked_accepted:
-        return []
-    increases = [_average_increases(item) for item in ranked_accepted]
-    median = statistics.median(increases)
-    threshold = compute_outlier_threshold(increases)
+def _list_site_causes(ranked: Sequence[Contribution], new_sites: set[str], is_regression: bool) -> list[Cause]:
+    increases = [item.mean_increase for item in ranked]
+    threshold, median = compute_outlier_threshold(increases, is_regression), statistics.median(increases or [0])
     return [
         Cause(
             "site",
             item.site,
             item.effect,
-            f"{increase:+.3f} error at the gate against a median of {median:+.3f}, weight {item.weight:.3f}",
+            f"{item.mean_increase:+.3f} error at the gate against a median of {median:+.3f}, weight {item.weight:.3f}"
+            + (", new in this round" if item.site in new_sites else ""),
         )
-        for item, increase in zip(ranked_accepted, increases, strict=True)
-        if increase > threshold
+        for item in ranked
+        if item.mean_increase > threshold
     ]
+
+
+def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
+    notes, record = [], report.record
+    if record.base_revision != record.parent_revision:
+        kind = "an automatic revert to the best revision" if record.get_history().reverts_to_best else "a revert"
+        notes.append(
+            f"After {kind}: the round started from revision {record.base_revision}, not {record.parent_revision}."
+        )
+    if summary.shuffled_after is not None and summary.shuffled_after - (summary.one_step_after or 0) < MIN_ACTION_GAP:
+        notes.append(
+            "The model ignores its actions: shuffling them hardly raises the error. "
+            "Have the sites check with `coframe data preview` that their actions belong to their frames."
+        )
+    return notes

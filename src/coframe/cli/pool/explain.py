@@ -1,5 +1,6 @@
 """``coframe pool explain``."""
 
+from functools import partial
 from pathlib import Path
 
 import click
@@ -9,10 +10,11 @@ from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
 from coframe.cli.progress import show_progress
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.pool_file import list_changes
-from coframe.protocol.rounds import RoundReport
-from coframe.replay.explanation import Contribution, Explanation, explain_round
+from coframe.protocol.rounds import RefusedAttempt, RoundReport
+from coframe.protocol.status import STATUS_PATH, PoolStatus
+from coframe.replay.contributions import Contribution
+from coframe.replay.explanation import Explanation, explain_round, format_names
+from coframe.replay.round_facts import RecordSource, fetch_round_facts
 from coframe.site.transport import PoolClient
 
 
@@ -43,10 +45,17 @@ def explain_revision(
 
 
 async def _fetch_explanation(client: PoolClient, round_number: int, is_recomputed: bool) -> Explanation:
-    report = await _fetch_report(client, round_number)
-    parent = await fetch_revision(client, report.record.parent_revision)
-    previous = await _fetch_report(client, parent.round_number) if parent.number else None
-    configs = [await client.download_message(blob, PoolConfig) for blob in (parent.config, report.record.config)]
+    async def read_report(number: int) -> RoundReport | None:
+        results = await client.list_results(number, 1)
+        return await client.download_message(results[0].message.report, RoundReport) if results else None
+
+    async def list_pending_attempts() -> list[RefusedAttempt]:
+        return (await client.request("GET", STATUS_PATH, PoolStatus)).pending_attempts
+
+    if (report := await read_report(round_number)) is None:
+        raise CoframeError(f"round {round_number} has not ended")
+    source = RecordSource(client.download_message, partial(fetch_revision, client), read_report, list_pending_attempts)
+    facts = await fetch_round_facts(source, report)
     effects = None
     if is_recomputed:
         # These import NumPy and the verifier, which only --recompute needs.
@@ -55,13 +64,7 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
 
         with Recomputer(client.download_blob) as recomputer, show_progress("Removing each delta") as on_progress:
             effects = await measure_removal_effects(recomputer, report, on_progress)
-    return explain_round(report, previous, list_changes(*configs), effects)
-
-
-async def _fetch_report(client: PoolClient, round_number: int) -> RoundReport:
-    if not (results := await client.list_results(round_number, 1)):
-        raise CoframeError(f"round {round_number} has not ended")
-    return await client.download_message(results[0].message.report, RoundReport)
+    return explain_round(facts, effects)
 
 
 def _print_explanation(explanation: Explanation) -> None:
@@ -78,11 +81,17 @@ def _print_explanation(explanation: Explanation) -> None:
         if before is not None and after is not None:
             change = f"{after:.3f}, {after - before:+.3f} from revision {summary.base_revision}"
             click.echo(f"Held-out {name} error: {change}.")
+    if summary.shuffled_after is not None:
+        click.echo(f"Held-out 1-step error with shuffled actions: {summary.shuffled_after:.3f}.")
+    if explanation.absent_sites:
+        click.echo(f"Missing: {format_names(explanation.absent_sites)}.")
+    for note in explanation.notes:
+        click.echo(note)
 
     if explanation.causes:
-        click.echo("\nLikely causes of the regression:" if summary.is_regression else "\nNo regression, but note:")
-    elif summary.accepted_count:
-        click.echo("\nNo delta stands out, and the configuration and participation did not change.")
+        click.echo(f"\n{explanation.causes_heading}:")
+    elif summary.revision is not None:
+        click.echo("\nNo regression, and no delta stands out.")
     for rank, cause in enumerate(explanation.causes, 1):
         click.echo(f"  {rank}. {f'{cause.site}: ' if cause.site else ''}{cause.description}")
 
@@ -91,7 +100,7 @@ def _print_explanation(explanation: Explanation) -> None:
         (
             item.site,
             format_number(item.effect, "+.4f"),
-            format_number(item.weight, ".2f"),
+            format_number(item.weight),
             format_number(item.one_step_increase, "+.3f"),
             format_number(item.five_step_increase, "+.3f"),
             format_number(item.rotation_degrees, ".1f"),
@@ -105,5 +114,10 @@ def _print_explanation(explanation: Explanation) -> None:
     if accepted_rows:
         columns = ["Site", ">Effect", ">Weight", ">1-step", ">5-step", ">Rotation", ">Residual", ">Norm", ">Growth"]
         print_table(columns, accepted_rows, f"Accepted: outliers first, then by {explanation.effect_method} effect")
-    if refused_rows := [(item.site, item.reason, item.message) for item in explanation.contributions if item.reason]:
-        print_table(["Site", "Reason", "Message"], refused_rows, "Refused")
+    rows = [
+        (item.site, item.reason or item.outcome, item.message)
+        for item in explanation.contributions
+        if item.outcome in ("damped", "refused")
+    ]
+    if rows:
+        print_table(["Site", "Reason", "Message"], rows, "Damped or refused")

@@ -9,6 +9,8 @@ from rich.filesize import decimal
 from coframe.cli.client import run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.replay.explanation import format_names
+from coframe.storage.clock import format_time
 
 
 def show_status(credentials: Path, as_json: bool) -> None:
@@ -20,10 +22,16 @@ def show_status(credentials: Path, as_json: bool) -> None:
     click.echo(f"Sites:    {format_counts(dict(status.site_counts.items())) or 'none'}")
     if (live := status.round) is not None and live.phase != "ended":
         click.echo(
-            f"Round {live.number} is {live.phase}, {live.age_s:.0f} s old, with a deadline of {live.deadline_s:.0f} s: "
+            f"Round {live.number} is {live.description}, and opened at {format_time(live.opened_at_s)}: "
             f"{live.accepted_count} of {live.roster_size} sites accepted (quorum {live.quorum}), "
             f"{live.uploading_count} uploading, {live.auditing_count} in audit, {sum(live.refusals.values())} refused."
         )
+        if live.absent_sites:
+            click.echo(f"Missing: {format_names(live.absent_sites)}.")
+        if live.closes_at_s:
+            click.echo(f"It closes by {format_time(live.closes_at_s)}.")
+    if live is not None and live.next_opening_at_s:
+        click.echo(f"The next round opens at {format_time(live.next_opening_at_s)}.")
     if (ended := status.last_ended_round) is not None:
         outcome = f"was skipped ({ended.skip_message})" if ended.skip_reason else f"published revision {ended.revision}"
         error = f"; 1-step error {format_number(ended.one_step_after)}" if ended.revision else ""
@@ -31,12 +39,12 @@ def show_status(credentials: Path, as_json: bool) -> None:
         click.echo(f"Round {ended.round} {outcome}: {ended.accepted_count} accepted, {refusals}{error}.")
     rows = []
     for node in status.nodes:
-        row: list[object] = [node.index, node.url, node.state]
+        row: list[object] = [node.index, node.url, node.description]
         if (health := node.health) is not None:
-            row += [decimal(health.disk_free_bytes), "; ".join(health.storage_problems) or "healthy"]
+            row += [decimal(health.disk_free_bytes), "; ".join(health.storage_problems) or "no local problem"]
         rows.append(row)
     print_table([">Node", "URL", "State", ">Free disk", "Storage"], rows)
-    for notice in status.notices:
+    for notice in (status.durability.description, *status.notices):
         click.echo(notice)
 
 

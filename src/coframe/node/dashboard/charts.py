@@ -7,6 +7,7 @@ from typing import NamedTuple
 WIDTH, HEIGHT = 420, 190
 LEFT, RIGHT, TOP, BOTTOM = 42, WIDTH - 14, 8, HEIGHT - 34
 TICK_COUNT = 5
+MAX_BAND_COUNT = 90  # Each is then at least 4 pixels wide.
 
 
 class Tick(NamedTuple):
@@ -14,21 +15,32 @@ class Tick(NamedTuple):
     label: str
 
 
+class Band(NamedTuple):
+    """A vertical strip that links to one round, and shows its values under the pointer."""
+
+    left: float
+    width: float
+    round_number: int
+    label: str
+
+
 class Chart(NamedTuple):
     title: str
-    x_label: str
     lines: dict[str, str]  # The ``points`` attribute of each polyline, by its name in the legend.
     x_ticks: list[Tick]
     y_ticks: list[Tick]
+    bands: list[Band]
+    last_values: dict[str, float]
 
 
-def build_chart(title: str, x_label: str, series: Mapping[str, Iterable[tuple[int | None, float | None]]]) -> Chart:
-    """Points with a missing coordinate are left out. The y axis includes 0."""
-    points = {name: [(x, y) for x, y in pairs if x is not None and y is not None] for name, pairs in series.items()}
+def build_chart(title: str, series: Mapping[str, Iterable[tuple[int, float | None]]]) -> Chart:
+    """``series`` has (round number, value) pairs. Missing values are left out. The y axis includes 0."""
+    points = {name: [(x, y) for x, y in pairs if y is not None] for name, pairs in series.items()}
+    points = {name: pairs for name, pairs in points.items() if pairs}
     x_values = [x for pairs in points.values() for x, _ in pairs]
     y_values = [0.0, *(y for pairs in points.values() for _, y in pairs)]
     if not x_values:
-        return Chart(title, x_label, {}, [], [])
+        return Chart(title, {}, [], [], [], {})
     x_low, x_high = min(x_values), max(*x_values, min(x_values) + 1)
     x_step, y_step = max(1, round(_choose_step(x_high - x_low))), _choose_step(max(y_values) - min(y_values) or 1)
     low_index = math.floor(min(y_values) / y_step)
@@ -46,7 +58,15 @@ def build_chart(title: str, x_label: str, series: Mapping[str, Iterable[tuple[in
     }
     x_ticks = [Tick(scale_x(x), str(x)) for x in range(x_low + -x_low % x_step, x_high + 1, x_step)]
     y_ticks = [Tick(scale_y(index * y_step), f"{index * y_step:g}") for index in range(low_index, high_index + 1)]
-    return Chart(title, x_label, lines, x_ticks, y_ticks)
+    values, bands = {name: dict(pairs) for name, pairs in points.items()}, []
+    rounds_per_band, first_series = -(-(x_high - x_low + 1) // MAX_BAND_COUNT), next(iter(values.values()))
+    for start in range(x_low, x_high + 1, rounds_per_band):
+        if rounds := [x for x in range(start, start + rounds_per_band) if x in first_series]:
+            x = max(rounds, key=first_series.__getitem__)  # A band of several rounds links to its peak.
+            left, right = max(LEFT, scale_x(start - 0.5)), min(RIGHT, scale_x(start + rounds_per_band - 0.5))
+            label = ", ".join(f"{name} {items[x]:.4g}" for name, items in values.items() if x in items)
+            bands.append(Band(left, round(right - left, 1), x, f"Round {x}: {label}"))
+    return Chart(title, lines, x_ticks, y_ticks, bands, {name: pairs[-1][1] for name, pairs in points.items()})
 
 
 def _choose_step(span: float) -> float:

@@ -38,6 +38,7 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat) -> NodeHealth:
         resident_bytes,
         int(expires_at.timestamp()),
         read_maintenance_status(directory.blobs_directory),
+        heartbeat.slow_nodes,
     )
 
 

@@ -18,9 +18,11 @@ class _Snapshot:
         return self._metrics
 
 
-def render_metrics(health: NodeHealth | None, status: PoolStatus | None, request_metrics: Iterable[Metric]) -> bytes:
+def render_metrics(
+    node_count: int, health: NodeHealth | None, status: PoolStatus | None, request_metrics: Iterable[Metric]
+) -> bytes:
     """``status`` is None while the node has no quorum; it then reports only itself."""
-    metrics = [*_list_node_metrics(health), *request_metrics]
+    metrics = [*_list_node_metrics(node_count, health), *request_metrics]
     if status is not None:
         metrics += _list_pool_metrics(status)
     return generate_latest(_Snapshot(metrics))
@@ -38,10 +40,12 @@ def _build_gauges(name: str, description: str, label: str, values: Mapping[str, 
     return family
 
 
-def _list_node_metrics(health: NodeHealth | None) -> Iterator[Metric]:
+def _list_node_metrics(node_count: int, health: NodeHealth | None) -> Iterator[Metric]:
     is_available = health is not None and health.is_available
     yield _build_gauge("node_available", "1 if this node's controller runs and reaches a majority.", is_available)
     if health is not None:
+        slowness = {str(index): index in health.slow_nodes for index in range(node_count)}
+        yield _build_gauges("peer_slow", "1 if the pool leaves that node out because it lags.", "node", slowness)
         yield _build_gauge("node_has_capacity", "1 if a whole round fits on this node.", health.has_capacity)
         yield _build_gauge("node_disk_free_bytes", "Free space of the data directory.", health.disk_free_bytes)
         yield _build_gauge("node_disk_total_bytes", "Size of the data directory's volume.", health.disk_total_bytes)
@@ -70,6 +74,7 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     rounds.add_metric(["published"], status.head_revision)
     rounds.add_metric(["skipped"], ended_count - status.head_revision)
     yield rounds
+    yield _build_gauge("rounds_since_revision", "Rounds skipped since the newest revision.", status.skipped_round_count)
     yield _build_gauge("paused", "1 if the administrator has paused the pool.", status.is_paused)
     yield _build_gauge("round_interval_seconds", "The configured time between openings.", status.interval_s)
     site_counts = {state: status.site_counts.get(state, 0) for state in get_args(MemberState)}
@@ -107,7 +112,9 @@ def _list_ended_round_metrics(summary: RoundSummary) -> Iterator[Metric]:
         "1": summary.one_step_after if is_published else summary.one_step_before,
         "5": summary.five_step_after if is_published else summary.five_step_before,
     }
-    yield _build_gauges("validation_ratio", "Prediction error over that of copying the latent.", "steps", ratios)
+    yield _build_gauges("validation_ratio", "Prediction error over that of predicting no change.", "steps", ratios)
+    if is_published and summary.shuffled_after is not None:
+        yield _build_gauge("shuffled_ratio", "The 1-step ratio with shuffled actions.", summary.shuffled_after)
     if is_published and summary.drift_degrees is not None and summary.latent_rms is not None:
         yield _build_gauge("frame_drift_degrees", "Rotation from the frame of the genesis.", summary.drift_degrees)
-        yield _build_gauge("latent_rms", "Scale of the probe latents; near 1 when healthy.", summary.latent_rms)
+        yield _build_gauge("latent_rms", "Scale of the probe latents.", summary.latent_rms)

@@ -3,16 +3,42 @@
 import base64
 import hashlib
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import get_args
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
 from coframe.node.dashboard import charts
 from coframe.node.dashboard.charts import build_chart
 from coframe.node.dashboard.round_index import WINDOW_ROUNDS, RoundIndex, SiteTotals
+from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
-from coframe.protocol.status import MemberStatus, PoolStatus, RoundSummary
+from coframe.protocol.rounds import Refusal
+from coframe.protocol.status import LiveRound, MemberState, MemberStatus, PoolStatus, RoundSummary
+from coframe.replay.contributions import Contribution
 from coframe.replay.explanation import Explanation
+from coframe.storage.clock import format_time
+
+SITE_ORDERS: dict[str, Callable[[MemberStatus, SiteTotals], int]] = {
+    "name": lambda member, totals: 0,
+    "state": lambda member, totals: -get_args(MemberState).index(member.state),
+    "accepted": lambda member, totals: totals.accepted_count,
+    "damped": lambda member, totals: -totals.damped_count,
+    "refused": lambda member, totals: -totals.refused_count,
+    "last_round": lambda member, totals: totals.last_round or 0,
+}
+"""Sort keys that put the sites that need attention first. The name breaks ties."""
+
+ERROR_TEXTS = {
+    Reason.UNAUTHENTICATED: ("Sign in", "Run `coframe pool token`, reload, and give its output as the password."),
+    Reason.FORBIDDEN: ("Not allowed", "Use the token of an administrator or an auditor."),
+    Reason.NOT_FOUND: ("No such page", "Follow one of the links above."),
+}
+UNAVAILABLE_TEXTS = (
+    "This node cannot answer",
+    "A pool needs a majority of its nodes. Start the stopped nodes, or open the dashboard on another node. "
+    "This page reloads until the node is back.",
+)
 
 
 def _format_number(value: float | None, specification: str = ".3f") -> str:
@@ -42,12 +68,14 @@ class Pages:
             lstrip_blocks=True,
             undefined=StrictUndefined,
         )
-        self._templates.filters.update(number=_format_number, counts=_format_counts, duration=_format_duration)
+        self._templates.filters.update(
+            number=_format_number, counts=_format_counts, duration=_format_duration, time=format_time
+        )
         self._templates.globals.update(area=charts, pool_key=pool_key, node_index=node_index)
         style_hash = base64.b64encode(hashlib.sha256(self._render_template("style.css").encode()).digest()).decode()
         self.content_security_policy = (
             f"default-src 'none'; style-src 'sha256-{style_hash}'; img-src data:; "
-            "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+            "base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
         )
 
     def render_overview(self, status: PoolStatus) -> str:
@@ -69,22 +97,33 @@ class Pages:
             "accepted": [(item.round, item.accepted_count) for item in summaries],
             "refused": [(item.round, sum(item.refusals.values())) for item in summaries],
         }
-        scale = {"RMS": [(item.revision, item.latent_rms) for item in summaries]}
+        scale = {"RMS": [(item.round, item.latent_rms) for item in summaries if item.revision]}
         round_charts = [
             _build_model_charts(summaries)[0],
-            build_chart("Deltas", "round", deltas),
-            build_chart("Latent scale", "revision", scale),
+            build_chart("Deltas", deltas),
+            build_chart("Latent scale", scale),
         ]
         return self._render_template("rounds.html", summaries=summaries, charts=round_charts)
 
     def render_round(self, explanation: Explanation) -> str:
         return self._render_template("round.html", explanation=explanation)
 
-    def render_sites(self, members: Sequence[MemberStatus]) -> str:
-        totals = self._index.get_site_totals()
-        sites = [(member, totals.get(member.name, SiteTotals())) for member in members if member.role == Role.SITE]
-        sites.sort(key=lambda site: (-site[1].refused_count, site[0].name.casefold()))
-        return self._render_template("sites.html", sites=sites, window_rounds=WINDOW_ROUNDS)
+    def render_live_round(self, live: LiveRound, contributions: Sequence[Contribution]) -> str:
+        return self._render_template("live_round.html", live=live, contributions=contributions)
+
+    def render_error(self, refusal: Refusal) -> str:
+        title, remedy = ERROR_TEXTS.get(refusal.reason, UNAVAILABLE_TEXTS)
+        return self._render_template("error.html", title=title, refusal=refusal, remedy=remedy)
+
+    def render_sites(self, members: Sequence[MemberStatus], search: str, order: str) -> str:
+        totals, order = self._index.get_site_totals(), order if order in SITE_ORDERS else "refused"
+        sites = [
+            (member, totals.get(member.name, SiteTotals()))
+            for member in members
+            if member.role == Role.SITE and search.strip().casefold() in member.name.casefold()
+        ]
+        sites.sort(key=lambda site: (SITE_ORDERS[order](*site), site[0].name.casefold()))
+        return self._render_template("sites.html", sites=sites, window_rounds=WINDOW_ROUNDS, search=search, order=order)
 
     def render_site(self, member: MemberStatus) -> str:
         history = self._index.get_site_history(member.name)
@@ -94,9 +133,9 @@ class Pages:
             "5-step": [(number, item.five_step_increase) for number, item in items],
         }
         site_charts = [
-            build_chart("Error change at the gate", "round", increases),
-            build_chart("Share", "round", {"weight": [(number, item.weight) for number, item in items]}),
-            build_chart("Alignment", "round", {"residual": [(number, item.residual) for number, item in items]}),
+            build_chart("Error change at the gate", increases),
+            build_chart("Share", {"weight": [(number, item.weight) for number, item in items]}),
+            build_chart("Alignment", {"residual": [(number, item.residual) for number, item in items]}),
         ]
         return self._render_template("site.html", member=member, history=history, charts=site_charts)
 
@@ -105,20 +144,22 @@ class Pages:
 
 
 def _build_model_charts(summaries: Sequence[RoundSummary]) -> list[charts.Chart]:
+    summaries = [item for item in summaries if item.revision]
     errors = {
-        "1-step": [(item.revision, item.one_step_after) for item in summaries],
-        "5-step": [(item.revision, item.five_step_after) for item in summaries],
+        "1-step": [(item.round, item.one_step_after) for item in summaries],
+        "5-step": [(item.round, item.five_step_after) for item in summaries],
+        "shuffled actions": [(item.round, item.shuffled_after) for item in summaries],
     }
     rotations = {
-        "drift from genesis": [(item.revision, item.drift_degrees) for item in summaries],
-        "median delta": [(item.revision, item.median_rotation_degrees) for item in summaries],
+        "drift from genesis": [(item.round, item.drift_degrees) for item in summaries],
+        "median delta": [(item.round, item.median_rotation_degrees) for item in summaries],
     }
     residuals = {
-        "median": [(item.revision, item.median_residual) for item in summaries],
-        "largest accepted": [(item.revision, item.max_residual) for item in summaries],
+        "median": [(item.round, item.median_residual) for item in summaries],
+        "largest accepted": [(item.round, item.max_residual) for item in summaries],
     }
     return [
-        build_chart("Validation error", "revision", errors),
-        build_chart("Rotation (°)", "revision", rotations),
-        build_chart("Alignment residual", "revision", residuals),
+        build_chart("Validation error", errors),
+        build_chart("Rotation (°)", rotations),
+        build_chart("Alignment residual", residuals),
     ]

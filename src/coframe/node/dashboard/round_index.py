@@ -1,19 +1,21 @@
 """A node's SQLite cache of recent round reports, by round and by site. Deleting the file loses nothing."""
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import astuple
 
 from coframe.protocol.errors import UnavailableError
-from coframe.protocol.rounds import RoundReport
+from coframe.protocol.rounds import RefusedAttempt, RoundReport
 from coframe.protocol.status import RoundSummary
-from coframe.replay.explanation import Contribution, list_contributions, summarize_round
+from coframe.replay.contributions import Contribution, assign_attempts, list_contributions
+from coframe.replay.explanation import summarize_round
 
-INDEX_FILE_NAME = "round-index-v1.sqlite"
+INDEX_FILE_NAME = "round-index-v2.sqlite"
 WINDOW_ROUNDS = 2000  # Three weeks of 15-minute rounds.
 LOCK_TIMEOUT_S = 5.0
 
@@ -23,18 +25,19 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS rounds (round INTEGER PRIMARY KEY, summary BLOB);
 CREATE TABLE IF NOT EXISTS contributions (
-    round INTEGER, site TEXT, is_accepted INTEGER, contribution BLOB, PRIMARY KEY (round, site)
+    round INTEGER, site TEXT, is_accepted INTEGER, is_damped INTEGER, contribution BLOB, PRIMARY KEY (round, site)
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS sites (
-    site TEXT PRIMARY KEY, accepted_count INTEGER, refused_count INTEGER, last_round INTEGER
+    site TEXT PRIMARY KEY, accepted_count INTEGER, refused_count INTEGER, last_round INTEGER, damped_count INTEGER
 ) WITHOUT ROWID;
 CREATE TRIGGER IF NOT EXISTS count_insertion AFTER INSERT ON contributions BEGIN
-    INSERT INTO sites VALUES (new.site, new.is_accepted, 1 - new.is_accepted, new.round) ON CONFLICT (site) DO UPDATE
+    INSERT INTO sites VALUES (new.site, new.is_accepted, 1 - new.is_accepted, new.round, new.is_damped)
+    ON CONFLICT (site) DO UPDATE
     SET accepted_count = accepted_count + new.is_accepted, refused_count = refused_count + 1 - new.is_accepted,
-        last_round = max(last_round, new.round);
+        last_round = max(last_round, new.round), damped_count = damped_count + new.is_damped;
 END;
 CREATE TRIGGER IF NOT EXISTS count_deletion AFTER DELETE ON contributions BEGIN
-    UPDATE sites SET accepted_count = accepted_count - old.is_accepted,
+    UPDATE sites SET accepted_count = accepted_count - old.is_accepted, damped_count = damped_count - old.is_damped,
         refused_count = refused_count - 1 + old.is_accepted WHERE site = old.site;
 END;
 """
@@ -44,6 +47,7 @@ class SiteTotals(NamedTuple):
     accepted_count: int = 0
     refused_count: int = 0
     last_round: int | None = None
+    damped_count: int = 0  # Among the accepted.
 
 
 class RoundIndex:
@@ -62,15 +66,19 @@ class RoundIndex:
     def add_report(self, report: RoundReport) -> None:
         round_number, contributions = report.record.round_number, list_contributions(report)
         summary = msgspec.msgpack.encode(summarize_round(report, contributions))
-        rows = [
-            (round_number, item.site, item.reason is None, msgspec.msgpack.encode(msgspec.structs.astuple(item)[1:]))
-            for item in contributions
-        ]
         with self._connect() as connection, connection:
             if connection.execute("INSERT OR IGNORE INTO rounds VALUES (?, ?)", (round_number, summary)).rowcount:
-                connection.executemany("INSERT INTO contributions VALUES (?, ?, ?, ?)", rows)
+                # A saved delta replaces a refused attempt of the same site.
+                keys = [(round_number, item.site) for item in contributions]
+                connection.executemany("DELETE FROM contributions WHERE round = ? AND site = ?", keys)
+                attempts = assign_attempts(report.refused_attempts or (), round_number)
+                _insert_rows(connection, [(round_number, item) for item in contributions] + attempts)
                 connection.execute("DELETE FROM rounds WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
                 connection.execute("DELETE FROM contributions WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
+
+    def add_attempts(self, attempts: Sequence[RefusedAttempt], listing_round: int) -> None:
+        with self._connect() as connection, connection:
+            _insert_rows(connection, assign_attempts(attempts, listing_round))
 
     def list_summaries(self) -> list[RoundSummary]:
         with self._connect() as connection:
@@ -83,7 +91,10 @@ class RoundIndex:
 
     def get_site_history(self, site: str) -> dict[int, Contribution]:
         """Return the site's deltas by round, oldest first."""
-        query = "SELECT round, contribution FROM rounds CROSS JOIN contributions USING (round) WHERE site = ?"
+        query = """
+            WITH numbers AS (SELECT round FROM rounds UNION SELECT coalesce(max(round), 0) + 1 FROM rounds)
+            SELECT round, contribution FROM numbers CROSS JOIN contributions USING (round) WHERE site = ?
+        """
         with self._connect() as connection:
             rows = sorted(connection.execute(query, (site,)))
         return {round_number: Contribution(site, *msgspec.msgpack.decode(data)) for round_number, data in rows}
@@ -96,3 +107,11 @@ class RoundIndex:
                 yield connection
         except sqlite3.Error as error:
             raise UnavailableError(f"the cache {self._path.name} failed, and may be deleted: {error}") from error
+
+
+def _insert_rows(connection: sqlite3.Connection, items: Sequence[tuple[int, Contribution]]) -> None:
+    rows = [
+        (number, item.site, item.reason is None, item.outcome == "damped", msgspec.msgpack.encode(astuple(item)[1:]))
+        for number, item in items
+    ]
+    connection.executemany("INSERT INTO contributions VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING", rows)

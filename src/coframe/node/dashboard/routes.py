@@ -20,13 +20,21 @@ from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.dashboard.pages import Pages
 from coframe.node.dashboard.request_counters import RequestCounters
 from coframe.node.dashboard.round_index import INDEX_FILE_NAME, RoundIndex
-from coframe.node.dashboard.status import describe_member, read_members, read_nodes, read_status
+from coframe.node.dashboard.status import (
+    describe_member,
+    read_live_contributions,
+    read_members,
+    read_nodes,
+    read_status,
+)
+from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.read_tokens import verify_read_token
-from coframe.protocol.rounds import RoundReport
+from coframe.protocol.rounds import Refusal, RoundReport
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.explanation import explain_round
+from coframe.replay.round_facts import RecordSource, fetch_round_facts
 
 INDEX_INTERVAL_S = 10.0
 INDEX_PAUSE_S = 0.02  # Between two reports, so that rebuilding the index leaves the worker time for round traffic.
@@ -65,8 +73,11 @@ class Dashboard:
         handlers: dict[str, Handler] = {path: partial(self._serve_page, render) for path, render in pages.items()}
         for path, handler in (handlers | {"/metrics": self._serve_metrics}).items():
             application.router.add_route("GET", path, partial(self._handle_with_token, guard, handler))
+        for path in ("/", "/dashboard/"):
+            application.router.add_route("GET", path, _redirect_to_overview)
         routes = [(route.method, route.resource.canonical) for route in application.router.routes() if route.resource]
         self._counters = RequestCounters(self._context.runtime.data_directory / "metrics", self._worker_index, routes)
+        application.middlewares.insert(0, self._render_errors)
         application.middlewares.insert(0, self._count_request)
 
     async def run(self) -> None:
@@ -91,6 +102,19 @@ class Dashboard:
             resource = request.match_info.route.resource
             route = resource.canonical if resource else ""
             self._counters.record_request(request.method, route, status, time.monotonic() - started_at)
+
+    @web.middleware
+    async def _render_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Turn a refusal into a page if a browser asks."""
+        response = await handler(request)
+        if response.status < 400 or response.prepared or "text/html" not in request.headers.get("Accept", ""):
+            return response
+        if isinstance(response, web.Response) and isinstance(response.body, bytes):
+            page = self._build_page(self._pages.render_error(decode_message(response.body, Refusal)), response.status)
+            if "WWW-Authenticate" in response.headers:
+                page.headers["WWW-Authenticate"] = CHALLENGE
+            return page
+        return response
 
     async def _handle_with_token(
         self, guard: ConnectionGuard, handler: Handler, request: web.Request
@@ -122,7 +146,7 @@ class Dashboard:
         return await self._context.membership.authenticate_key(public_key)
 
     async def _read_status(self) -> PoolStatus:
-        return await read_status(self._context, await read_nodes(self._context, self._control))
+        return await read_status(self._context, self._control, await read_nodes(self._context, self._control))
 
     async def _get_status(self, _: Call, __: Member) -> PoolStatus:
         return await self._read_status()
@@ -135,8 +159,10 @@ class Dashboard:
         health, status = await fetch_health(self._control, self._context.runtime.settings.node_index), None
         with suppress(CoframeError, TimeoutError):
             async with asyncio.timeout(METADATA_TIMEOUT_S):
-                status = await read_status(self._context, [])
-        body = render_metrics(health, status, self._counters.collect_metrics())
+                status = await read_status(self._context, self._control, [])
+        body = render_metrics(
+            self._context.runtime.settings.node_count, health, status, self._counters.collect_metrics()
+        )
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     async def _serve_page(self, render: Callable[[web.Request], Awaitable[str]], request: web.Request) -> web.Response:
@@ -144,14 +170,19 @@ class Dashboard:
             self._context.view.require_contact()
             await self._context.view.refresh()
             await self._index_rounds(ROUNDS_INDEXED_PER_PAGE, 0)
-            page = await render(request)
+            if attempts := await self._context.ledger.list_attempts():
+                listing_round = self._context.view.state.ended_round_number + 1
+                await asyncio.to_thread(self._index.add_attempts, attempts, listing_round)
+            return self._build_page(await render(request))
+
+    def _build_page(self, page: str, status: int = 200) -> web.Response:
         headers = {
             "Content-Security-Policy": self._pages.content_security_policy,
             "Cache-Control": "no-store",
             "Referrer-Policy": "no-referrer",
             "X-Content-Type-Options": "nosniff",
         }
-        return web.Response(text=page, content_type="text/html", headers=headers)
+        return web.Response(text=page, status=status, content_type="text/html", headers=headers)
 
     async def _render_overview(self, _: web.Request) -> str:
         return await asyncio.to_thread(self._pages.render_overview, await self._read_status())
@@ -161,13 +192,24 @@ class Dashboard:
 
     async def _render_round(self, request: web.Request) -> str:
         round_number = int(request.match_info["number"])
-        if not 1 <= round_number <= self._context.view.state.ended_round_number:
-            raise RefusalError(Reason.NOT_FOUND, f"round {round_number} has not ended")
-        report = await self._read_report(round_number)
-        return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(report)))
+        context = self._context
+        if round_number > context.view.state.ended_round_number:
+            status = await read_status(context, self._control, [])
+            if (live := status.round) is not None and live.number == round_number and live.phase != "ended":
+                contributions = await read_live_contributions(context, round_number, status.pending_attempts)
+                return await asyncio.to_thread(self._pages.render_live_round, live, contributions)
+        if (report := await self._read_report(round_number)) is None:
+            raise RefusalError(Reason.NOT_FOUND, f"round {round_number} has not opened")
+        ledger = context.ledger
+        source = RecordSource(
+            context.records.read_message, ledger.get_revision, self._read_report, ledger.list_attempts
+        )
+        facts = await fetch_round_facts(source, report)
+        return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts)))
 
-    async def _render_sites(self, _: web.Request) -> str:
-        return await asyncio.to_thread(self._pages.render_sites, await read_members(self._context))
+    async def _render_sites(self, request: web.Request) -> str:
+        search, order = request.query.get("search", ""), request.query.get("order", "")
+        return await asyncio.to_thread(self._pages.render_sites, await read_members(self._context), search, order)
 
     async def _render_site(self, request: web.Request) -> str:
         name, state = request.query.get("name", ""), self._context.view.state
@@ -176,7 +218,9 @@ class Dashboard:
         status = describe_member(member, await self._context.records.get_standings(state), state)
         return await asyncio.to_thread(self._pages.render_site, status)
 
-    async def _read_report(self, round_number: int) -> RoundReport:
+    async def _read_report(self, round_number: int) -> RoundReport | None:
+        if not 1 <= round_number <= self._context.view.state.ended_round_number:
+            return None
         # Not through Records.get_ended_round, whose small cache holds the rounds that sites are asking for.
         result = await self._context.ledger.get_result(round_number)
         return await self._context.records.read_message(result.report, RoundReport)
@@ -192,5 +236,10 @@ class Dashboard:
             except (CoframeError, OSError) as error:
                 logger.debug("round_not_indexed", round=round_number, error=str(error))
             else:
-                await asyncio.to_thread(self._index.add_report, report)
+                if report is not None:
+                    await asyncio.to_thread(self._index.add_report, report)
             await asyncio.sleep(pause_s)
+
+
+async def _redirect_to_overview(_: web.Request) -> web.Response:
+    return web.Response(status=302, headers={"Location": "/dashboard"})

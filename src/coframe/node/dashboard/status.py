@@ -7,12 +7,14 @@ from collections.abc import Mapping, Sequence
 
 from coframe.node.api.context import ApiContext
 from coframe.node.control import ControlClient
+from coframe.node.dashboard.durability import assess_durability
 from coframe.node.dashboard.health import fetch_health
+from coframe.node.rounds.progress import fetch_round_times
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.members import Member, Role, Standing
-from coframe.protocol.rounds import RoundRecord
+from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
 from coframe.protocol.standings import is_suspended
 from coframe.protocol.status import (
     LiveRound,
@@ -20,9 +22,12 @@ from coframe.protocol.status import (
     MemberStatus,
     NodeStatus,
     PoolStatus,
-    RoundSummary,
 )
-from coframe.replay.explanation import list_contributions, summarize_round
+from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
+from coframe.replay.explanation import summarize_round
+from coframe.storage.clock import format_time
+
+EXPIRY_WARNING_S = 30 * 86_400
 
 
 async def read_members(context: ApiContext) -> list[MemberStatus]:
@@ -42,19 +47,19 @@ def describe_member(member: Member, standings: Mapping[str, Standing], state: Ro
 async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeStatus]:
     settings = context.runtime.settings
     nodes: list[NodeStatus] = []
-    for index, health in enumerate(
-        await asyncio.gather(*(fetch_health(control, index) for index in range(settings.node_count)))
-    ):
-        url = settings.get_api_url(index)
+    healths = await asyncio.gather(*(fetch_health(control, index) for index in range(settings.node_count)))
+    slow_nodes = {index for health in healths if health is not None for index in health.slow_nodes}
+    for index, health in enumerate(healths):
+        url, is_slow = settings.get_api_url(index), index in slow_nodes
         if health is None or not health.is_available:
-            nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health))
+            nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health, is_slow))
         else:
-            has_leader = any(node.is_available for node in nodes)
-            nodes.append(NodeStatus(index, url, "follower" if has_leader else "leader", health))
+            is_follower = is_slow or any(node.state == "leader" for node in nodes)
+            nodes.append(NodeStatus(index, url, "follower" if is_follower else "leader", health, is_slow))
     return nodes
 
 
-async def read_status(context: ApiContext, nodes: list[NodeStatus]) -> PoolStatus:
+async def read_status(context: ApiContext, control: ControlClient, nodes: list[NodeStatus]) -> PoolStatus:
     """Raises ``UnavailableError`` if this node reaches no metadata quorum."""
     context.view.require_contact()
     state, settings = await context.view.refresh(), await context.ledger.get_settings()
@@ -68,46 +73,94 @@ async def read_status(context: ApiContext, nodes: list[NodeStatus]) -> PoolStatu
         notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
     if (reason := await context.ledger.get_read_only_reason()) is not None:
         notices.append(f"The pool is read-only: {reason}")
+    attempts = await context.ledger.list_attempts()
     return PoolStatus(
         pool=context.runtime.identity.public_key,
         head_revision=state.head.number,
         head_hash=hash_message(state.head),
-        round=await _read_live_round(context, state, state.record, summary) if state.record else None,
+        round=await _read_live_round(context, control, state, state.record, report, attempts) if state.record else None,
         last_ended_round=summary,
         interval_s=policy.interval_ms / 1000,
         is_paused=is_paused,
         site_counts=dict(site_counts),
         nodes=nodes,
         notices=notices,
+        durability=assess_durability(nodes, context.runtime.blobs.peers.generation),
+        skipped_round_count=state.ended_round_number - state.head.round_number,
+        pending_attempts=attempts,
     )
 
 
 def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes: Sequence[NodeStatus]) -> list[str]:
     notices = [f"Node {node.index} is not available: {node.state}." for node in nodes if not node.is_available]
+    for node in nodes:
+        if node.is_slow and node.is_available:
+            notices.append(
+                f"Node {node.index} is slow, and gets no work until it keeps up. Check its disk, link and CPU."
+            )
+        if node.health is not None and node.health.certificate_expires_at_s < time.time() + EXPIRY_WARNING_S:
+            expiry = format_time(node.health.certificate_expires_at_s)
+            notices.append(
+                f"A certificate of node {node.index} expires at {expiry}. Run `coframe pool rotate-certificates`."
+            )
     if active_count < quorum:
         notices.append(f"{active_count} sites are active and the quorum is {quorum}: no revision can be published.")
     if 2 * sum(node.health is not None and not node.health.has_capacity for node in nodes) > len(nodes):
-        notices.append("Most nodes have no capacity for a round: no round opens.")
+        notices.append(
+            "Most nodes have no disk space for a round: no round opens. Enlarge their disks, or set archive_url or "
+            "retention_round_count in the [storage] table of node.toml."
+        )
     if settings.revert_to is not None:
         notices.append(f"A revert is pending: rounds start from revision {settings.revert_to} until one publishes.")
     return notices
 
 
 async def _read_live_round(
-    context: ApiContext, state: RoundState, record: RoundRecord, summary: RoundSummary | None
+    context: ApiContext,
+    control: ControlClient,
+    state: RoundState,
+    record: RoundRecord,
+    report: RoundReport | None,
+    attempts: Sequence[RefusedAttempt],
 ) -> LiveRound:
-    ended = summary if state.phase == "ended" else None
-    slots = [] if ended else await context.ledger.list_slots(record.round_number)
-    refusals = Counter(slot.verdict.refusal.reason.value for slot in slots if slot.verdict and slot.verdict.refusal)
+    if state.phase == "ended" and report is not None:
+        contributions = list_contributions(report)
+    else:
+        contributions = await read_live_contributions(context, record.round_number, attempts)
+    outcomes = Counter(item.outcome for item in contributions)
+    roster = (await context.records.get_roster(record.roster)).public_keys
+    times = await fetch_round_times(control, context.runtime.settings.node_index)
+    closes_at_ms = next_opening_at_ms = None
+    if times is not None and times.round_number == record.round_number:
+        closes_at_ms, next_opening_at_ms = times.closes_at_ms, times.next_opening_at_ms
     return LiveRound(
         number=record.round_number,
         phase=state.phase,
         age_s=max(0.0, round(time.time() - state.opened_at_ms / 1000, 1)),
         deadline_s=record.deadline_ms / 1000,
         quorum=record.quorum,
-        roster_size=len((await context.records.get_roster(record.roster)).public_keys),
-        uploading_count=sum(not slot.is_saved for slot in slots),
-        auditing_count=sum(slot.is_pending for slot in slots),
-        accepted_count=ended.accepted_count if ended else sum(slot.is_accepted for slot in slots),
-        refusals=ended.refusals if ended else dict(refusals),
+        roster_size=len(roster),
+        uploading_count=outcomes["uploading"],
+        auditing_count=outcomes["in audit"],
+        accepted_count=outcomes["accepted"] + outcomes["damped"] + outcomes["unused"],
+        refusals=dict(Counter(item.reason for item in contributions if item.reason)),
+        absent_sites=sorted(roster.keys() - {item.site for item in contributions}),
+        opened_at_s=state.opened_at_ms / 1000,
+        closes_at_s=closes_at_ms and closes_at_ms / 1000,
+        next_opening_at_s=next_opening_at_ms and next_opening_at_ms / 1000,
     )
+
+
+async def read_live_contributions(
+    context: ApiContext, round_number: int, attempts: Sequence[RefusedAttempt]
+) -> list[Contribution]:
+    """Return one row for each site that a round in progress has heard from."""
+    rows = {item.site: item for number, item in assign_attempts(attempts, round_number) if number == round_number}
+    for slot in await context.ledger.list_slots(round_number):
+        if slot.verdict is not None:
+            rows[slot.participant] = convert_verdict(slot.participant, slot.verdict)
+        elif slot.is_saved or slot.participant not in rows:
+            rows[slot.participant] = Contribution(
+                slot.participant, None, None, outcome="in audit" if slot.is_saved else "uploading"
+            )
+    return sorted(rows.values(), key=lambda item: (item.outcome == "accepted", item.site))

@@ -83,6 +83,7 @@ class Maintenance:
                 break
             await self._maintain_round(round_number, progress)
         checks = self._pending_rounds.values()
+        tolerated_counts = [check.tolerated_loss_count for check in checks if check.missing_count]
         status = MaintenanceStatus(
             checked_at_ms=checked_at_ms,
             is_repair_complete=all(check.is_repaired for check in checks),
@@ -94,6 +95,7 @@ class Maintenance:
             stored_bytes=sum(self._stored_bytes.values()),
             unarchived_bytes=sum(check.unarchived_bytes for check in checks),
             last_error=next((check.error for check in checks if check.error), None),
+            tolerated_loss_count=min(tolerated_counts) if tolerated_counts else UNSET,
             generation=self._store.peers.generation or UNSET,
         )
         with suppress(RefusalError):  # A full disk must not stop the work that frees it.

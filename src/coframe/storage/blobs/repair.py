@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError
+from coframe.storage.blobs.erasure import MAX_SHARD_COUNT
 from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import FULL_COPY, Holdings, Piece, count_tolerated_losses, get_fault_tolerance
 from coframe.storage.blobs.messages import ListPieces
@@ -24,6 +25,7 @@ class RoundCheck:
     is_checked: bool = False  # Every node answered, and every blob was examined.
     missing_count: int = 0
     lost_count: int = 0
+    tolerated_loss_count: int = MAX_SHARD_COUNT  # The least among the missing blobs.
     unarchived_bytes: int = 0
     is_work_left: bool = False
     error: str | None = None
@@ -102,6 +104,7 @@ class Repairer:
                 check.lost_count += 1
             elif tolerated_count < self._store.peers.fault_tolerance:
                 check.missing_count += 1
+                check.tolerated_loss_count = min(check.tolerated_loss_count, count_tolerated_losses(holdings))
 
     async def recode_blobs(self, blobs: Iterable[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
         """Replace full copies and degraded writes with one shard a node. The round must have ended."""

@@ -1,0 +1,36 @@
+"""Whether anything is lost, and how many more failures the pool survives."""
+
+from collections.abc import Sequence
+
+from msgspec import UNSET
+
+from coframe.protocol.status import Durability, NodeStatus
+from coframe.storage.blobs.layout import get_fault_tolerance
+
+
+def assess_durability(nodes: Sequence[NodeStatus], generation: int) -> Durability:
+    """``generation`` is that of the node set; a check of an earlier set does not count."""
+    reports = [node.health.maintenance for node in nodes if node.is_available and node.health is not None]
+    checks = [report for report in reports if report is not None and report.node_generation == generation]
+    down_count = len(nodes) - len(reports)
+    lost_count = max((check.lost_count for check in checks), default=0)
+    missing_count = max((check.missing_blob_count for check in checks), default=0)
+    blob_counts = [check.tolerated_loss_count for check in checks if check.tolerated_loss_count is not UNSET]
+    tolerated_count = min([get_fault_tolerance(len(nodes)) - down_count, *blob_counts])
+    if lost_count:
+        sentences = [f"{lost_count} blobs are lost, so their rounds cannot be replayed. A backup may hold them."]
+    elif tolerated_count < 0:
+        sentences = ["Some blobs cannot be read until a node returns with its disk."]
+    else:
+        sentences = ["Nothing is lost."]
+    is_checking = len(checks) < len(reports) or not all(check.is_repair_complete for check in checks)
+    if is_checking and not (down_count or lost_count or missing_count):
+        return Durability(0, 0, True, "No loss is known. The nodes are checking their blobs; stop none until then.")
+    failures = {0: "no further node failure", 1: "1 more node failure"}.get(max(0, tolerated_count))
+    sentences.append(f"The pool survives {failures or f'{tolerated_count} more node failures'}.")
+    if down_count:
+        sentences.append("Restart or replace each node that is not available.")
+    elif missing_count:
+        sentences.append(f"The nodes are restoring the redundancy of {missing_count} blobs.")
+    is_degraded = bool(down_count or lost_count or missing_count)
+    return Durability(lost_count, max(0, tolerated_count), is_degraded, " ".join(sentences))

@@ -1,0 +1,101 @@
+"""One row for each site of a round: what became of its delta, and what the gates measured."""
+
+import statistics
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Literal
+
+from msgspec import UNSET, Struct
+from msgspec.structs import replace
+
+from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
+from coframe.protocol.rounds import RefusedAttempt, RoundReport, Verdict
+
+DAMPED_WEIGHT = 0.25
+
+Outcome = Literal["accepted", "damped", "unused", "refused", "uploading", "in audit"]
+
+
+class Contribution(Struct, frozen=True):
+    """One site's delta, in real units. A value is None if the delta was refused before it was measured."""
+
+    site: str
+    reason: str | None  # None unless the delta was refused.
+    message: str | None  # The cause and the remedy, unless the delta counted in full.
+    rotation_degrees: float | None = None
+    residual: float | None = None
+    norm: float | None = None
+    growth: float | None = None  # How much it lengthens the weights, as a fraction.
+    weight: float = 0.0  # From 0 to 1.
+    one_step_increase: float | None = None  # Of the validation ratio, with a fixed part of this delta applied.
+    five_step_increase: float | None = None
+    effect: float | None = None  # What it added to the mean of the round's two ratios; positive is harmful.
+    outcome: Outcome = "refused"  # "unused" is an accepted delta of a skipped round.
+
+    @property
+    def mean_increase(self) -> float:
+        return ((self.one_step_increase or 0) + (self.five_step_increase or 0)) / 2
+
+    def describe_outcome(self) -> str:
+        return f"{self.reason or self.outcome}: {self.message}" if self.message else self.outcome
+
+
+def convert_verdict(site: str, verdict: Verdict) -> Contribution:
+    refusal, measured = verdict.refusal, verdict.measurements
+    item = Contribution(site, refusal.reason.value if refusal else None, refusal.message if refusal else None)
+    if measured is None:
+        return item
+    item = replace(
+        item,
+        rotation_degrees=measured.rotation_degrees,
+        residual=measured.residual / Q16_ONE,
+        norm=measured.norm / Q24_ONE,
+        growth=measured.growth / Q16_ONE,
+        weight=measured.weight / FULL_WEIGHT,
+        one_step_increase=None if measured.one_step_increase is None else measured.one_step_increase / Q16_ONE,
+        five_step_increase=None if measured.five_step_increase is None else measured.five_step_increase / Q16_ONE,
+        outcome="refused" if refusal else "accepted",
+    )
+    if refusal or item.weight >= DAMPED_WEIGHT:
+        return item
+    is_penalized = measured.reputation is not UNSET and measured.reputation < DAMPED_WEIGHT * FULL_WEIGHT
+    cause = "for the site's deltas in earlier rounds" if is_penalized else "by the gates"
+    message = f"weight {item.weight:.3f}, lowered {cause}. The site should check its logs with `coframe data preview`."
+    return replace(item, outcome="damped", message=message)
+
+
+def list_contributions(report: RoundReport, effects: Mapping[str, float] | None = None) -> list[Contribution]:
+    """Return the saved deltas, ranked. Without recomputed ``effects`` they are estimated from the verdicts."""
+    items = [convert_verdict(submission.participant, submission.verdict) for submission in report.submissions]
+    if report.metrics is not None:
+        effects = _estimate_effects([item for item in items if item.reason is None]) if effects is None else effects
+        items = [replace(item, effect=effects.get(item.site)) for item in items]
+    if report.skip is not None:
+        message = f"the round was skipped ({report.skip.reason.value}). The site submits again in the next round."
+        items = [
+            replace(item, outcome="unused", message=message) if item.outcome == "accepted" else item for item in items
+        ]
+    return sorted(items, key=lambda item: (item.reason or "", -(item.effect or 0), item.site))
+
+
+def assign_attempts(attempts: Iterable[RefusedAttempt], listing_round: int) -> list[tuple[int, Contribution]]:
+    """Return each attempt that round ``listing_round`` lists, with the number of the round that it missed."""
+    return [
+        (
+            attempt.round_number if attempt.refusal.reason is Reason.LATE else listing_round,
+            convert_verdict(attempt.participant, Verdict(attempt.refusal)),
+        )
+        for attempt in attempts
+    ]
+
+
+def _estimate_effects(accepted: Sequence[Contribution]) -> dict[str, float]:
+    """Return each delta's share of the update, times how much more it raises the error than the median delta.
+
+    An honest delta alone usually raises the error too, because it fits one site. Only the excess is its own harm.
+    """
+    if not accepted:
+        return {}
+    median = statistics.median(item.mean_increase for item in accepted)
+    total_weight = sum(item.weight for item in accepted)
+    return {item.site: item.weight / total_weight * (item.mean_increase - median) for item in accepted}
