@@ -2,11 +2,11 @@ import csv
 import re
 import ssl
 import time
+from collections.abc import Iterator
 from contextlib import closing
 from http.client import HTTPSConnection
-from urllib.parse import urlsplit
-from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -62,7 +62,7 @@ def test_every_node_serves_the_overview(pool: LivePool, token: str, browser: Chr
     assert list_texts(browser, "#nodes td:nth-child(2)") == ["leader", "follower", "follower"]
     assert list_texts(browser, "#refusals tr") == ["audit_failed 1"]
     assert list_texts(browser, "#rounds td:nth-child(2)") == ["revision 2", "revision 1"]
-    assert len(browser.find_elements(By.TAG_NAME, "polyline")) == 7
+    assert len(browser.find_elements(By.TAG_NAME, "polyline")) == 5 + pool.definition.config.version
     assert browser.find_element(By.TAG_NAME, "header").value_of_css_property("display") == "flex"
     assert_page_is_inert(browser)
 
@@ -143,7 +143,9 @@ def test_expired_token_gets_a_password_challenge_over_verified_tls(pool: LivePoo
     address = urlsplit(pool.credentials.identity.node_urls[0]).netloc
     with closing(HTTPSConnection(address)) as connection, pytest.raises(ssl.SSLCertVerificationError):
         connection.connect()
-    with closing(HTTPSConnection(address, context=ssl.create_default_context(cafile=tmp_path / "ca.pem"))) as connection:
+    with closing(
+        HTTPSConnection(address, context=ssl.create_default_context(cafile=tmp_path / "ca.pem"))
+    ) as connection:
         connection.request("GET", "/dashboard", headers={"Accept": "text/html", "Authorization": f"Bearer {expired}"})
         response = connection.getresponse()
         page = response.read().decode()

@@ -61,9 +61,15 @@ def test_round_below_the_quorum_names_absent_late_and_stale_sites(tmp_path: Path
         wait_for_text(browser, ".verdict", "late: ", reloads=True)
         causes = assert_page_has_the_causes_of_explain(pool, browser, 1)
         assert sorted((cause["kind"], cause["site"]) for cause in causes) == [
-            ("absence", "absent"), ("refusal", "late"), ("refusal", "stale")
+            ("absence", "absent"),
+            ("refusal", "late"),
+            ("refusal", "stale"),
         ]
-        assert sorted(text.split(":")[0] for text in list_texts(browser, ".verdict")) == ["late", "stale_parent", "unused"]
+        assert sorted(text.split(":")[0] for text in list_texts(browser, ".verdict")) == [
+            "late",
+            "stale_parent",
+            "unused",
+        ]
         open_page(pool, browser, "/sites")
         assert list_texts(browser, "#sites tr")[1:3] == ["late active 0 0 1 1", "stale active 0 0 1 1"]
         browser.find_element(By.LINK_TEXT, "Site").click()

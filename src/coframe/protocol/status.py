@@ -47,7 +47,6 @@ class NodeHealth(Message, frozen=True):
     resident_bytes: int  # Of the supervisor and all of its children.
     certificate_expires_at_s: int
     maintenance: MaintenanceStatus | None  # None until the maintenance worker has made its first pass.
-    slow_nodes: tuple[int, ...] = ()
 
     @property
     def storage_problems(self) -> list[str]:

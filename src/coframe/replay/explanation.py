@@ -8,16 +8,17 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from coframe.aggregation.validation import MIN_ACTION_GAP
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, select_accepted
 from coframe.protocol.status import RoundSummary
-from coframe.replay.contributions import Contribution, list_contributions
+from coframe.replay.contributions import Contribution
+from coframe.replay.contributions import list_contributions as list_contributions
 from coframe.replay.outliers import compute_outlier_threshold
 from coframe.replay.round_facts import RoundFacts
 
 PARTICIPATION_DROP = 2 / 3
-MIN_ACTION_GAP = 0.05  # A model that uses its actions has an error that is this much higher with shuffled ones.
 MAX_LISTED_NAMES = 10
 
 

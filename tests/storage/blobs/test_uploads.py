@@ -1,16 +1,14 @@
 import asyncio
 import resource
 import signal
-from contextlib import AsyncExitStack
 
 import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.storage.blobs.ingest import RECEIVE_PERMIT_COUNT
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.scheduling import PrioritySemaphore
-from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
+from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes
 
 BLOB, DATA = create_blob(2 * STRIPE_SIZE + 999)
 
@@ -173,30 +171,3 @@ async def test_permits_go_to_the_lowest_priority_value_without_starvation():
 
     await asyncio.gather(*map(use_permit, range(10, 0, -1)))
     assert order == [10, 1, 2, 3, 4, 5, 6, 9, 7, 8]
-
-
-@pytest.mark.parametrize(("peer_upload_count", "expected_shed_count"), [(0, 4), (2, 0)])
-async def test_node_that_is_behind_sheds_waiting_uploads(
-    start_cluster, monkeypatch, peer_upload_count, expected_shed_count
-):
-    for name, value in {
-        "MIN_WAIT_S": 0.1,
-        "MAX_RECEIVED_FRACTION": 0.6,
-        "CHECK_INTERVAL_S": 0.2,
-        "MAX_SHED_COUNT": 1,
-    }.items():
-        monkeypatch.setattr(f"coframe.storage.blobs.shedding.{name}", value)
-    cluster = await start_cluster(3)
-    for index in range(peer_upload_count):
-        cluster.stores[1].working_copies.open_upload(str(index), BLOB, 0)
-    store = cluster.stores[0]
-    async with AsyncExitStack() as occupied_permits:
-        for _ in range(RECEIVE_PERMIT_COUNT):
-            await occupied_permits.enter_async_context(store._receiver.permits.acquire_permit(lambda: (0, 0)))
-        uploads = [asyncio.create_task(store.receive_upload(str(i), BLOB, 0, stream_bytes(DATA))) for i in range(12)]
-        await wait_until(lambda: sum(upload.done() for upload in uploads) >= expected_shed_count)
-        await asyncio.sleep(1)
-    errors = list(filter(None, await asyncio.gather(*uploads, return_exceptions=True)))
-    assert {error.reason for error in errors} <= {Reason.NODE_BUSY}
-    assert expected_shed_count <= len(errors) <= 2 * expected_shed_count  # A count can include uploads being shed.
-    cluster.check_invariant(BLOB, DATA)

@@ -38,7 +38,6 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat) -> NodeHealth:
         resident_bytes,
         int(expires_at.timestamp()),
         read_maintenance_status(directory.blobs_directory),
-        heartbeat.slow_nodes,
     )
 
 

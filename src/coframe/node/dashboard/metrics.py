@@ -19,10 +19,13 @@ class _Snapshot:
 
 
 def render_metrics(
-    node_count: int, health: NodeHealth | None, status: PoolStatus | None, request_metrics: Iterable[Metric]
+    slowness: Mapping[str, bool],
+    health: NodeHealth | None,
+    status: PoolStatus | None,
+    request_metrics: Iterable[Metric],
 ) -> bytes:
     """``status`` is None while the node has no quorum; it then reports only itself."""
-    metrics = [*_list_node_metrics(node_count, health), *request_metrics]
+    metrics = [*_list_node_metrics(slowness, health), *request_metrics]
     if status is not None:
         metrics += _list_pool_metrics(status)
     return generate_latest(_Snapshot(metrics))
@@ -40,11 +43,10 @@ def _build_gauges(name: str, description: str, label: str, values: Mapping[str, 
     return family
 
 
-def _list_node_metrics(node_count: int, health: NodeHealth | None) -> Iterator[Metric]:
+def _list_node_metrics(slowness: Mapping[str, bool], health: NodeHealth | None) -> Iterator[Metric]:
     is_available = health is not None and health.is_available
     yield _build_gauge("node_available", "1 if this node's controller runs and reaches a majority.", is_available)
     if health is not None:
-        slowness = {str(index): index in health.slow_nodes for index in range(node_count)}
         yield _build_gauges("peer_slow", "1 if the pool leaves that node out because it lags.", "node", slowness)
         yield _build_gauge("node_has_capacity", "1 if a whole round fits on this node.", health.has_capacity)
         yield _build_gauge("node_disk_free_bytes", "Free space of the data directory.", health.disk_free_bytes)

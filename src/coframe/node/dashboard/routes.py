@@ -11,7 +11,7 @@ from aiohttp import BasicAuth, web
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
 from coframe.node.api.application import MAX_MEMBERSHIP_AGE_S, build_refusal
-from coframe.node.api.calls import STATUS_READER_ROLES, Call, Route
+from coframe.node.api.calls import ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.control import ControlClient
@@ -27,6 +27,7 @@ from coframe.node.dashboard.status import (
     read_nodes,
     read_status,
 )
+from coframe.node.rounds.progress import fetch_routing
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
@@ -39,6 +40,7 @@ from coframe.replay.round_facts import RecordSource, fetch_round_facts
 INDEX_INTERVAL_S = 10.0
 INDEX_PAUSE_S = 0.02  # Between two reports, so that rebuilding the index leaves the worker time for round traffic.
 ROUNDS_INDEXED_PER_PAGE = 10
+CAPACITY_CACHE_S = 5.0
 METADATA_TIMEOUT_S = 3.0
 CLIENT_CLOSED_STATUS = 499
 CHALLENGE = 'Basic realm="Coframe: any user name, and a token from coframe pool token as the password"'
@@ -56,7 +58,9 @@ class Dashboard:
         self._index = RoundIndex(runtime.data_directory / INDEX_FILE_NAME)
         self._pages = Pages(self._index, runtime.identity.public_key, runtime.settings.node_index)
         self._page_lock = asyncio.Lock()  # However many browsers are open, a worker builds one page at a time.
+        self._capacity = 0.0, True  # When the answer expires, and the answer.
         self.signed_routes = [
+            Route("GET", "/v1/capacity", ANY_ROLE, self._has_capacity),
             Route("GET", STATUS_PATH, STATUS_READER_ROLES, self._get_status),
             Route("GET", MEMBER_STATUS_PATH, STATUS_READER_ROLES, self._list_members),
         ]
@@ -151,6 +155,14 @@ class Dashboard:
     async def _get_status(self, _: Call, __: Member) -> PoolStatus:
         return await self._read_status()
 
+    async def _has_capacity(self, _: Call, __: Member) -> bool:
+        """Return whether the nodes that this one reaches have disk space for a round."""
+        if time.monotonic() >= self._capacity[0]:
+            self._capacity = time.monotonic() + CAPACITY_CACHE_S, self._capacity[1]
+            health = await fetch_health(self._control, self._context.runtime.settings.node_index)
+            self._capacity = self._capacity[0], health is None or health.has_capacity
+        return self._capacity[1]
+
     async def _list_members(self, _: Call, __: Member) -> list[MemberStatus]:
         await self._context.view.refresh()
         return await read_members(self._context)
@@ -160,9 +172,10 @@ class Dashboard:
         with suppress(CoframeError, TimeoutError):
             async with asyncio.timeout(METADATA_TIMEOUT_S):
                 status = await read_status(self._context, self._control, [])
-        body = render_metrics(
-            self._context.runtime.settings.node_count, health, status, self._counters.collect_metrics()
-        )
+        settings = self._context.runtime.settings
+        slow_nodes = (await fetch_routing(self._control, settings.node_index)).slow_nodes
+        slowness = {str(index): index in slow_nodes for index in range(settings.node_count)}
+        body = render_metrics(slowness, health, status, self._counters.collect_metrics())
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
     async def _serve_page(self, render: Callable[[web.Request], Awaitable[str]], request: web.Request) -> web.Response:

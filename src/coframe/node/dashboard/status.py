@@ -9,7 +9,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.durability import assess_durability
 from coframe.node.dashboard.health import fetch_health
-from coframe.node.rounds.progress import fetch_round_times
+from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
@@ -48,7 +48,7 @@ async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeSt
     settings = context.runtime.settings
     nodes: list[NodeStatus] = []
     healths = await asyncio.gather(*(fetch_health(control, index) for index in range(settings.node_count)))
-    slow_nodes = {index for health in healths if health is not None for index in health.slow_nodes}
+    slow_nodes = (await fetch_routing(control, settings.node_index)).slow_nodes
     for index, health in enumerate(healths):
         url, is_slow = settings.get_api_url(index), index in slow_nodes
         if health is None or not health.is_available:

@@ -12,13 +12,11 @@ from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.scheduling import Priority, PrioritySemaphore, run_tasks
-from coframe.storage.blobs.shedding import Shedder
 from coframe.storage.blobs.stripes import allocate_stripe
 from coframe.storage.blobs.working_copies import Upload
 
 BATCH_BUDGET_BYTES = 24 << 20  # Streams without a permit hold at most twice this between them.
 READ_INTERVAL_S = 0.5  # What a slow sender has sent by then is written, so that a new stream can resume after it.
-WATCH_INTERVAL_S = 0.25
 RECEIVE_PERMIT_COUNT = 1
 MAX_FAST_STRIPE_TIME_S = 1.0
 MAX_PERMIT_READ_TIME_S = 0.02  # A slower sender passes its permit on, so that it does not limit the others.
@@ -39,7 +37,6 @@ class UploadReceiver:
     def __init__(self, replicator: Replicator) -> None:
         self.streams: set[_Stream] = set()
         self.permits = PrioritySemaphore(RECEIVE_PERMIT_COUNT)
-        self.shedder = Shedder(replicator.peers)
         self.buffered_size = 0
         self._replicator = replicator
 
@@ -47,9 +44,9 @@ class UploadReceiver:
         stream = _Stream(self, self._replicator, upload, piece, read_body)
         self.streams.add(stream)
         try:
-            await run_tasks([stream.receive_body(), stream.watch_progress(), stream.replication.run()])
+            await run_tasks([stream.receive_body(), stream.replication.run()])
         except RefusalError as error:
-            if error.reason in (Reason.STORAGE_FULL, Reason.REQUEST_TOO_LARGE, Reason.NODE_BUSY):
+            if error.reason in (Reason.STORAGE_FULL, Reason.REQUEST_TOO_LARGE):
                 await run_compute_task(upload.discard)  # Unfinished uploads must not hold all the space between them.
             raise
         finally:
@@ -76,7 +73,6 @@ class _Stream:
         self._blob = piece.blob
         self._read_body = read_body
         self._is_reading = False  # Whether the stream waits for its sender, and not for this node.
-        self._is_received = asyncio.Event()
 
     async def receive_body(self) -> None:
         upload, blob, start_offset = self._upload, self._blob, self._upload.offset
@@ -95,19 +91,7 @@ class _Stream:
             # The stored start of a resumed upload was never fsynced, so the fault can be this node's.
             reason = Reason.OFFSET_MISMATCH if start_offset else Reason.PAYLOAD_HASH_MISMATCH
             raise RefusalError(reason, f"upload has hash {upload.get_digest()}, expected {blob.digest}")
-        self._is_received.set()
         self.replication.mark_verified()
-
-    async def watch_progress(self) -> None:
-        """Shed an upload that waits for this node."""
-        waited_s = 0.0
-        while not self._is_received.is_set():
-            with suppress(TimeoutError):
-                async with asyncio.timeout(WATCH_INTERVAL_S):
-                    await self._is_received.wait()
-            if not self._is_reading and not self._is_received.is_set():
-                waited_s += WATCH_INTERVAL_S
-                await self._receiver.shedder.check_upload(waited_s, self._upload.offset / max(1, self._blob.size))
 
     def _get_priority(self) -> Priority:
         return self._blob.size - self._upload.offset, 0

@@ -83,10 +83,6 @@ class ReadChunk(Message, frozen=True, tag=True):
     stripe_index: Count
 
 
-class CountUploads(Message, frozen=True, tag=True):
-    pass
-
-
 class ProbeWrite(Message, frozen=True, tag=True):
     """Write and fsync the body, and delete it."""
 
@@ -105,7 +101,6 @@ Request = (
     | FindPieces
     | ListPieces
     | ReadChunk
-    | CountUploads
     | ProbeWrite
     | GetStatus
 )
@@ -120,4 +115,3 @@ class Reply(Message, frozen=True, omit_defaults=True):
     refusal: Refusal | None = None
     pieces: tuple[Piece, ...] = ()  # The durable pieces that the request asked about.
     status: StorageStatus | None = None
-    upload_count: Count = 0

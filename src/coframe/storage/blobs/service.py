@@ -18,7 +18,6 @@ from coframe.storage.blobs.layout import Piece, count_stripes
 from coframe.storage.blobs.messages import Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
 from coframe.storage.blobs.status import read_maintenance_status
-from coframe.storage.blobs.working_copies import count_active_uploads
 
 HELLO_TIMEOUT_S = 10.0
 MAX_HELLO_SIZE = 1024
@@ -75,8 +74,6 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
             return Reply(pieces=tuple(directory.list_pieces(round_number)))
         case messages.ReadChunk(piece, stripe_index):
             return directory.read_chunk(piece, stripe_index)
-        case messages.CountUploads():
-            return Reply(upload_count=count_active_uploads(directory.path))
         case messages.ProbeWrite():
             directory.probe_write(body)
         case messages.GetStatus():

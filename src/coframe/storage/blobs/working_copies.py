@@ -28,21 +28,10 @@ from coframe.storage.blobs.space import SpaceMonitor, WriteClass
 from coframe.storage.blobs.stripe_files import StripeFiles
 
 MAX_STATELESS_AGE_S = 60.0
-MAX_ACTIVE_IDLE_S = 30.0
 _STATE = struct.Struct("<16sQQQ")  # The owner's token, the round number, the offset and the checksum up to it.
 _STATE_NAME = "state"
 _DIRECTORY_NAME = "working-v1"
 _UPLOADS_PATH = Path(_DIRECTORY_NAME, "uploads")
-
-
-def count_active_uploads(blobs_directory: Path) -> int:
-    """Count the unfinished uploads of all processes of a node, less those that seem abandoned."""
-    active_count = 0
-    for name in list_names(blobs_directory / _UPLOADS_PATH):
-        with suppress(FileNotFoundError):
-            idle_time_s = time.time() - (blobs_directory / _UPLOADS_PATH / name / _STATE_NAME).stat().st_mtime
-            active_count += idle_time_s < MAX_ACTIVE_IDLE_S
-    return active_count
 
 
 class WorkingCopies:
