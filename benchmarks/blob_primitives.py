@@ -24,7 +24,7 @@ from blob_store import create_context, create_key_file
 from pyeclib.ec_iface import ECDriver
 from xxhash import xxh3_64_intdigest
 
-from coframe.storage.blobs.buffers import allocate_buffer
+from coframe.protocol.buffers import allocate_buffer
 from coframe.storage.blobs.connection import Connection
 from coframe.storage.blobs.erasure import encode_chunks
 from coframe.storage.blobs.file_io import read_range, write_range

@@ -33,8 +33,8 @@ from coframe.admin.ports import allocate_loopback_address
 from coframe.node.api.bodies import RequestBody, close_bypassed_connection
 from coframe.node.workers.api_worker import READ_BUFFER_SIZE
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.buffers import allocate_buffer
 from coframe.storage.blobs import BlobStore, PeerNetwork, Redundancy, StorageOptions, get_submission_directory
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import open_descriptor, write_range
 from coframe.storage.blobs.space import measure_directory_size
 

@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from coframe.storage.blobs.buffers import allocate_buffer
+from coframe.protocol.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import open_descriptor, write_range
 from coframe.storage.blobs.layout import STRIPE_SIZE, get_fault_tolerance
 

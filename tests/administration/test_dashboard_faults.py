@@ -51,7 +51,7 @@ def test_round_below_the_quorum_names_absent_late_and_stale_sites(tmp_path: Path
         pool.run_command("configure", "--set=rounds.deadline_s=1", "--set=rounds.extension_s=25", *OPEN_GATES)
         open_page(pool, browser)
         pool.open_round()
-        record = pool.run_coroutine(pool.sites["present"].wait_for_round()).record
+        record = pool.call_api(lambda client: client.get_round(0, 20_000)).record.message
         assert send_refused_commitment(pool, directories["stale"], record, 7) is Reason.STALE_PARENT
         wait_for_text(browser, "#tiles", "past the deadline, below the quorum", reloads=True)
         assert pool.finish_round().skip.reason is Reason.BELOW_QUORUM

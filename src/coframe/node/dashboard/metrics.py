@@ -115,8 +115,8 @@ def _list_ended_round_metrics(summary: RoundSummary) -> Iterator[Metric]:
         "5": summary.five_step_after if is_published else summary.five_step_before,
     }
     yield _build_gauges("validation_ratio", "Prediction error over that of predicting no change.", "steps", ratios)
-    if is_published and summary.shuffled_after is not None:
-        yield _build_gauge("shuffled_ratio", "The 1-step ratio with shuffled actions.", summary.shuffled_after)
+    shuffled = {"1": summary.shuffled_after if is_published else None}
+    yield _build_gauges("shuffled_ratio", "The same with shuffled actions.", "steps", shuffled)
     if is_published and summary.drift_degrees is not None and summary.latent_rms is not None:
         yield _build_gauge("frame_drift_degrees", "Rotation from the frame of the genesis.", summary.drift_degrees)
         yield _build_gauge("latent_rms", "Scale of the probe latents.", summary.latent_rms)

@@ -6,6 +6,8 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from coframe.node.api.context import ApiContext
+from coframe.node.api.node_routes import fetch_node_set_status
+from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.durability import assess_durability
 from coframe.node.dashboard.health import fetch_health
@@ -26,8 +28,6 @@ from coframe.protocol.status import (
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
 from coframe.replay.explanation import summarize_round
 from coframe.storage.clock import format_time
-
-EXPIRY_WARNING_S = 30 * 86_400
 
 
 async def read_members(context: ApiContext) -> list[MemberStatus]:
@@ -73,6 +73,8 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
     if (reason := await context.ledger.get_read_only_reason()) is not None:
         notices.append(f"The pool is read-only: {reason}")
+    if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step) is not None:
+        notices.append(f"A change of the nodes is pending: {step}.")
     attempts = await context.ledger.list_attempts()
     return PoolStatus(
         pool=context.runtime.identity.public_key,
@@ -98,11 +100,12 @@ def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes:
             notices.append(
                 f"Node {node.index} is slow, and gets no work until it keeps up. Check its disk, link and CPU."
             )
-        if node.health is not None and node.health.certificate_expires_at_s < time.time() + EXPIRY_WARNING_S:
+        if (
+            node.health is not None
+            and node.health.certificate_expires_at_s < time.time() + EXPIRY_WARNING_PERIOD.total_seconds()
+        ):
             expiry = format_time(node.health.certificate_expires_at_s)
-            notices.append(
-                f"A certificate of node {node.index} expires at {expiry}. Run `coframe pool rotate-certificates`."
-            )
+            notices.append(f"A certificate of node {node.index} expires at {expiry}: {RENEWAL_ADVICE}.")
     if active_count < quorum:
         notices.append(f"{active_count} sites are active and the quorum is {quorum}: no revision can be published.")
     if 2 * sum(node.health is not None and not node.health.has_capacity for node in nodes) > len(nodes):

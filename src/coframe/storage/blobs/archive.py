@@ -8,9 +8,9 @@ from pathlib import Path
 from typing import Any
 
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import CoframeError, UnavailableError
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import list_names, read_range, run_compute_task, run_disk_task
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.scheduling import run_tasks

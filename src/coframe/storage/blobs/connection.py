@@ -9,8 +9,8 @@ from typing import TypeVar, cast
 
 import msgspec
 
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.congestion import replace_bbr
 

@@ -17,9 +17,9 @@ import structlog
 from blake3 import blake3
 
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.erasure import encode_chunks
 from coframe.storage.blobs.file_io import list_names, open_descriptor, read_range, write_range
 from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, Piece, count_stripes

@@ -12,8 +12,8 @@ from importlib.metadata import files
 
 import numpy as np
 
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.errors import CoframeError
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.layout import FULL_COPY
 
 MAX_SHARD_COUNT = 7

@@ -8,9 +8,9 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.erasure import decode_chunks
 from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.lag import MIN_LAG_S, MIN_LINK_BYTES_PER_S

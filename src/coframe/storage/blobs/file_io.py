@@ -4,6 +4,7 @@ import asyncio
 import errno
 import mmap
 import os
+import re
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -14,6 +15,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 
 MIN_DIRECT_SIZE = 1 << 18
 _DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
+_OWN_NAME = re.compile(r"(removed-)?[0-9a-f]+(-[0-9a-f]+)*(\.k[0-9])?")
 STORAGE_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 Result = TypeVar("Result")
@@ -102,8 +104,8 @@ def _transfer_range(
 
 
 def list_names(directory: Path) -> list[str]:
-    """Return the names in ``directory``; none if it does not exist."""
+    """Return only names that the store can have created, so that it never deletes or parses an operator's file."""
     try:
-        return os.listdir(directory)
+        return list(filter(_OWN_NAME.fullmatch, os.listdir(directory)))
     except FileNotFoundError:
         return []

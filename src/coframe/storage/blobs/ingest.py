@@ -6,8 +6,8 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
 from coframe.storage.blobs.replication import Replication, Replicator

@@ -4,8 +4,8 @@ import asyncio
 import random
 from contextlib import suppress
 
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.errors import RefusalError
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.messages import ProbeWrite
 from coframe.storage.blobs.peers import PeerGroup

@@ -62,10 +62,11 @@ class StripeFiles:
 
     def collect_unlinked_files(self) -> None:
         """Delete the files that have lost their other link, as in a copy of the directory."""
-        for entry in (*os.scandir(self._pool_directory), *os.scandir(self._spare_directory)):
-            with suppress(FileNotFoundError):
-                if entry.stat().st_nlink == 1:
-                    os.unlink(entry)
+        for parent in (self._pool_directory, self._spare_directory):
+            for path in (parent / name for name in list_names(parent)):
+                with suppress(FileNotFoundError):
+                    if path.stat().st_nlink == 1:
+                        path.unlink()
 
     def _claim_spare_file(self, path: Path) -> bool:
         # Always in the same order, so that few files are dirty when the kernel next writes them to the disk.

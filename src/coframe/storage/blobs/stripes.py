@@ -4,8 +4,8 @@ import mmap
 
 import numpy as np
 
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece, get_stripe_size
 
 

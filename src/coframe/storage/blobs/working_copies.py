@@ -19,9 +19,9 @@ from blake3 import blake3
 from xxhash import xxh3_64
 
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.file_io import list_names, open_descriptor
 from coframe.storage.blobs.layout import STRIPE_SIZE, count_stripes, get_stripe_size
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
