@@ -51,7 +51,7 @@ async def commit_report(
         combination.skip,
         combination.metrics,
         revision.number if revision is not None and combination.is_new_best else record.best_revision,
-        update_standings(await records.get_standings(state), record.round_number, submissions),
+        update_standings(await records.get_standings(state), record.round_number, submissions, version=record.version),
         record.version,
     )
     if record.version >= 2:

@@ -15,6 +15,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
+from coframe.node.state.base_converter import BaseConverter
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
@@ -52,6 +53,7 @@ class Opener:
         self._ledger = ledger
         self._view = view
         self._records = records
+        self._converter = BaseConverter(runtime)
         self._peers = peers
         self._notify = notify
         self._settings: PoolSettings | None = None
@@ -169,6 +171,7 @@ class Opener:
         )
         if config.version >= 2:
             record = replace(record, node_urls=self._runtime.identity.node_urls, history=history)
+            record = await self._converter.convert_record(record, config, base, best)
         is_revert = settings.revert_to is not None
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
         if not await self._ledger.open_round(state, opened, settings):
