@@ -7,7 +7,7 @@ from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, Measurements
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation import calibration, genesis
 from coframe.simulation.calibration import CalibrationError, derive_gates, scale_weight_decay
@@ -17,7 +17,7 @@ from coframe.simulation.public_data import PublicData, generate_held_out_episode
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_mixed_episodes
 from coframe.testbed.gate_attacks import PoisonedSource
 
-MODEL = ModelConfig(64, 16, 64)
+MODEL = ModelConfig(64, 16, 64, Architecture())
 POLICY = RoundPolicy(quorum=2)
 
 

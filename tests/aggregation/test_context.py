@@ -206,7 +206,7 @@ def test_small_shear_is_an_invalid_frame(context, sources):
 
 
 def test_forged_probes_are_refused(context, sources):
-    site = AuditedSite(sources[0], tamper=partial(forge_probes, context.config.model, seed=b"", strength=0.01))
+    site = AuditedSite(sources[0], tamper=partial(forge_probes, seed=b"", strength=0.01))
     assert "probe embedding values differ" in check_refusal(context, site, Reason.PROBE_MISMATCH)
 
 

@@ -76,6 +76,8 @@ class GateConfig(Message, frozen=True):
     # False averages unaligned deltas. It gains nothing and exists as the control in plots; see journal/alignment.md.
     is_aligned: bool = True
     # Version 2 adds the remaining fields.
+    # Alignment prefers the declared frame, with 2**-shift of the probe latents' energy. UNSET means no preference.
+    frame_prior_shift: Annotated[int, msgspec.Meta(ge=0, le=32)] | UnsetType = UNSET
     checked_probe_count: SampleCount | UnsetType = UNSET  # Embeddings that are recomputed. UNSET means all.
     review: ReviewPolicy | UnsetType = UNSET  # UNSET keeps no history: no penalties, and no remedy for a regression.
 

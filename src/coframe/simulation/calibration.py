@@ -3,7 +3,6 @@
 import math
 from collections.abc import Callable, Sequence
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT
@@ -22,7 +21,8 @@ StageCallback = Callable[[str, int, int], None]
 
 LIMIT_FACTOR = 2
 # Short recipes barely move the model, so twice their measured values would be within sampling noise.
-MIN_RESIDUAL_LIMIT = Q16_ONE // 4
+# A site whose scenes are unlike the public ones has several times the simulated residual.
+MIN_RESIDUAL_LIMIT = Q16_ONE * 3 // 4
 MIN_INCREASE_LIMIT = Q16_ONE // 20
 MIN_HALVING_WIDTH = Q16_ONE // 500
 MIN_LIMIT_WIDTHS = 20  # A few public episodes understate the tail. The weight is already 1 after 8 widths.
@@ -32,6 +32,7 @@ _EVALUATION_STEPS = 10  # Gating one delta costs about as much as this many step
 _CALIBRATION_SIZES = ((16, 8), (16, 4), (8, 4), (8, 2), (4, 2))  # Sites and rounds.
 _SAMPLE_BUDGET = 10**9  # Parameters times validation transitions, for each delta.
 _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 96, 1024
+_FRAME_PRIOR_SHIFT = 4
 _CONTRIBUTION_BITS = 9  # A clipped delta's RMS is 256 to 511 units of the partial sum.
 
 
@@ -47,12 +48,11 @@ def scale_weight_decay(recipe: Recipe) -> int:
 
 def create_open_gates(model: ModelConfig, recipe: Recipe) -> GateConfig:
     """Return the gates of a new pool without any limit or penalty, with samples that fit the evaluation budget."""
-    if not model.has_decoder:
-        return GateConfig(weight_decay=scale_weight_decay(recipe))
     count = min(max(_SAMPLE_BUDGET // get_parameter_count(model), _MIN_SAMPLE_COUNT), _MAX_SAMPLE_COUNT)
     return GateConfig(
         validation_count=count,
         rollout_count=count // 4,
+        frame_prior_shift=_FRAME_PRIOR_SHIFT,
         checked_probe_count=min(count // 2, PROBE_COUNT),
         weight_decay=scale_weight_decay(recipe),
         regression_limit=REGRESSION_LIMIT,
@@ -83,8 +83,8 @@ def _derive_increase_gate(increases: Sequence[int], full_weight_percent: int, mi
     return IncreaseGate(full_weight_limit, width, max(limit, 3 * full_weight_limit, MIN_INCREASE_LIMIT))
 
 
-def _derive_ratio_gate(model: ModelConfig, increases: Sequence[int]) -> IncreaseGate:
-    return replace(_derive_increase_gate(increases, 60), is_reciprocal=model.has_decoder or UNSET)
+def _derive_ratio_gate(increases: Sequence[int]) -> IncreaseGate:
+    return replace(_derive_increase_gate(increases, 60), is_reciprocal=True)
 
 
 def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Sequence[Measurements]) -> GateConfig:
@@ -97,12 +97,12 @@ def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Seque
         open_gates,
         residual_limit=max(LIMIT_FACTOR * residual, MIN_RESIDUAL_LIMIT),
         clip_norm=clip_norm,
-        one_step=_derive_ratio_gate(model, [entry.one_step_increase or 0 for entry in measurements]),
-        five_step=_derive_ratio_gate(model, [entry.five_step_increase or 0 for entry in measurements]),
+        one_step=_derive_ratio_gate([entry.one_step_increase or 0 for entry in measurements]),
+        five_step=_derive_ratio_gate([entry.five_step_increase or 0 for entry in measurements]),
         growth=_derive_increase_gate([entry.growth for entry in measurements], 99, steady_growth),
         shrinkage=_derive_increase_gate([entry.shrinkage or 0 for entry in measurements], 99, open_gates.weight_decay),
         regression_limit=REGRESSION_LIMIT,
-        review=open_gates.review and ReviewPolicy(),
+        review=ReviewPolicy(),
         contribution_shift=min(16, max(open_gates.contribution_shift, weight_rms.bit_length() - _CONTRIBUTION_BITS)),
     )
 

@@ -23,7 +23,8 @@ from coframe.model.trainer import train
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import decode_message, derive_bytes, encode_message, hash_bytes
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.simulation.calibration import (
     CalibrationError,
@@ -75,10 +76,14 @@ def get_cache_directory() -> Path:
 def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes = b"") -> PoolConfig:
     """Return a version 2 configuration before calibration: gates without limits, and a quorum of 1.
 
-    An architecture or a delta encoding that is UNSET takes its version 2 default.
+    An architecture that is UNSET takes its version 2 default.
     """
+    try:
+        model = replace(model, architecture=model.architecture or Architecture())
+    except ValueError as error:
+        raise CoframeError(f"invalid model: {error}") from error
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe)
-    return PoolConfig(model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, 2 if model.has_decoder else 1)
+    return PoolConfig(model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, version=2)
 
 
 def pretrain_genesis(
@@ -173,8 +178,14 @@ def create_pool_definition(
     Raises ``CalibrationError`` if the simulated pool does not improve. Speed benchmarks, whose sites train too few
     steps to learn, pass ``require_improvement=False``. The result does not depend on ``thread_count``.
     """
+    requested = create_open_config(model, recipe)
     request = _Request(
-        model, recipe, seed, public, progress or (lambda *_: None), thread_count or count_available_cores()
+        requested.model,
+        requested.recipe,
+        seed,
+        public,
+        progress or (lambda *_: None),
+        thread_count or count_available_cores(),
     )
     if cache_directory is None:
         tensors = _compute_tensors(request)

@@ -43,7 +43,7 @@ class ProbeForgingContributor(Contributor):
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
         contribution = super().build_contribution(job)
-        forge_probes(job.config.model, contribution.payload, job.secret, self._strength)
+        forge_probes(contribution.payload, job.secret, self._strength)
         return contribution
 
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.payload import parse_payload
+from coframe.aggregation.payload import get_probe_embeddings
 from coframe.alignment.frames import FRAME_ENTRY_LIMIT
 from coframe.alignment.procrustes import IDENTITY, Rotation, derive_matrix
 from coframe.model.data import EpisodeSource, Transitions, TransitionSource, create_generator
@@ -15,7 +15,6 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.gate_config import Q16_ONE
-from coframe.protocol.model_config import ModelConfig
 from coframe.protocol.pool_config import PoolConfig
 
 _STEERED_DECAY_FACTOR = 5
@@ -28,13 +27,13 @@ def generate_sheared_frame(seed: bytes, strength: float = 1.0) -> Rotation:
     return frame
 
 
-def forge_probes(model: ModelConfig, payload: Bytes, seed: bytes, strength: float = 1.0) -> None:
+def forge_probes(payload: Bytes, seed: bytes, strength: float = 1.0) -> None:
     """Negate a fraction ``strength`` of the latent coordinates in the embeddings of a writable ``payload``.
 
     The forged embeddings have the same residual as the real ones, so the coordinator would fold a wrong reflection
     into the delta if it trusted them.
     """
-    embeddings = parse_payload(model, payload).probe_embeddings
+    embeddings = get_probe_embeddings(payload)
     width = embeddings.shape[1]
     embeddings[:, create_generator(seed).permutation(width)[: max(1, round(strength * width))]] *= -1
 

@@ -9,16 +9,13 @@ from msgspec.structs import replace
 
 from coframe.aggregation.definition import PoolDefinition
 from coframe.node.settings import NODE_COUNTS, NodeOptions
-from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import convert_config, read_toml, suggest_nearest
 from coframe.protocol.encoding import Count, Message, PositiveCount
-from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.pool_file import apply_changes
 from coframe.simulation.calibration import StageCallback
-from coframe.simulation.genesis import create_pool_definition
+from coframe.simulation.genesis import create_open_config, create_pool_definition
 from coframe.simulation.public_data import PublicData
 from coframe.site.logs import LogOptions, open_logs, read_public_data
 
@@ -76,13 +73,10 @@ def load_plan(path: Path | None, overrides: dict[str, Any]) -> PoolPlan:
 def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
     model = plan.model or MODEL_PRESETS[plan.preset]
     # Validates every table before the slow part starts.
-    no_assets = describe_blob(BlobKind.RECORD, 0, b"")
-    requested = plan.apply_tables(
-        PoolConfig(model, Recipe(), AuditPolicy(), GateConfig(), RoundPolicy(DEFAULT_QUORUM), no_assets)
-    )
+    requested = plan.apply_tables(replace(create_open_config(model, Recipe()), rounds=RoundPolicy(DEFAULT_QUORUM)))
     public = None
     if plan.public_logs is not None:
-        model, stem, episodes = read_public_data(open_logs(plan.public_logs, plan.logs), model, progress)
+        model, stem, episodes = read_public_data(open_logs(plan.public_logs, plan.logs), requested.model, progress)
         public = PublicData(stem, episodes)
     definition = create_pool_definition(model, requested.recipe, requested.rounds, plan.seed, public, progress)
     return replace_dataclass(definition, config=plan.apply_tables(definition.config))
