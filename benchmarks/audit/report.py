@@ -11,6 +11,7 @@ from matplotlib.figure import Figure
 
 from benchmarks.audit.costs import CostRow
 from benchmarks.audit.detection import SETTINGS, DetectionRow, list_tasks
+from benchmarks.audit.honest import HonestRow
 from benchmarks.audit.patterns import PatternRow
 
 T = TypeVar("T")
@@ -85,6 +86,12 @@ def format_patterns(directory: Path) -> str:
     return format_table(["Forged", "Bound", "Patterns", "Worst on `small`", "Worst on `full-500`"], rows)
 
 
+def format_honest(directory: Path) -> str:
+    rows = load_rows(directory, "honest", HonestRow)
+    totals = [len(rows), sum(row.audit_count for row in rows), sum(row.refused_count for row in rows)]
+    return format_table(["Honest deltas", "Real audits", "Refused"], [totals])
+
+
 def format_costs(directory: Path) -> list[str]:
     costs = sorted(load_rows(directory, "costs", CostRow), key=lambda row: list(SETTINGS).index(row.setting))
     header = ["Setting", "Train and commit, s", "Trace, MB", "Three answers, s", "Verify, ms", "Answers, MB"]
@@ -122,6 +129,8 @@ def plot_detection(directory: Path) -> None:
 def write_report(directory: Path) -> str:
     if load_counts(directory, "small"):
         plot_detection(directory)
-    tables = "\n\n".join([format_patterns(directory), *format_detection(directory), *format_costs(directory)])
+    tables = "\n\n".join(
+        [format_patterns(directory), *format_detection(directory), format_honest(directory), *format_costs(directory)]
+    )
     (directory / "audit-tables.md").write_text(tables + "\n")
     return tables

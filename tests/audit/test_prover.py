@@ -16,7 +16,7 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import Trainer, train
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.errors import IntegrityError
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.model_config import MAX_DEPTH, MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from tests.audit.runs import Run, derive_seeds
 
 SEEDS = derive_seeds("prover")
@@ -92,6 +92,12 @@ def test_the_default_policy_is_within_the_default_limits(preset: str) -> None:
     check_disclosure_limits(MODEL_PRESETS[preset], Recipe(), AuditPolicy())
     with pytest.raises(DisclosureError, match=r"\d+ gradient_cells_per_step, limit 143"):
         check_disclosure_limits(MODEL_PRESETS[preset], Recipe(), AuditPolicy(), DisclosureLimits(143))
+
+
+def test_the_deepest_network_is_within_the_default_limits_and_passes_its_audit(tmp_path: Path) -> None:
+    run = Run(tmp_path, 2, ModelConfig(1024, 16, 64, Architecture(MAX_DEPTH, MAX_DEPTH, MAX_DEPTH)))
+    check_disclosure_limits(run.model, Recipe(), AuditPolicy())
+    run.verify(SEEDS, run.answer_all(SEEDS))
 
 
 @pytest.mark.parametrize("field", msgspec.to_builtins(AuditPolicy()))

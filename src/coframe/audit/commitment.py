@@ -58,7 +58,7 @@ def train_and_commit(
 ) -> TrainedDelta:
     """Train, and durably store in `directory` what `Prover` needs.
 
-    `secret` must be unpredictable and fresh for each call: two audits under one secret can open both shares.
+    `secret` must be unpredictable and fresh for each call: two audits under one secret can open every share.
     `has_step_records` overrides the choice between storing the steps and training again.
     """
     files = TraceDirectory(directory)

@@ -19,7 +19,7 @@ class DisclosureError(CoframeError):
 class DisclosureLimits(Message, frozen=True):
     """Upper limits on the entries of `describe_disclosure` that have the same names."""
 
-    gradient_cells_per_step: Count = 512
+    gradient_cells_per_step: Count = 1100  # The default policy takes 354 on `small`, and 32 for each further layer.
     moments: Count = 32768
     weight_strips: Count = 4096
     answer_bytes: Count = 64 << 20

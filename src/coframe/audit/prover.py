@@ -46,7 +46,7 @@ class Prover:
             if not 0 <= exchange_index <= limit:
                 raise DisclosureError(f"exchange_index is {exchange_index}, expected 0 to {limit}")
             responder = self._responder = self._responder or self._load_responder()
-            # The seed is durable before any answer exists: a second seed could open the other share of a column.
+            # The seed is durable before any answer exists: a second seed could open the hidden share of a column.
             if (recorded := self._files.record_seed(exchange_index, seed)) != seed:
                 raise DisclosureError(f"exchange {exchange_index} has the seed {seed.hex()}, expected {recorded.hex()}")
             answer = responder.compute_answer([*seeds[:exchange_index], seed])
