@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 from blake3 import blake3
 
-from .formats import apply_update, derive_digest, hash_message, is_signed_by
+from .formats import apply_update, derive_digest, hash_accepted, hash_message, is_signed_by
 from .pieces import is_recoverable_after_minority_loss
 from .record import Record, list_accepted, list_submission_blobs
 
@@ -156,7 +156,7 @@ def check_revisions(record: Record) -> Iterator[str]:
                 yield f"round {number}: the commitment of {commitment['participant']} is stale"
         if (revision := report["revision"]) is not None:
             hashes = sorted(hash_message("Commitment", item["commitment"]["message"]) for item in list_accepted(report))
-            if derive_digest("accepted commitments", *map(bytes.fromhex, hashes)) != revision["accepted_hash"]:
+            if hash_accepted(hashes, revision["version"]) != revision["accepted_hash"]:
                 yield f"round {number}: accepted_hash does not cover exactly the accepted commitments"
             base, update = record.read_blob(report["record"]["base_weights"]), record.read_blob(revision["update"])
             bit_count = record.read_json(report["record"]["config"])["gates"]["update_bits"]

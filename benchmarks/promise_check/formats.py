@@ -27,6 +27,19 @@ def hash_message(type_name: str, message: Json) -> str:
     )
 
 
+def hash_accepted(commitment_hashes: list[str], version: int) -> str:
+    def derive_from_digests(domain: str, *digests: str) -> str:
+        return derive_digest(domain, *map(bytes.fromhex, digests))
+
+    if version == 1:
+        return derive_from_digests("accepted commitments", *commitment_hashes)
+    level = [derive_from_digests("tree leaf", digest) for digest in commitment_hashes]
+    while len(level) > 1:
+        pairs = (level[index : index + 2] for index in range(0, len(level), 2))
+        level = [derive_from_digests("tree node", *pair) if len(pair) == 2 else pair[0] for pair in pairs]
+    return derive_from_digests("tree root", len(commitment_hashes).to_bytes(8, "little").hex(), "".join(level))
+
+
 def is_signed_by(type_name: str, signed: Json, public_key: str) -> bool:
     digest = bytes.fromhex(hash_message(type_name, signed["message"]))
     try:

@@ -141,7 +141,7 @@ def test_only_health_checks_answer_without_credentials(pool: LivePool, keys: dic
 
 def test_site_cannot_write_as_another(pool: LivePool, keys: dict[str, SigningKey]) -> None:
     record = pool.call_api(lambda client: client.get_round()).record.message
-    size = get_payload_size(pool.definition.config.model)
+    size = get_payload_size(pool.definition.config.model, pool.definition.config.recipe)
     commitment = Commitment(1, hash_message(record), 0, "other site", "1" * 64, size, "2" * 64)
     target = "/v1/rounds/1/commitment"
     for signer in ("site", "other site"):  # Its own signature, and one that it has copied.

@@ -9,7 +9,7 @@ import numpy as np
 
 from coframe.aggregation.payload import parse_payload
 from coframe.aggregation.update import OuterStep, apply_update, encode_update
-from coframe.alignment.frames import rotate_layers
+from coframe.alignment.frames import fold_layers
 from coframe.alignment.procrustes import IDENTITY
 from coframe.audit.verifier import verify_transcript
 from coframe.model.layout import split_layers
@@ -160,8 +160,8 @@ class MockPool:
             config.model,
             config.recipe,
             config.audit,
-            rotate_layers(split_layers(config.model, self.get_weights(record.base_revision)), frame),
-            parse_payload(config.model, slot.payload).delta,
+            fold_layers(config.model, split_layers(config.model, self.get_weights(record.base_revision)), frame),
+            parse_payload(config.model, slot.payload, config.recipe).delta,
             slot.commitment.message.trace_root,
             derive_trace_context(record, slot.commitment.message.participant),
             [self.get_seed(round_number, index) for index in range(EXCHANGE_COUNT)],

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 from structlog.testing import capture_logs
 
-from coframe.aggregation.payload import parse_payload
+from coframe.aggregation.payload import get_frame
 from coframe.alignment.frames import fold_rotation, generate_frame
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind
@@ -80,7 +80,7 @@ async def test_fixed_frame_keeps_exported_latents_when_the_pool_rotates(pool, si
     await run_audited_round(pool, site_directory, fixed_frame=fixed_frame, export_path=path)
     change = np.linalg.norm(WorldModel.load(path).encode_frames(frames) - before) / np.linalg.norm(before)
     assert change < 0.05 if fixed_frame else change > 1
-    pool.verify_audit(3, parse_payload(pool.config.model, pool.slots[3].payload).frame)
+    pool.verify_audit(3, get_frame(pool.slots[3].payload))
 
 
 async def test_round_that_closed_before_the_start_does_not_count(pool, site_directory):

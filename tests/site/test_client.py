@@ -359,10 +359,10 @@ async def test_corrupt_pending_payload_is_abandoned_without_a_second_commitment(
 
 
 async def test_round_that_exceeds_the_disk_limit_is_declined(pool, create_site):
-    async with create_site(max_disk_bytes=500_000) as site:
+    async with create_site(max_disk_bytes=600_000) as site:
         entry = await run_declined_round(pool, site)
     assert entry.error_code == "local_error"
-    assert "limit is 500,000" in entry.error_message
+    assert "limit is 600,000" in entry.error_message
     assert not pool.received_commitments
 
 

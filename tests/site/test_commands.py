@@ -124,7 +124,7 @@ async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_
     output = await run_command("site", "disclosure", "-d", directory, "--output-directory", review, "--json")
     sizes = {item["name"]: item["max_bytes"] for item in json.loads(output)["items"]}
     payload_size = (review / "payload.bin").stat().st_size
-    assert payload_size == sum(size for name, size in sizes.items() if name.startswith("payload"))
+    assert 0 < payload_size <= sum(size for name, size in sizes.items() if name.startswith("payload"))
     assert all(0 < (review / f"answer-{i}.bin").stat().st_size <= sizes[f"audit answer {i}"] for i in range(3))
     assert bytes_before > 2 * payload_size
     assert proxy.forwarded_bytes - bytes_before < 20_000

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.loading import BlobReader
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Message
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.signatures import SigningKey
@@ -18,7 +19,6 @@ from coframe.replay.bundle import read_bundle_blob
 from coframe.site.credentials import Credentials
 from coframe.site.network_settings import NetworkSettings, build_client_options
 from coframe.site.transport import PoolClient
-from coframe.storage.blobs.buffers import allocate_buffer
 
 
 class BundleSource(Message, frozen=True, tag=True):

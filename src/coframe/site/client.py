@@ -112,7 +112,7 @@ class SiteClient(PoolFollower):
         contributor = contributor or self.contributor
         commitment_times_ms = self._check_commitment_limits(current)
         trace_size = get_trace_size(config.model, config.recipe, config.audit)
-        self.check_disk_limit(record.base_weights.size + get_payload_size(config.model) + trace_size)
+        self.check_disk_limit(record.base_weights.size + get_payload_size(config.model, config.recipe) + trace_size)
         await self.synchronize_weights(record.base_weights)
         job = TrainingJob(
             record,

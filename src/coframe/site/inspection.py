@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from coframe.aggregation.assets import PROBE_COUNT
-from coframe.aggregation.payload import get_payload_size
+from coframe.aggregation.payload import DELTA_OFFSET, get_payload_size
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
 from coframe.audit.sizes import get_answer_size_limit
@@ -90,7 +90,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     audit_arguments = config.model, config.recipe, config.audit
     parameter_count = get_parameter_count(config.model)
     frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * PROBE_COUNT * LATENT_WIDTH
-    header_bytes = get_payload_size(config.model) - frame_bytes - embedding_bytes - 4 * parameter_count
+    header_bytes = DELTA_OFFSET - frame_bytes - embedding_bytes
     answer_contents = (
         "Gradient histories of sampled weights, each summed over a batch, and digests.",
         "Sampled weight gradients, the bit length of the largest sampled accumulators, masked terms and digests.",
@@ -103,7 +103,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         DisclosedItem("payload: embeddings", embedding_bytes, f"Latents of the pool's {PROBE_COUNT} public probes."),
         DisclosedItem(
             "payload: delta",
-            4 * parameter_count,
+            get_payload_size(config.model, config.recipe) - DELTA_OFFSET,
             f"The change of {parameter_count:,} weights over {config.recipe.local_steps} steps on the site's logs.",
         ),
         *(

@@ -14,7 +14,7 @@ WARNING_FRACTION = 0.75
 
 def predict_refusal(job: TrainingJob, payload: Bytes) -> Refusal | None:
     gates = Gates(job.config, job.assets, job.base_weights, derive_bytes("local gates", job.context))
-    parsed = parse_payload(job.config.model, payload)
+    parsed = parse_payload(job.config.model, payload, job.config.recipe)
     try:
         verdict = gates.check_delta(parsed, gates.compute_start_layers(parsed)).verdict
     except RefusalError as error:

@@ -121,7 +121,7 @@ async def start_workers(
 
 
 async def _start_worker(pool: WorkerPool, spec: WorkerSpec, log_path: Path) -> None:
-    with log_path.open("wb") as log:
+    with log_path.open("ab") as log:
         process = await asyncio.create_subprocess_exec(
             *build_module_command("coframe.testbed.site_worker"),
             stdin=asyncio.subprocess.PIPE,
