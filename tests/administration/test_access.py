@@ -39,6 +39,7 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/cosignatures"): MEMBERS,
     ("PUT", "/v1/cosignature"): {"auditor"},
     ("GET", "/v1/time"): MEMBERS,
+    ("GET", "/v1/capacity"): MEMBERS,
     ("GET", "/v1/member"): MEMBERS,
     ("GET", "/v1/member/certificate"): MEMBERS,
     ("POST", "/v1/member/key"): MEMBERS,
@@ -125,8 +126,7 @@ def test_token_endpoint(pool: LivePool, keys: dict[str, SigningKey], target: str
     for name in (*MEMBERS, *UNAUTHENTICATED_CALLERS):
         token = create_read_token(keys[name], pool.credentials.identity.public_key, int(time.time()) + 600)
         statuses[name] = pool.send_request("GET", target, f"Bearer {token}")[0]
-    allowed_status = 404 if target == "/dashboard/rounds/1" else 200  # The open round has no report yet.
-    assert statuses == {"site": 403} | dict.fromkeys(STATUS_READERS, allowed_status) | dict.fromkeys(
+    assert statuses == {"site": 403} | dict.fromkeys(STATUS_READERS, 200) | dict.fromkeys(
         ["none", *UNAUTHENTICATED_CALLERS], 401
     )
 
