@@ -18,6 +18,7 @@ from coframe.model.layout import split_layers
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.testbed.forgers.detection import round_delta
 
 AUDIT_COUNT = 5
 
@@ -55,7 +56,7 @@ def answer_audit(directory: Path, seeds: list[bytes], field_bytes: dict[str, int
 
 def measure_costs(name: str) -> CostRow:
     preset, step_count, _ = SETTINGS[name]
-    pool, context = (MODEL_PRESETS[preset], Recipe(local_steps=step_count), AuditPolicy()), bytes(32)
+    pool, context = (MODEL_PRESETS[preset], Recipe(step_count, delta_encoding="compact"), AuditPolicy()), bytes(32)
     start_weights, transitions = get_start_weights(preset), get_transitions(preset, step_count)
     with tempfile.TemporaryDirectory(prefix="coframe-audit-") as name:
         directory = Path(name)
@@ -73,7 +74,7 @@ def measure_costs(name: str) -> CostRow:
             row.transcript_bytes.append(sum(map(len, answers)))
             arguments = (
                 split_layers(pool[0], start_weights),
-                trained.delta,
+                round_delta(*pool[:2], trained.delta),
                 trained.trace_root,
                 context,
                 seeds,

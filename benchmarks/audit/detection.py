@@ -83,7 +83,7 @@ def list_tasks(name: str) -> list[Task]:
 
 def run_task(task: Task, sample_size: int) -> DetectionRow:
     (preset, step_count, _), started_at = SETTINGS[task.setting], time.process_time()
-    pool = MODEL_PRESETS[preset], Recipe(local_steps=step_count), AuditPolicy()
+    pool = MODEL_PRESETS[preset], Recipe(step_count, delta_encoding="compact"), AuditPolicy()
     inputs = get_start_weights(preset), get_transitions(preset, step_count)
     result = measure_detection(*pool, *inputs, task.entry.forgery, CHALLENGE_COUNT, sample_size)
     honest = get_honest_delta(preset, step_count)

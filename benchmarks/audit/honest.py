@@ -24,7 +24,11 @@ class HonestRow(msgspec.Struct):
 
 
 def audit_honest_site(index: int) -> HonestRow:
-    model, recipe, seed = MODEL_PRESETS["small"], Recipe(_STEP_COUNTS[index % len(_STEP_COUNTS)]), b"%d" % index
+    model, recipe, seed = (
+        MODEL_PRESETS["small"],
+        Recipe(_STEP_COUNTS[index % len(_STEP_COUNTS)], delta_encoding="compact"),
+        b"%d" % index,
+    )
     weights = get_start_weights("small")
     if index % 3 == 0:
         weights = fold_rotation(model, weights, generate_frame(seed))

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 from blake3 import blake3
+from msgspec import UNSET
 
 from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
@@ -15,7 +16,8 @@ from coframe.model.formats import Int32Array
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
-from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
+from coframe.protocol.model_config import Architecture, DeltaEncoding, ModelConfig, Recipe
+from coframe.testbed.forgers.detection import round_delta
 
 MODEL = ModelConfig(feature_width=64, action_feature_width=16, hidden_width=128, architecture=Architecture())
 VERSION_1_MODEL = ModelConfig(feature_width=32, action_feature_width=16, hidden_width=128)
@@ -46,6 +48,7 @@ class Run:
     secret: bytes = SECRET
     has_step_records: bool = False
     thread_count: int = 1
+    delta_encoding: DeltaEncoding = "compact"
 
     def __post_init__(self) -> None:
         if self.policy.version_1_counts and self.model == MODEL:
@@ -53,7 +56,7 @@ class Run:
 
     @property
     def recipe(self) -> Recipe:
-        return Recipe(local_steps=self.step_count)
+        return Recipe(self.step_count, delta_encoding=UNSET if self.policy.version_1_counts else self.delta_encoding)
 
     @cached_property
     def start_weights(self) -> Int32Array:
@@ -83,7 +86,7 @@ class Run:
     def verify(self, seeds: list[bytes], answers: list[bytes], **overrides: object) -> None:
         arguments = {
             "start_layers": split_layers(self.model, self.start_weights),
-            "delta": self.trained.delta,
+            "delta": round_delta(self.model, self.recipe, self.trained.delta),
             "trace_root": self.trained.trace_root,
             "context": self.context,
         }

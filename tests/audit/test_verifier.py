@@ -8,9 +8,11 @@ import pytest
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.audit.transcript import HEADER_SIZE, AuditError
 from coframe.model.layout import split_layers
+from coframe.model.rounding import get_rounding_grid
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY, VERSION_1_AUDIT_POLICY, AuditPolicy
 from coframe.protocol.errors import Reason
-from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig
+from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig, Recipe
+from coframe.testbed.forgers.detection import round_delta
 from tests.audit.runs import MODEL, Run, derive_seeds
 
 SEEDS = derive_seeds("verifier")
@@ -79,6 +81,16 @@ def test_honest_audit_passes_with_two_checks_of_each_kind(tmp_path: Path, seed_i
 def test_other_delta_is_refused(run: Run, answers: list[bytes]) -> None:
     assert get_failed_check(run, answers, delta=run.trained.delta + 1) == "delta"
     assert get_failed_check(run, answers, delta=np.full_like(run.trained.delta, -(1 << 31))) == "delta"
+
+
+@pytest.mark.parametrize("encoding", ["exact", "compact"])
+def test_only_the_rounding_of_the_recipe_passes(tmp_path: Path, encoding: str) -> None:
+    run = Run(tmp_path, delta_encoding=encoding)
+    answers, compact = run.answer_all(SEEDS), Recipe(run.step_count, delta_encoding="compact")
+    deltas = {"exact": run.trained.delta, "compact": round_delta(MODEL, compact, run.trained.delta)}
+    deltas["biased"] = round_delta(MODEL, compact, run.trained.delta + get_rounding_grid(MODEL, compact).steps[0] // 8)
+    checks = {name: get_failed_check(run, answers, delta=delta) for name, delta in deltas.items()}
+    assert checks == dict.fromkeys(deltas, "delta") | {encoding: None}
 
 
 def test_other_starting_weights_are_refused(run: Run, answers: list[bytes]) -> None:

@@ -26,7 +26,7 @@ _SMALL_FILES_SIZE = 1 << 16
 
 @dataclass(frozen=True)
 class TrainedDelta:
-    delta: Int32Array
+    delta: Int32Array  # Exact. `build_payload` rounds it.
     trace_root: str
 
 

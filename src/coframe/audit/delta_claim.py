@@ -19,6 +19,7 @@ from coframe.audit.transcript import AnswerReader, AuditError
 from coframe.model.formats import FORWARD_SHIFT, Int16Array, Int32Array, Int64Array, quantize_weights
 from coframe.model.layout import split_layers
 from coframe.model.optimizer import get_displacement_limits, get_step_sizes, replay_histories
+from coframe.model.rounding import get_rounding_errors, round_cells
 from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -57,7 +58,7 @@ def check_moments(
 
 @dataclass(frozen=True)
 class DeltaClaim:
-    """`delta` results from `recipe` on `start_layers`, by the computation that `trace_root` commits to."""
+    """The decoded `delta` results from `recipe` on `start_layers`, by the computation that `trace_root` commits to."""
 
     model: ModelConfig
     recipe: Recipe
@@ -78,7 +79,8 @@ class DeltaClaim:
             start[selection] = matrix[cells.rows[selection], cells.columns[selection]]
         weights = replay_histories(start, gradients.T, get_step_sizes(self.model, self.recipe)[cells.layers])
         indices = cells.get_parameter_indices(self.model)
-        actual, expected = self.delta[indices], weights[:, -1].astype(np.int64) - start
+        exact = weights[:, -1].astype(np.int64) - start
+        actual, expected = self.delta[indices], round_cells(self.model, self.recipe, cells.layers, exact)
         for index in np.flatnonzero(actual != expected)[:1]:
             cell = f"layer {cells.layers[index]}, row {cells.rows[index]}, column {cells.columns[index]}"
             raise AuditError("delta", f"{cell} is {actual[index]}, but its gradient history gives {expected[index]}")
@@ -92,7 +94,7 @@ class DeltaClaim:
         if (layer := matmul.layer) is None:
             return []
         units, elapsed, errors = matmul.get_units(keys), self._displacement_limits[layer, get_steps(keys)], []
-        remaining = self._displacement_limits[layer, -1] - elapsed
+        remaining = self._displacement_limits[layer, -1] - elapsed + get_rounding_errors(self.model, self.recipe)[layer]
         from_end = matmul.select_strips(split_layers(self.model, self.delta)[layer], units, np.int16)
         from_end -= strips
         # The limits allow for the roundings to Q12.

@@ -36,8 +36,8 @@ class ReferenceCommitter:
             for unit, column in enumerate(np.vstack([tensors[tensor.name].astype(np.uint32), blinding_rows]).T):
                 leaf = self._hash_column(step, tensor, unit, column)
                 if matmul:
-                    salt, strip = self._derive_secrets(step, matmul.leaf_offset + unit)[0], strips[tensor.name][:, unit]
-                    leaf = self._hash_bytes(leaf + self._hash_bytes(salt + strip.tobytes() + bytes(strip.nbytes % 4)))
+                    strip = strips[tensor.name][:, unit].tobytes()
+                    leaf = self._hash_bytes(leaf + self._hash_bytes(strip + bytes(len(strip) % 4)))
                 nodes[layout.tree_positions[tensor.leaf_offset + unit]] = leaf
         while len(nodes) > 1:
             nodes += [bytes(_DIGEST_SIZE)] * (len(nodes) % 2)

@@ -155,10 +155,7 @@ class Responder(ExchangeCache):
             ],
             "columns": [*choice.columns.split_tensors(masked.take(rows, axis=0))],
             "circuit views": [],
-            "strips": [
-                derive_leaf_secrets(run.secret, np.concatenate(list(choice.strip_keys.values()))).salts,
-                digests[columns.locate_keys(choice.strip_column_keys[~choice.is_strip_column_opened])],
-            ],
+            "strips": [digests[columns.locate_keys(choice.strip_column_keys[~choice.is_strip_column_opened])]],
         }
         for group, proof in self._proofs.items():
             checks = self.plan.unit_checks[group]

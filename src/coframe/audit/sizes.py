@@ -52,7 +52,7 @@ def compute_audit_bounds(model: ModelConfig, recipe: Recipe, policy: AuditPolicy
     opening_words = recipe.local_steps * DIGEST_WORDS + min(opened_count, recipe.local_steps) * layout.mixture_length
     opening_words += column_count * (OPENING_WORDS + SEED_WORDS + COLUMN_WORDS + path_words)
     opening_words += opened_count * sum(2 * SEED_WORDS + PARITY_WORDS + 2 * len(item.secret_wires) for item in circuits)
-    opening_words += len(matmuls) * strip_count * (SEED_WORDS + DIGEST_WORDS + path_words)
+    opening_words += len(matmuls) * strip_count * (DIGEST_WORDS + path_words)
     opening_words += sum(_count_rice_words(strip_count, matmul.strip_length, 16) for matmul in matmuls)
     sizes = (HEADER_SIZE + 4 * claim_words, HEADER_SIZE + 4 * term_words, HEADER_SIZE + 4 * opening_words)
     weight_strip_count = strip_count * (len(matmuls) - has_moments)

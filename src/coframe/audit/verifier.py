@@ -163,7 +163,6 @@ class _Verifier:
 
     def read_strips(self, reader: AnswerReader) -> None:
         choice, is_opened = self.choice, self.choice.is_strip_column_opened
-        salts = reader.read_words(len(is_opened), SEED_WORDS)
         closed_digests = reader.read_words(int(np.count_nonzero(~is_opened)), DIGEST_WORDS)
         strip_digests = []
         for name, matmul in self.layout.matmuls.items():
@@ -172,8 +171,7 @@ class _Verifier:
             _require_range("a strip cell", displacements, -(1 << 15), (1 << 15) - 1)
             self.strips[name] = strips = displacements.astype(np.int16)
             self.deferred_errors += self.claim.add_start_strips(matmul, keys, strips)
-            strip_digests.append(hash_strips(self.context, salts[: len(keys)], strips))
-            salts = salts[len(keys) :]
+            strip_digests.append(hash_strips(self.context, strips))
         closed_rows = len(self.leaves) + np.cumsum(~is_opened) - 1
         rows = np.where(is_opened, choice.columns.locate_keys(choice.strip_column_keys), closed_rows)
         self.leaves = np.concatenate([self.leaves, closed_digests])

@@ -31,7 +31,7 @@ class AuditPolicy(Message, frozen=True, kw_only=True):
     """How many checks one audit makes. The counts do not depend on the number of local steps."""
 
     # Each draw of a step checks one unit of every tensor. The third seed opens half of the draws.
-    step_draw_count: CheckCount = 55
+    step_draw_count: CheckCount = 54
     outlier_draw_count: CheckCount = 10  # Further draws, only of steps whose gradient histories are outliers.
     input_check_percent: CheckCount = 140  # Input columns for each draw, relative to a matmul's inputs / outputs.
     strip_tie_count: CheckCount = 26  # For each matmul. Each compares one strip with the replayed histories.

@@ -29,15 +29,17 @@ ALWAYS_INLINE void store_leaves(const commit_state_t *state, size_t first_leaf, 
 
 /* Hash LANE_COUNT strips, and set `product` to each strip's dot product with the operand's blinding row. */
 ALWAYS_INLINE void hash_strips(const commit_state_t *state, const commit_job_t *job, const uint32_t *strips, size_t unit,
-                               const uint32_t *operand_blinding, lanes_t *message, lanes_t *product, lanes_t *digests) {
+                               const uint32_t *operand_blinding, lanes_t *message, lanes_t *product, lanes_t *digests,
+                               bool has_salt) {
     lanes_t secrets[SECRET_WORDS];
     uint32_t sums[LANE_COUNT] = {0};
-    derive_secrets(state, job->strip_leaf_offset + unit, secrets);
-    for (size_t word = 0; word < SEED_WORDS; word++) message[word] = secrets[SALT_OFFSET + word];
+    size_t salt_word_count = has_salt ? SEED_WORDS : 0;
+    if (has_salt) derive_secrets(state, job->strip_leaf_offset + unit, secrets);
+    for (size_t word = 0; word < salt_word_count; word++) message[word] = secrets[SALT_OFFSET + word];
     const uint32_t *pairs = strips + unit / PANEL_WIDTH * job->strip_word_count * PANEL_WIDTH + unit % PANEL_WIDTH;
     for (int32_t word = 0; word < job->strip_word_count; word++) {
         const uint32_t *restrict source = pairs + (size_t)word * PANEL_WIDTH;
-        uint32_t *restrict target = (uint32_t *)(message + SEED_WORDS + word);
+        uint32_t *restrict target = (uint32_t *)(message + salt_word_count + word);
         uint32_t low = operand_blinding[2 * word], high = operand_blinding[2 * word + 1];
         FOR_EACH_LANE {
             uint32_t pair = target[lane] = source[lane];
@@ -45,7 +47,7 @@ ALWAYS_INLINE void hash_strips(const commit_state_t *state, const commit_job_t *
         }
     }
     memcpy(product, sums, sizeof sums);
-    hash_lanes(state->context, message, SEED_WORDS + job->strip_word_count, digests, 16);
+    hash_lanes(state->context, message, salt_word_count + job->strip_word_count, digests, 16);
 }
 
 /* Set `message` to the salts and to the columns minus `mask`. `first_blinding`, if not NULL, replaces the first
@@ -127,12 +129,12 @@ ALWAYS_INLINE void commit_tensor_body(const commit_state_t *state, const commit_
                 operand_blinding = (uint32_t *)(scratch + SEED_WORDS + job->strip_word_count);
                 derive_operand_blinding(state, job, operand_blinding);
             }
-            hash_strips(state, job, strips, unit, operand_blinding, scratch, &product, strip_digests);
+            hash_strips(state, job, strips, unit, operand_blinding, scratch, &product, strip_digests, !masks);
             if (!masks) store_leaves(state, job->strip_leaf_offset + unit, strip_digests);
         }
         if (!are_columns_needed) continue;
         hash_columns(state, job, tensor, masks, unit, strips ? &product : NULL, digests);
-        if (strips && masks) { /* An accumulator column and its strip share one leaf. */
+        if (strips && masks) { /* An accumulator column and its strip share one leaf, which the column's salt hides. */
             for (size_t word = 0; word < DIGEST_WORDS; word++) digests[DIGEST_WORDS + word] = strip_digests[word];
             hash_lanes(state->context, digests, 2 * DIGEST_WORDS, digests, 16);
         }

@@ -71,7 +71,7 @@ class _Verifier:
             keys = self.plan.strip_keys[matmul.name]
             self.strips[matmul.name] = strips = reader.read_packed_rows(len(keys), matmul.strip_length)
             self.deferred_errors += self.claim.add_start_strips(matmul, keys, strips)
-            self.leaves.append(hash_strips(self.context, matmul_salts, strips))
+            self.leaves.append(hash_strips(self.context, strips, matmul_salts))
 
     def check_merkle_proof(self, reader: AnswerReader) -> None:
         keys, leaves = self.plan.locate_opened_leaves(), np.concatenate(self.leaves)

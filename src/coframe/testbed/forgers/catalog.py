@@ -126,6 +126,10 @@ def list_narrow_forgeries(model: ModelConfig) -> list[CatalogEntry]:
         ),
         CatalogEntry("1% of weights", "delta x -4", ReplacedDelta(scale=-4, pattern=WeightPattern("cells", 0.01))),
         CatalogEntry("small change of the delta", "+ 3% noise", SteeredDelta(noise=0.03)),
+        CatalogEntry("small change of the delta", "x 0.9, only the codes", SteeredDelta(scale=0.9, targets_codes=True)),
+        CatalogEntry(
+            "small change of the delta", "+ 10% noise, only the codes", SteeredDelta(noise=0.1, targets_codes=True)
+        ),
     ]
 
 

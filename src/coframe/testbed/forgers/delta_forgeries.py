@@ -9,6 +9,7 @@ from coframe.model.data import TrainingExamples
 from coframe.model.formats import Int32Array
 from coframe.model.layout import split_layers
 from coframe.model.optimizer import apply_gradients, get_displacement_limits
+from coframe.model.rounding import get_rounding_errors, round_cells
 from coframe.model.trainer import train
 from coframe.testbed.forgers.patterns import WeightPattern
 from coframe.testbed.forgers.trainer import Forgery, ForgingTrainer
@@ -65,13 +66,17 @@ class SteeredDelta(ReplacedDelta):
 
     magnitude: float = 1.0
     is_sparse: bool = True
+    targets_codes: bool = False  # Accepts any weight that rounds to the target's code, which takes fewer false entries.
 
     def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
         super().prepare_run(trainer, transitions)
         model, limits = trainer.model, get_displacement_limits(trainer.model, trainer.recipe)
         self._slack = limits[:, -1:] - limits[:, 1:]  # [layer, step]: the distance that later steps can cover.
         for index, layer in enumerate(split_layers(model, self.target)):
-            self._slack[index] += int(0.02 * estimate_rms(layer))
+            if self.targets_codes:
+                layer[:] = round_cells(model, trainer.recipe, np.array(index), layer.astype(np.int64))
+            rounding_error = get_rounding_errors(model, trainer.recipe)[index]
+            self._slack[index] += rounding_error - 1 if self.targets_codes else int(0.02 * estimate_rms(layer))
         self._cells = [
             np.flatnonzero(mask) if self.pattern else slice(None) for mask in split_layers(model, self.is_forged)
         ]

@@ -21,6 +21,8 @@ from coframe.audit.transcript import AuditError
 from coframe.audit.verifier import verify_transcript
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
+from coframe.model.layout import split_layers
+from coframe.model.rounding import round_cells
 from coframe.model.trainer import Observer, Trainer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.encoding import derive_bytes
@@ -35,7 +37,7 @@ _BATCH_SIZE = 100  # The number of real audits that share one replay.
 
 @dataclass(frozen=True)
 class DetectionResult:
-    delta: Int32Array
+    delta: Int32Array  # Before the rounding.
     challenge_count: int
     failed_checks: Counter[str]  # One check that failed in each refused audit.
     real_audit_count: int
@@ -97,6 +99,13 @@ def _notify_observers(observers: list[Observer], trainer: Trainer) -> None:
         observer(trainer)
 
 
+def round_delta(model: ModelConfig, recipe: Recipe, delta: Int32Array) -> Int32Array:
+    """Return the delta that a node decodes from the payload of the exact `delta`."""
+    layers = enumerate(split_layers(model, delta))
+    parts = [round_cells(model, recipe, np.array(index), layer.astype(np.int64)) for index, layer in layers]
+    return np.concatenate(parts, axis=None, dtype=np.int32)
+
+
 def derive_audit_seeds(label: bytes, index: int) -> list[bytes]:
     return [derive_bytes("detection seed", label, b"%d %d" % (index, exchange)) for exchange in range(EXCHANGE_COUNT)]
 
@@ -134,7 +143,7 @@ def measure_detection(
 
     delta = trainer.run(transitions, commit_step) - start_weights
     run = CommittedRun(model, recipe, policy, secret, context, start_weights, step_roots)
-    statement = run.start_layers, delta, compute_trace_root(context, step_roots), context
+    statement = run.start_layers, round_delta(model, recipe, delta), compute_trace_root(context, step_roots), context
 
     def run_training(observer: Observer) -> None:
         forgery.create_trainer(model, recipe, start_weights).run(transitions, observer)
