@@ -167,7 +167,8 @@ def _check_round_result(observed: RoundObservations, ended: EndedRound, revision
 def _check_accepted_list(report: RoundReport) -> Iterator[str]:
     """Promise 3: the revision names exactly the accepted commitments. Replay checks the weights."""
     commitments = [item.commitment.message for item in _list_accepted(report)]
-    if report.revision is not None and report.revision.accepted_hash != hash_accepted_commitments(commitments):
+    expected_hash = hash_accepted_commitments(commitments, report.record.version)
+    if report.revision is not None and report.revision.accepted_hash != expected_hash:
         yield f"the revision's accepted_hash does not match the {len(commitments)} accepted commitments of the report"
     for name, count in Counter(item.commitment.message.participant for item in report.submissions).items():
         if count > 1:

@@ -12,7 +12,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from coframe.aggregation.payload import get_payload_size
+from coframe.aggregation.payload import check_payload_size
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.permits import PermitQueue
@@ -281,10 +281,8 @@ class Admission:
                 f"commitment names round record {commitment.round_record_hash}, "
                 f"but round {round_number} has {record_hash}",
             )
-        expected_size = get_payload_size((await self._records.get_config(record.config)).model)
-        if commitment.payload_size != expected_size:
-            reason = Reason.REQUEST_TOO_LARGE if commitment.payload_size > expected_size else Reason.MALFORMED_REQUEST
-            raise RefusalError(reason, f"payload_size is {commitment.payload_size}, expected {expected_size}")
+        config = await self._records.get_config(record.config)
+        check_payload_size(config.model, config.recipe, commitment.payload_size)
 
     def _check_upload(self, commitment: Commitment, body: RequestBody, byte_count: int) -> None:
         participant, limit = commitment.participant, UPLOAD_LIMIT_FACTOR * commitment.payload_size

@@ -193,4 +193,4 @@ def _get_site_bytes(config: PoolConfig) -> int:
         get_answer_size_limit(config.model, config.recipe, config.audit, index) for index in range(EXCHANGE_COUNT)
     )
     # An honest transcript takes less than half of its worst-case limit. Larger ones use the storage reserve.
-    return get_payload_size(config.model) + sum(limits) // 2
+    return get_payload_size(config.model, config.recipe) + sum(limits) // 2
