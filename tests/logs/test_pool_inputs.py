@@ -30,9 +30,7 @@ frame_stride = 3
 feature_width = 64
 action_feature_width = 16
 hidden_width = 64
-
-[recipe]
-local_steps = 100
+architecture = { encoder_depth = 3, predictor_depth = 1 }
 
 [rounds]
 quorum = 3
@@ -90,6 +88,7 @@ async def test_mismatched_sites_are_corrected_or_refused_and_the_pool_trains(tmp
 
     model, episode = WorldModel.load(tmp_path / "model.safetensors"), create_episode(1000)
     assert [column["name"] for column in json.loads(model.metadata["inputs"])["actions"]] == JOINTS
+    assert "encoder.3.weight" in model.tensors and "predictor.2.weight" not in model.tensors
     latents = model.encode_frames([episode["top"], episode["wrist"]], episode["observation.state"])[::3]
     predictions = model.predict_step(latents[:-1], episode["action"][:-3:3])
     assert np.square(predictions - latents[1:]).sum() < 0.5 * np.square(latents[:-1] - latents[1:]).sum()

@@ -17,7 +17,7 @@ def create_episode(seed, frame_count=120):
     for index in range(1, frame_count):
         offsets[index] = 0.8 * offsets[index - 1] + 0.2 * targets[index - 1]
     cameras = {
-        name: (128 + 100 * np.tensordot(offsets[:, arm], _PATTERNS[arm], 1)).clip(0, 255).astype(np.uint8)
+        name: (128 + 60 * np.sin(6 * np.tensordot(offsets[:, arm] + 1, _PATTERNS[arm], 1))).astype(np.uint8)
         for name, arm in (("top", slice(3)), ("wrist", slice(3, 6)))
     }
     return cameras | {"action": _REST_POSE + targets, "observation.state": _REST_POSE + offsets}
