@@ -88,9 +88,18 @@ def compute_polar_factor(matrix: NDArray[np.int64]) -> Rotation:
     )
 
 
-def solve_procrustes(latents: NDArray[np.int16], reference: NDArray[np.int16]) -> Alignment:
-    """Return the rotation that takes the rows of ``latents`` nearest to those of ``reference``."""
-    rotation = compute_polar_factor(multiply_exactly(latents.T, reference))
-    squared_error = int(np.square(multiply_q24(latents, rotation) - reference).sum())
+def solve_procrustes(
+    latents: NDArray[np.int16], reference: NDArray[np.int16], prior: Rotation | None = None, prior_shift: int = 0
+) -> Alignment:
+    """Return the rotation that takes the rows of ``latents`` nearest to those of ``reference``.
+
+    Directions that hold less than about ``2**-prior_shift`` of the energy of ``reference`` follow ``prior``. Without
+    one, noise decides their rotation.
+    """
     squared_norm = int(np.square(reference, dtype=np.int64).sum())
+    moment = multiply_exactly(latents.T, reference)
+    if prior is not None:  # Entries of at most 2**28 times a factor below 2**33.
+        moment += prior.astype(np.int64) * (squared_norm >> prior_shift + 12) >> ROTATION_BITS - 12
+    rotation = compute_polar_factor(moment)
+    squared_error = int(np.square(multiply_q24(latents, rotation) - reference).sum())
     return Alignment(rotation, math.isqrt((squared_error << 32) // max(squared_norm, 1)))
