@@ -53,6 +53,10 @@ class LagMonitor:
             self._refresher = asyncio.create_task(self.refresh_slow_nodes())
         return self._slow_nodes.union(self._unwritten_markers)
 
+    def list_lagging_nodes(self) -> list[int]:
+        """Return the node with the oldest overdue request first."""
+        return list(dict.fromkeys(self._overdue_requests.values()))
+
     def is_avoided(self, node_index: int) -> bool:
         return node_index in self._overdue_requests.values() or node_index in self.get_slow_nodes()
 

@@ -134,7 +134,11 @@ class Replication:
     async def _choose_holders(self) -> None:
         fault_tolerance = self._peers.fault_tolerance
         candidates = await self._wait_for_candidates()
-        avoided_nodes = set(filter(self._peers.lag.is_avoided, candidates))
+        lag = self._peers.lag
+        avoided_nodes = set(candidates) & (lag.get_slow_nodes() | (self._errors.keys() & lag.list_lagging_nodes()))
+        # Each further absent node costs the others more bytes, so a short lag excludes only one node.
+        if len(candidates) - len(avoided_nodes) == self._peers.node_count:
+            avoided_nodes = set(lag.list_lagging_nodes()[:1])
         piece = Piece(
             self._blob,
             max(FULL_COPY, min(self._max_data_shard_count, len(candidates) - len(avoided_nodes) - fault_tolerance)),
@@ -144,6 +148,7 @@ class Replication:
         candidates.sort(
             key=lambda node: (
                 node in avoided_nodes,
+                lag.is_avoided(node),
                 node not in self._transfers,
                 node != self._peers.node_index,
                 self._replicator.transfer_counts[node],
