@@ -1,115 +1,118 @@
-"""How often each ranking of `pool explain` puts exactly the harmful sites first. The argument is the site count.
+"""How often `pool explain` names a harmful site first in a regression, and how often it blames one in a clean round.
 
-Sites of uneven size train in one process, with the validation gates open. Three of them negate a fraction of
-their actions from round 7 on. See journal/explain.md.
+Run as `python -m benchmarks.explain_ranking`. With the gates open, 400 honest and 160 harmful sites of uneven size
+train once from each of three revisions. Each round is a random subset of those deltas, combined by the real revision
+function. See journal/explain.md.
 """
 
-import statistics
-import sys
+import argparse
+import pickle
+import random
 from collections import Counter
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from coframe.aggregation.context import RoundContext
-from coframe.aggregation.partial_sum import PartialSum
 from coframe.model.data import EpisodeSource
 from coframe.protocol.encoding import MAX_INTEGER
-from coframe.protocol.gate_config import Q16_ONE, IncreaseGate
+from coframe.protocol.gate_config import IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
-from coframe.protocol.rounds import Verdict
-from coframe.replay.explanation import average_ratios, compute_outlier_threshold
+from coframe.protocol.rounds import RoundReport, Verdict
+from coframe.replay.explanation import explain_round
+from coframe.replay.round_facts import RoundFacts
 from coframe.simulation.federation import Federation, SiteResult, TrainingSite
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.warehouse import generate_episodes
 from coframe.testbed.gate_attacks import PoisonedSource
+from tests.administration.synthetic_reports import build_report
 
-HARMFUL = {1, 4, 7}
-CLEAN_ROUNDS = HARMFUL_ROUNDS = 6
-SEEDS = (11, 12, 13)
-
-
-@dataclass
-class RecordingSite:
-    """Also keeps its contribution in a sum of its own, for the leave-one-out ranking."""
-
-    site: TrainingSite
-    context: RoundContext = field(init=False)
-    own_sum: PartialSum = field(init=False)
-
-    def submit_delta(self, context: RoundContext, partial_sum: PartialSum, seed: bytes) -> Verdict:
-        self.context, self.own_sum = context, context.create_partial_sum()
-        self.site.submit_delta(context, self.own_sum, seed)
-        return self.site.submit_delta(context, partial_sum, seed)
+SITE_COUNTS = (4, 5, 7, 10, 20, 50, 100, 400)
+MAX_HARMFUL_FRACTION = 0.4
+BASE_REVISIONS = (0, 4, 12)
+REPEAT_COUNT = 20
 
 
-def measure_error_without(sites: list[RecordingSite], verdicts: list[Verdict], excluded: int) -> float:
-    context, kept = sites[0].context, [index for index in range(len(sites)) if index != excluded]
-    (stripe,) = context.split_stripes(1)
-    accepted = [SiteResult(verdicts[index]) for index in kept]
-    update, checksum = context.combine_stripe(stripe, [sites[i].own_sum.export_stripe(stripe) for i in kept], accepted)
-    return average_ratios(context.finish_revision(update, [checksum], accepted).metrics.ratios)
-
-
-def score_round(sites: list[RecordingSite], verdicts: list[Verdict], harmful: set[int], totals: Counter[str]) -> None:
-    measured = [verdict.measurements for verdict in verdicts]
-    increases = [(item.one_step_increase + item.five_step_increase) / (2 * Q16_ONE) for item in measured]
-    scores = {
-        "residual": [item.residual for item in measured],
-        "norm": [item.norm for item in measured],
-        "1-step": [item.one_step_increase for item in measured],
-        "5-step": [item.five_step_increase for item in measured],
-        "both": increases,
-        "leave-one-out": [-measure_error_without(sites, verdicts, index) for index in range(len(sites))],
-    }
-    totals["rounds"] += 1
-    for name, values in scores.items():
-        if harmful:
-            totals[name] += set(sorted(range(len(values)), key=values.__getitem__)[-len(harmful) :]) == harmful
-    median = statistics.median(increases)
-    deviation = statistics.median(abs(value - median) for value in increases)
-    thresholds = {f"{count} MADs": median + count * deviation for count in (3, 5, 8)}
-    thresholds |= {f"{count} trimmed SDs": compute_outlier_threshold(increases, count) for count in (3, 4, 5)}
-    for name, threshold in thresholds.items():
-        named = {index for index, value in enumerate(increases) if value > threshold}
-        totals[f"harmful at {name}"] += len(named & harmful)
-        totals[f"honest at {name}"] += len(named - harmful)
-
-
-def main(site_count: int) -> None:
-    model, policy = MODEL_PRESETS["small"], RoundPolicy(quorum=1)
-    definition = create_pool_definition(model, Recipe(), policy, 1, cache_directory=get_cache_directory())
-    gates = replace(
-        definition.config.gates,
-        residual_limit=MAX_INTEGER,
-        one_step=IncreaseGate(),
-        five_step=IncreaseGate(),
-        regression_limit=MAX_INTEGER,
+def generate_rounds(seed: int, thread_count: int) -> Iterator[RoundReport]:
+    definition = create_pool_definition(
+        MODEL_PRESETS["small"], Recipe(), RoundPolicy(quorum=1), 1, cache_directory=get_cache_directory()
     )
+    open_gates = dict.fromkeys(("one_step", "five_step", "growth", "shrinkage"), IncreaseGate())
+    gates = replace(definition.config.gates, residual_limit=MAX_INTEGER, regression_limit=MAX_INTEGER, **open_gates)
+    federation, generator = Federation(definition, seed, thread_count, gates), random.Random(seed)
 
-    def count_episodes(index: int) -> int:
-        return round(50 * 20 ** (3 * index % site_count / (site_count - 1)))
+    def create_source(index: int) -> EpisodeSource:
+        episode_count = round(50 * 20 ** generator.random())
+        return EpisodeSource(generate_episodes(federation.assets.stem, 10_000 * seed + index, episode_count))
 
-    for strength in (0.0, 0.1, 0.25, 0.5, 1.0):
-        totals: Counter[str] = Counter()
-        harmful = HARMFUL if strength else set()
-        for seed in SEEDS:
-            federation = Federation(definition, seed, gates=gates)
-            sources = [
-                EpisodeSource(generate_episodes(federation.assets.stem, 1000 * seed + index, count_episodes(index)))
-                for index in range(site_count)
-            ]
-            for _ in range(CLEAN_ROUNDS):
-                federation.run_round([TrainingSite(source) for source in sources])
-            sites = [
-                RecordingSite(TrainingSite(PoisonedSource(source, strength) if index in harmful else source))
-                for index, source in enumerate(sources)
-            ]
-            for _ in range(HARMFUL_ROUNDS):
-                score_round(sites, federation.run_round(sites).verdicts, harmful, totals)
-        print(f"poisoned fraction {strength}: {dict(totals)}", flush=True)
+    honest = {f"honest {index}": create_source(index) for index in range(400)}
+    harmful = {
+        f"harmful {index}": PoisonedSource(create_source(index), generator.choice([0.5, 0.75, 1.0]))
+        for index in range(400, 560)
+    }
+    for revision in range(BASE_REVISIONS[-1] + 1):
+        if revision in BASE_REVISIONS:
+            yield from sample_rounds(federation, honest, harmful, generator, thread_count)
+        federation.run_round([TrainingSite(source) for source in generator.sample(list(honest.values()), 16)])
+
+
+def sample_rounds(
+    federation: Federation, honest: dict, harmful: dict, generator: random.Random, thread_count: int
+) -> Iterator[RoundReport]:
+    context, sources = federation.open_round(), honest | harmful
+    (stripe,) = context.split_stripes(1)
+
+    def train_site(name: str) -> tuple[Verdict, memoryview]:
+        partial_sum = context.create_partial_sum()
+        verdict = TrainingSite(sources[name]).submit_delta(context, partial_sum, name.encode())
+        return verdict.without_sketch(), partial_sum.export_stripe(stripe)
+
+    with ThreadPoolExecutor(thread_count) as executor:
+        deltas = dict(zip(sources, executor.map(train_site, sources), strict=True))
+    for site_count in SITE_COUNTS * REPEAT_COUNT:
+        for harmful_count in (0, generator.randint(1, int(MAX_HARMFUL_FRACTION * site_count))):
+            names = generator.sample(list(harmful), harmful_count)
+            names += generator.sample(list(honest), site_count - harmful_count)
+            accepted = [SiteResult(deltas[name][0]) for name in names]
+            update, checksum = context.combine_stripe(stripe, [deltas[name][1] for name in names], accepted)
+            metrics = context.finish_revision(update, [checksum], accepted).metrics
+            yield replace(build_report(1, {name: deltas[name][0] for name in names}), metrics=metrics)
+
+
+def print_scores(reports: list[RoundReport]) -> None:
+    totals = {site_count: Counter() for site_count in (*SITE_COUNTS, "all")}
+    for report in reports:
+        explanation = explain_round(RoundFacts(report))
+        named = [cause.site for cause in explanation.causes if cause.kind == "site"]
+        if not any(item.site.startswith("harmful") for item in explanation.contributions):
+            counts = {"clean": 1, "blamed": bool(named)}
+        elif explanation.summary.is_regression:
+            counts = {"regressions": 1, "harmful first": bool(named) and named[0].startswith("harmful")}
+            counts["honest named"] = any(name.startswith("honest") for name in named)
+        else:
+            continue
+        for key in (len(report.submissions), "all"):
+            totals[key].update(counts)
+    for key, counts in totals.items():
+        print(key, {name: int(count) for name, count in sorted(counts.items())})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=2)
+    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--cache", type=Path, help="Keeps the rounds, so that another rule can be scored on them.")
+    arguments = parser.parse_args()
+    if arguments.cache and arguments.cache.exists():
+        reports = pickle.loads(arguments.cache.read_bytes())
+    else:
+        reports = list(generate_rounds(arguments.seed, arguments.threads))
+        if arguments.cache:
+            arguments.cache.write_bytes(pickle.dumps(reports))
+    print_scores(reports)
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]) if len(sys.argv) > 1 else 20)
+    main()

@@ -5,10 +5,10 @@ from typing import Literal
 from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.rounds import RoundReport, Submission
+from coframe.protocol.rounds import RoundReport, Submission, select_accepted
 from coframe.replay.explanation import average_ratios
 from coframe.replay.pool_history import ProgressCallback
-from coframe.replay.recomputation import Recomputer, list_accepted
+from coframe.replay.recomputation import Recomputer
 
 
 async def measure_removal_effects(
@@ -17,7 +17,7 @@ async def measure_removal_effects(
     """Return, by site, the validation error with its delta minus the error without it. Reads each payload twice."""
     if report.metrics is None:
         raise CoframeError(f"round {report.record.round_number} combined no deltas, so there is nothing to recompute")
-    accepted = list_accepted(report)
+    accepted = select_accepted(report.submissions)
     computation = await recomputer.start_round(report)
 
     async def accumulate_payload(submission: Submission, payload: Bytes, sign: Literal[1, -1]) -> None:

@@ -21,6 +21,7 @@ MIN_LAG_S = 0.25
 MIN_LINK_BYTES_PER_S = 5_000_000  # Assumed while no other peer has answered, and so nothing compares the link.
 HEDGE_LAG_FACTOR = 4  # A write gives a request up after this many times the lag limit.
 SLOW_SCORE_S = 1.5  # A node is slow once it has lagged for this much longer than it has not.
+FURTHER_NODE_FACTOR = 3  # Both limits grow by this for each node that is slow already: the next costs more bytes.
 REFRESH_INTERVAL_S = 0.25
 SLOW_DIRECTORY_NAME = "slow-nodes"
 
@@ -88,7 +89,9 @@ class LagMonitor:
         waited_s = limit_s
         while nodes := _list_pending_nodes(requests):
             on_overdue()
-            if (waited_s >= HEDGE_LAG_FACTOR * limit_s or nodes <= self.get_slow_nodes()) and can_replace(nodes):
+            slow_nodes = self.get_slow_nodes()
+            hedge_s = HEDGE_LAG_FACTOR * limit_s * FURTHER_NODE_FACTOR ** len(slow_nodes)
+            if (waited_s >= hedge_s or nodes <= slow_nodes) and can_replace(nodes):
                 break
             await asyncio.wait(requests.values(), timeout=LAG_TICK_S)
             waited_s += LAG_TICK_S
@@ -124,7 +127,8 @@ class LagMonitor:
             await asyncio.sleep(LAG_TICK_S)
             lagging_nodes = set(self._overdue_requests.values())
             tick_counts = tick_counts + Counter(lagging_nodes) - Counter(tick_counts.keys() - lagging_nodes)
-            for node_index in [node for node, count in tick_counts.items() if count * LAG_TICK_S >= SLOW_SCORE_S]:
+            score_limit_s = SLOW_SCORE_S * FURTHER_NODE_FACTOR ** len(self.get_slow_nodes())
+            for node_index in [node for node, count in tick_counts.items() if count * LAG_TICK_S >= score_limit_s]:
                 del tick_counts[node_index]
                 if node_index not in self.get_slow_nodes():
                     logger.warning("blob_peer_slow", peer=node_index)
