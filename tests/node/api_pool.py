@@ -23,7 +23,8 @@ from coframe.site.credentials import Credentials
 from coframe.site.transport import ClientOptions, PoolClient
 
 MODEL = MODEL_PRESETS["small"]
-PAYLOAD_SIZE = get_payload_size(MODEL)
+RECIPE = Recipe(delta_encoding="compact")
+PAYLOAD_SIZE = get_payload_size(MODEL, RECIPE)
 
 
 @contextmanager
@@ -79,7 +80,7 @@ class ApiPool:
 @asynccontextmanager
 async def start_api_pool(directory, node_count=1, tls=True, **policy):
     rounds = RoundPolicy(**{"quorum": 1, "interval_ms": 0, "deadline_ms": 300_000, "extension_ms": 0} | policy)
-    definition = create_pool_definition(MODEL, Recipe(), rounds, 1, cache_directory=get_cache_directory())
+    definition = create_pool_definition(MODEL, RECIPE, rounds, 1, cache_directory=get_cache_directory())
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1)
     credentials = create_pool(directory / "pool", definition, node_count, tls, options=options, last_round=0)
     async with LocalCluster(directory / "pool") as cluster, AsyncExitStack() as stack:

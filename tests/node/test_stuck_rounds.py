@@ -1,4 +1,4 @@
-"""Stalled connections, and the administrator's abort."""
+"""Stalled connections, refused attempts and the administrator's abort."""
 
 import asyncio
 import os
@@ -69,3 +69,25 @@ async def test_abort_ends_the_round_with_every_receipt_and_no_offense(tmp_path):
         assert [item.verdict.refusal.reason for item in report.submissions] == [Reason.ROUND_ABORTED]
         await replay_pool(pool.administrator)
         assert (await pool.open_round()).round_number == 2
+
+
+async def test_reports_list_the_attempts_that_got_no_receipt(tmp_path):
+    async with start_api_pool(tmp_path) as pool:
+        stale, late, corrected = await pool.enroll_members("stale", "late", "corrected")
+
+        async def end_round(number):
+            await pool.administrator.request("POST", f"/v1/admin/rounds/{number}/abort", object)
+            result = (await pool.wait_for_outcome(stale, number)).result.message
+            report = await pool.administrator.download_message(result.report, RoundReport)
+            return [(item.participant, item.round_number, item.refusal.reason) for item in report.refused_attempts]
+
+        record = await pool.open_round()
+        for parent_revision, site in enumerate([stale] * 20 + [corrected], 1):
+            with expect_refusal(Reason.STALE_PARENT):
+                await site.send_commitment(build_commitment(site, record, PAYLOAD, parent_revision=parent_revision))
+        await corrected.submit_payload(build_commitment(corrected, record, PAYLOAD), PAYLOAD)
+        assert await end_round(1) == [("stale", 1, Reason.STALE_PARENT)]
+        with expect_refusal(Reason.LATE):
+            await late.send_commitment(build_commitment(late, record, PAYLOAD))
+        await pool.open_round()
+        assert await end_round(2) == [("late", 1, Reason.LATE)]

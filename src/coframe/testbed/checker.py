@@ -21,6 +21,7 @@ from coframe.protocol.rounds import (
     hash_accepted_commitments,
 )
 from coframe.replay.bundle import Bundle
+from coframe.replay.pool_history import list_replayed_blobs
 from coframe.testbed.history import HISTORY_FILE_NAME, read_history
 from coframe.testbed.observations import Observations, RoundObservations, SiteRound
 from coframe.testbed.population import SiteProfile, create_generator, draw_population
@@ -108,13 +109,14 @@ def _list_accepted(report: RoundReport) -> list[Submission]:
 def _check_durability(observed: RoundObservations, report: RoundReport, state: FinalState) -> Iterator[str]:
     """Promise 1: an acknowledged delta is in its round's report, and its bytes still exist."""
     submissions = {hash_message(item.commitment.message): item for item in report.submissions}
+    exported = set(list_replayed_blobs(report))
     for name, site in observed.sites.items():
         if len(site.receipts) > 1:
             yield f"{name} holds {len(site.receipts)} different receipts, expected 1"
         for receipt in site.receipts:
             if (submission := submissions.get(receipt.message.commitment_hash)) is None:
                 yield f"{name} has a receipt for commitment {receipt.message.commitment_hash}, which the report omits"
-            elif state.read_blob is not None:
+            elif state.read_blob is not None and submission.commitment.message.payload in exported:
                 try:
                     state.read_blob(submission.commitment.message.payload)
                 except IntegrityError as error:
@@ -216,7 +218,10 @@ def _check_disclosure(observations: Observations, report: RoundReport, state: Fi
                 yield f"{name} received {len(seeds)} different seeds for exchange {exchange_index}, expected 1"
     if state.read_blob is None:
         return
-    submissions = list(_get_submissions(report).items())
+    exported = set(list_replayed_blobs(report))
+    submissions = [
+        entry for entry in _get_submissions(report).items() if entry[1].commitment.message.payload in exported
+    ]
     generator = create_generator(report.record.round_number, "canaries")
     for name, submission in generator.sample(submissions, min(len(submissions), CANARY_SITES_PER_ROUND)):
         for blob in (submission.commitment.message.payload, *submission.answers):

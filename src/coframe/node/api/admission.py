@@ -12,7 +12,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from coframe.aggregation.payload import check_payload_size
+from coframe.aggregation.payload import check_payload_size, get_payload_size
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.permits import PermitQueue
@@ -282,6 +282,8 @@ class Admission:
                 f"but round {round_number} has {record_hash}",
             )
         config = await self._records.get_config(record.config)
+        if commitment.payload_size > (limit := get_payload_size(config.model, config.recipe)):
+            raise RefusalError(Reason.REQUEST_TOO_LARGE, f"payload_size is {commitment.payload_size}, limit {limit}")
         check_payload_size(config.model, config.recipe, commitment.payload_size)
 
     def _check_upload(self, commitment: Commitment, body: RequestBody, byte_count: int) -> None:
