@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from coframe.aggregation import _native
@@ -53,6 +54,7 @@ class DeltaAligner:
 
     def __init__(self, config: PoolConfig, assets: PoolAssets, base_weights: NDArray[np.int32]) -> None:
         self._model, self._is_aligned = config.model, config.gates.is_aligned
+        self._prior_shift = config.gates.frame_prior_shift
         self._delta_limits = get_displacement_limits(config.model, config.recipe)[:, -1].clip(max=2 * MASTER_LIMIT)
         self._base_weights, self._base_layers = base_weights, split_layers(config.model, base_weights)
         self.base_squared_norm = _measure_delta(base_weights, base_weights).squared_norm
@@ -71,7 +73,8 @@ class DeltaAligner:
 
         Layers that do not depend on the frame stay views of the payload.
         """
-        alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings)
+        prior = None if self._prior_shift is UNSET else payload.frame.T
+        alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings, prior, self._prior_shift or 0)
         layers = list(split_layers(self._model, payload.delta))
         for index in list_frame_layers(self._model):
             layers[index] = (start_layers[index] + layers[index]).clip(-MASTER_LIMIT, MASTER_LIMIT)
