@@ -10,7 +10,7 @@ from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import VERSION_2_PRESETS, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.warehouse import create_stem, generate_episodes
 
 
@@ -20,7 +20,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, nargs="+", default=[1, 8])
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
-    model, trace_roots = VERSION_2_PRESETS["full"], set()
+    model, trace_roots = MODEL_PRESETS["full"], set()
     source = EpisodeSource(generate_episodes(create_stem(model), 0, 1024))
     transitions = source.sample_transitions(arguments.steps * BATCH_SIZE, b"benchmark")
     inputs = model, Recipe(arguments.steps), AuditPolicy(), initialize_weights(model, 0), transitions

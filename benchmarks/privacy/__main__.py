@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from benchmarks.privacy.recovery import Attacker, Score
 from benchmarks.privacy.scenarios import LogScenario, WarehouseScenario, create_definition, run_rounds
 from coframe.aggregation.definition import PoolDefinition
-from coframe.protocol.model_config import VERSION_2_PRESETS
+from coframe.protocol.model_config import MODEL_PRESETS
 
 
 def print_scores(trials: Sequence[dict[str, Score]]) -> None:
@@ -49,7 +49,7 @@ def attack_revision(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--preset", choices=VERSION_2_PRESETS, default="small")
+    parser.add_argument("--preset", choices=MODEL_PRESETS, default="small")
     parser.add_argument("--activation", choices=["leaky_relu", "relu"], default="leaky_relu", help="relu is a control.")
     parser.add_argument("--logs", type=Path, help="Logs with at least six episodes, instead of synthetic warehouses.")
     parser.add_argument("--episodes", type=int, default=512, help="Of a warehouse site, with 8 transitions each.")
@@ -58,7 +58,7 @@ def main() -> None:
     parser.add_argument("--revisions", type=int, nargs="+", default=[0, 32], help="The base revisions, ascending.")
     parser.add_argument("--threads", type=int, default=4)
     arguments = parser.parse_args()
-    model = VERSION_2_PRESETS[arguments.preset]
+    model = MODEL_PRESETS[arguments.preset]
     model = replace(model, architecture=replace(model.get_architecture(), activation=arguments.activation))
     scenario = LogScenario(model, arguments.logs) if arguments.logs else WarehouseScenario(model, arguments.episodes)
     definition = create_definition(scenario.model, scenario.public_data, arguments.threads)

@@ -5,7 +5,7 @@ from benchmarks.privacy.decoders import GradientObserver
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.model.trainer import train
-from coframe.protocol.model_config import VERSION_2_PRESETS, ModelConfig, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.simulation.warehouse import create_stem, generate_episodes
 
 
@@ -31,4 +31,4 @@ def count_exact_features(model, modify_weights):
 @pytest.mark.parametrize("modify_weights", [lower_biases, shrink_outgoing_weights])
 def test_no_gradient_discloses_the_exact_features_of_an_example(modify_weights):
     assert count_exact_features(ModelConfig(256, 16, 128), modify_weights) > 10
-    assert count_exact_features(VERSION_2_PRESETS["small"], modify_weights) == 0
+    assert count_exact_features(MODEL_PRESETS["small"], modify_weights) == 0

@@ -16,10 +16,10 @@ from coframe.model.stem import StateMap, resize_frames
 from coframe.model.trainer import train
 from coframe.model.world_model import WorldModel
 from coframe.protocol.errors import CoframeError, IntegrityError
-from coframe.protocol.model_config import VERSION_2_PRESETS, Architecture, ModelConfig, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes, generate_raw_episodes
 
-MODEL = VERSION_2_PRESETS["small"]
+MODEL = MODEL_PRESETS["small"]
 STEM = create_stem(MODEL)
 TOLERANCE = 0.01  # docs/model.md states it.
 

@@ -2,7 +2,7 @@ import pytest
 
 from coframe.model.layout import get_layer_shapes, get_parameter_count
 from coframe.protocol.encoding import decode_message, encode_message
-from coframe.protocol.model_config import VERSION_1_ARCHITECTURE, VERSION_2_PRESETS, Architecture, ModelConfig, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, VERSION_1_ARCHITECTURE, Architecture, ModelConfig, Recipe
 
 
 def test_version_1_messages_encode_to_the_same_bytes():
@@ -21,7 +21,7 @@ def test_layers_follow_the_architecture():
 
 
 def test_full_preset_has_20_million_weights():
-    assert get_parameter_count(VERSION_2_PRESETS["full"]) >= 20_000_000
+    assert get_parameter_count(MODEL_PRESETS["full"]) >= 20_000_000
 
 
 @pytest.mark.parametrize(

@@ -14,11 +14,11 @@ from coframe.model.partial_trainer import PartialTrainer, list_given_tensors
 from coframe.model.reference import compute_step, compute_weight_gradients, train_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.protocol.model_config import VERSION_2_PRESETS, Architecture, LossTerm, ModelConfig, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, Architecture, LossTerm, ModelConfig, Recipe
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
 from coframe.testbed.stepwise_trainer import StepwiseTrainer
 
-SMALL = VERSION_2_PRESETS["small"]
+SMALL = MODEL_PRESETS["small"]
 VERSION_1 = ModelConfig(256, 16, 128)
 WIDE = ModelConfig(64, 32, 1088, Architecture(decoder_width=320))  # Has several threads and a reduced step size.
 MODELS = {

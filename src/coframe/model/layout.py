@@ -14,7 +14,6 @@ from coframe.model.formats import MASTER_BITS, Int32Array, check_shape
 from coframe.protocol.model_config import Activation, ModelConfig
 
 LATENT_WIDTH = 64
-LAYER_COUNT = 6
 
 Part = Literal["encoder", "predictor", "decoder"]
 

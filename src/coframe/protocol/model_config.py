@@ -101,8 +101,8 @@ class Recipe(Message, frozen=True):
         return self.delta_encoding == "compact"
 
 
-MODEL_PRESETS = {"small": ModelConfig(256, 16, 128), "full": ModelConfig(256, 16, 3072)}
-VERSION_2_PRESETS = {
+MODEL_PRESETS = {
     "small": ModelConfig(256, 16, 128, Architecture()),
     "full": ModelConfig(256, 16, 3072, Architecture(decoder_width=512)),
 }
+VERSION_2_PRESETS = MODEL_PRESETS
