@@ -23,11 +23,11 @@ async def enroll_workload(client: PoolClient, workload: Workload) -> int:
         )
     settings = await client.get_settings()
     config = await client.download_message(settings.config, PoolConfig)
-    actual = (len(client.credentials.identity.node_urls), config.model, config.recipe.local_steps)
-    expected = (workload.pool.node_count, MODEL_PRESETS[workload.pool.preset], workload.pool.local_steps)
+    actual = (len(client.credentials.identity.node_urls), config.model.hidden_width, config.recipe.local_steps)
+    expected = (workload.pool.node_count, MODEL_PRESETS[workload.pool.preset].hidden_width, workload.pool.local_steps)
     if actual != expected:
         raise CoframeError(
-            f"the pool's node count, model and local steps are {actual}, but the workload has {expected}"
+            f"the pool's node count, hidden width and local steps are {actual}, but the workload has {expected}"
         )
 
     changed = replace(config, rounds=workload.pool.build_round_policy())

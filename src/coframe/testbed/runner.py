@@ -17,7 +17,6 @@ from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
 from coframe.model.layout import get_parameter_count
 from coframe.node.settings import format_url
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import export_bundle
 from coframe.replay.verification import replay_bundle, replay_pool
@@ -165,7 +164,7 @@ async def finish_simulation(simulation: Simulation, options: SimulationOptions) 
         violations=violations + check_history(observations, state),
         replay_matches=replay_matches,
         replay_mode=replay_mode,
-        delta_bytes=4 * get_parameter_count(MODEL_PRESETS[simulation.workload.pool.preset]),
+        delta_bytes=4 * get_parameter_count(simulation.ended_rounds[-1].config.model),
         payload_bytes=payload_total // max(1, saved_count),
         uploaded_bytes_per_delta=compute_uploaded_bytes_per_delta(observations),
         stored_bytes_per_delta=stored_bytes,
