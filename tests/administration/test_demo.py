@@ -1,5 +1,6 @@
 import json
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -14,6 +15,17 @@ def test_demo_refuses_the_forgers_and_beats_the_plain_average(tmp_path: Path) ->
     assert result["summary"]["refusals"] == {"audit_failed": 1, "residual_limit": 1}
     assert result["held_out_ratio"] < result["unaligned_held_out_ratio"]
     assert (tmp_path / "held-out-error.png").read_bytes().startswith(b"\x89PNG")
+
+    (recording := tmp_path / "logs" / "camera.mcap").write_bytes(b"frames")
+    with pytest.raises(CoframeError, match=r"camera\.mcap is not from a finished demo"):
+        invoke_command("demo", "--output-directory", tmp_path)
+    recording.rename(tmp_path / recording.name)
+    with (
+        patch("coframe.cli.demo.run_demo_pool", side_effect=CoframeError("stopped")),
+        pytest.raises(CoframeError, match="stopped"),
+    ):
+        invoke_command("demo", "--output-directory", tmp_path)
+    assert [path.name for path in tmp_path.glob("[!.]*")] == [recording.name]
 
 
 def test_demo_does_not_replace_files_that_it_did_not_write(tmp_path: Path) -> None:

@@ -13,6 +13,7 @@ from coframe.protocol.gate_config import GateConfig, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.pool_file import apply_changes, format_config, list_changes
+from coframe.simulation.genesis import create_open_config
 
 CONFIG = PoolConfig(
     MODEL_PRESETS["small"],
@@ -45,6 +46,9 @@ def test_values_are_in_seconds_and_real_units() -> None:
     ("tables", "expected"),
     [
         ({"rounds": {"deadline": 5}}, r"unknown key 'rounds.deadline', did you mean 'deadline_s'\?"),
+        ({"delta_access": "public"}, "'public'.*delta_access"),
+        ({"delta_access": "open"}, "version 1 has no delta_access; run `coframe pool upgrade`"),
+        ({"gates": {"max_penalty": 0}}, "version 1 has no gates.max_penalty"),
         ({"round": {}}, r"did you mean 'rounds'\?"),
         ({"quorum": 5}, r"in the table \[rounds\]"),
         ({"rounds": {"quorum": 0}}, "rounds.quorum = 0 is out of range: Expected `int` >= 1$"),
@@ -61,3 +65,13 @@ def test_values_are_in_seconds_and_real_units() -> None:
 def test_invalid_change_names_the_cause(tables: dict[str, object], expected: str) -> None:
     with pytest.raises(ConfigError, match=expected):
         apply_changes(CONFIG, tables, "file")
+
+
+def test_version_2_settings_round_trip() -> None:
+    config = create_open_config(MODEL_PRESETS["small"], Recipe(delta_encoding="compact"))
+    tables = {"delta_access": "open", "recipe": {"delta_encoding": "exact"}, "gates": {"no_gain_weight": 1}}
+    changed = apply_changes(config, tables, "file")
+    assert changed.has_open_deltas and not changed.recipe.has_compact_delta
+    assert apply_changes(config, tomllib.loads(format_config(changed)), "file") == changed
+    assert list_changes(config, changed)[0] == "delta_access from restricted to open"
+    assert list_changes(CONFIG, changed) == ["format version from 1 to 2"]

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.protocol.errors import Reason
@@ -43,7 +43,7 @@ def train_pool(definition, sites, gates=None, thread_count=2):
     rounds = [federation.run_round(sites) for _ in range(5)]
     held_out = generate_held_out_episodes(federation.assets.stem)
     before, after = (
-        compute_held_out_ratios(MODEL, weights, held_out)[0]
+        measure_held_out_ratios(MODEL, weights, held_out).one_step
         for weights in (definition.genesis_weights, federation.weights)
     )
     return before - after, rounds, federation.weights

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import compute_weight
-from coframe.aggregation.payload import DELTA_OFFSET, build_payload, parse_payload
+from coframe.aggregation.payload import DELTA_OFFSET, build_payload, get_probe_embeddings, parse_payload
 from coframe.aggregation.update import apply_update
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
 from coframe.model.layout import split_layers
@@ -66,7 +66,7 @@ def test_threads_do_not_change_a_verdict(context, submissions, accepted, monkeyp
     assert context.evaluate_submission(commitment, payload, answers, None, thread_count=3) == accepted[2].verdict
     partial_sum, (stripe,) = context.create_partial_sum(), context.split_stripes(1)
     forged = bytearray(payload)
-    parse_payload(context.config.model, forged).probe_embeddings[0, 0] += 1
+    get_probe_embeddings(forged)[0, 0] += 1
     for data in (payload, forged):  # The gates accept the first and refuse the second, but the audit decides.
         verdict = context.evaluate_submission(commitment, data, submissions[3].answers, partial_sum, thread_count=3)
         assert verdict.refusal.reason == Reason.AUDIT_FAILED
@@ -93,10 +93,14 @@ def test_single_delta_in_any_frame_gives_the_same_revision(context, submissions)
     """Expressing one trained model in another frame changes nothing but rounding."""
     model, frame = context.config.model, generate_frame(b"c")
     lenient = RoundContext(
-        replace(context.config, recipe=Recipe(1000), gates=replace(context.config.gates, update_bits=16)),
+        replace(
+            context.config,
+            recipe=Recipe(1000, delta_encoding="exact"),
+            gates=replace(context.config.gates, update_bits=16),
+        ),
         *(context.assets, context.record, context.secret, context.base_weights, context.base_weights),
     )
-    trained = context.base_weights + parse_payload(model, submissions[0].payload).delta
+    trained = context.base_weights + parse_payload(model, submissions[0].payload, context.config.recipe).delta
     start = fold_rotation(model, context.base_weights, frame)
     rotated = build_payload(context.config, context.assets, frame, start, fold_rotation(model, trained, frame) - start)
     updates = []
@@ -247,7 +251,7 @@ def test_delta_that_only_shrinks_the_latent_is_refused(context):
 def test_outer_rate_follows_the_total_weight_and_the_revision(context, count, parent_revision, rate):
     record = replace(context.record, parent_revision=parent_revision)
     later = RoundContext(context.config, context.assets, record, context.secret, *[context.base_weights] * 2)
-    step = later.compute_outer_step(160 * count)
+    step = later.compute_outer_step(96 * count)
     assert step.decay_factor == rate * 256 * context.config.gates.weight_decay
 
 
@@ -259,14 +263,14 @@ def test_each_delta_gets_its_own_validation_scale(context, submissions):
 
 def test_one_false_embedding_value_is_refused(context, submissions):
     payload = bytearray(submissions[0].payload)
-    parse_payload(context.config.model, payload).probe_embeddings[7, 0] += 1
+    get_probe_embeddings(payload)[7, 0] += 1
     assert context.evaluate_without_audit(payload).refusal.message.startswith("1 of 32768 probe embedding values")
 
 
 @pytest.mark.parametrize("value", [2**31 - 1, -(2**31), 2**22])
 def test_weight_out_of_range_is_refused(context, submissions, value):
     payload = bytearray(submissions[0].payload)
-    parse_payload(context.config.model, payload).delta[-1] = value
+    parse_payload(context.config.model, payload, context.config.recipe).delta[-1] = value
     assert context.evaluate_without_audit(payload).refusal.reason == Reason.OUT_OF_RANGE
 
 

@@ -13,7 +13,7 @@ from coframe.aggregation.deltas import DeltaAligner
 from coframe.aggregation.networks import Layers
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.sketches import SketchProjection
-from coframe.aggregation.validation import MAX_RATIO, draw_validation_sample, measure_network
+from coframe.aggregation.validation import MAX_RATIO, compute_gain, draw_validation_sample, measure_network
 from coframe.alignment.procrustes import (
     ROTATION_BITS,
     Alignment,
@@ -22,7 +22,7 @@ from coframe.alignment.procrustes import (
     compute_orthogonality_error,
     multiply_q24,
 )
-from coframe.protocol.encoding import MAX_INTEGER, derive_bytes
+from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory, IncreaseGate, Measurements
 from coframe.protocol.pool_config import PoolConfig
@@ -78,7 +78,7 @@ class Gates(DeltaAligner):
         )
         self._projection = SketchProjection(config.model, seed)
         with self.borrow_scaled_network(None, Q16_ONE, 1) as network:
-            self._base_ratios, self._base_latent_norm = measure_network(network, self._sample)
+            self._base_scores = measure_network(network, self._sample)
 
     def check_delta(
         self,
@@ -108,19 +108,17 @@ class Gates(DeltaAligner):
         if refusal := self._check_alignment(payload, alignment):
             return GatedDelta(Verdict(refusal, measurements), layers)
         verdict = self._validate_delta(layers, measurements, delta_id, thread_count)
-        return GatedDelta(self._prepare_review(verdict, layers, self._history.penalties.get(participant, 0)), layers)
+        return GatedDelta(self._apply_history(verdict, layers, self._history.penalties.get(participant, 0)), layers)
 
-    def _prepare_review(self, verdict: Verdict, layers: Layers, penalty: int) -> Verdict:
-        """Apply the site's penalty to an accepted delta, and attach the sketch from which its next one follows."""
+    def _apply_history(self, verdict: Verdict, layers: Layers, penalty: int) -> Verdict:
+        """Weight an accepted delta by its gain and its site's penalty, and attach the sketch for the review."""
         policy, measured = self._limits.review, verdict.measurements
         if policy is UNSET or verdict.refusal or measured is None:
             return verdict
         reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
-        weight = measured.weight * reputation // FULL_WEIGHT
-        if (
-            self._history.median_norm != MAX_INTEGER
-        ):  # A delta that is far shorter than the others only dilutes their mean.
-            weight = min(weight, weight * (2 * measured.norm) ** 2 // self._history.median_norm**2)
+        full_gain = max(1, self._history.typical_gain * policy.full_weight_gain // Q16_ONE)
+        gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, policy.no_gain_weight), FULL_WEIGHT)
+        weight = measured.weight * reputation * gain_weight // FULL_WEIGHT**2
         measured = replace(measured, weight=max(1, weight), reputation=reputation)
         return Verdict(None, measured, self._projection.compute_sketch(partial(self.gather_values, layers)))
 
@@ -160,16 +158,18 @@ class Gates(DeltaAligner):
         draw = int.from_bytes(derive_bytes("validation scale", self._seed, delta_id, length=8), "little")
         scale = limits.min_validation_scale + draw % (limits.max_validation_scale - limits.min_validation_scale + 1)
         with self.borrow_scaled_network(layers, measurements.clip * scale >> 16, thread_count) as network:
-            ratios, latent_norm = measure_network(network, self._sample)
+            scores, base = measure_network(network, self._sample), self._base_scores
         # An honest delta's increase grows with the square of the scale.
-        one_step = (ratios.one_step - self._base_ratios.one_step) * REFERENCE_SCALE**2 // scale**2
-        five_step = (ratios.five_step - self._base_ratios.five_step) * REFERENCE_SCALE**2 // scale**2
+        one_step = (scores.ratios.one_step - base.ratios.one_step) * REFERENCE_SCALE**2 // scale**2
+        five_step = (scores.ratios.five_step - base.ratios.five_step) * REFERENCE_SCALE**2 // scale**2
         # Shrinking the latent would collapse it unseen, and offset growth in directions that the model ignores.
-        lost_norm = self._base_latent_norm - latent_norm
-        shrinkage = max(-MAX_RATIO, lost_norm * Q16_ONE * REFERENCE_SCALE // (max(self._base_latent_norm, 1) * scale))
+        lost_norm = base.latent_norm - scores.latent_norm
+        shrinkage = max(-MAX_RATIO, lost_norm * Q16_ONE * REFERENCE_SCALE // (max(base.latent_norm, 1) * scale))
         measurements = replace(
             measurements, one_step_increase=one_step, five_step_increase=five_step, shrinkage=shrinkage
         )
+        if limits.review is not UNSET:
+            measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale)
         weight = FULL_WEIGHT
         for subject, gate, increase in (
             ("the increase of the 1-step validation ratio", limits.one_step, one_step),

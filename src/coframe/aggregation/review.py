@@ -11,11 +11,13 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.aggregation.sketches import compute_cosines
+from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import (
     Q16_ONE,
     Comparison,
     GateConfig,
     GateHistory,
+    Measurements,
     ReviewPolicy,
     RoundMetrics,
     RoundReview,
@@ -43,15 +45,23 @@ def review_round(
         return RoundReview({}, history)
     multiplicities = dict(zip(sketches, _count_copies(limits.review, list(sketches.values())), strict=True))
     penalties = _update_penalties(limits.review, history.penalties, multiplicities)
-    norms = [
-        measured.norm
+    unpenalized = [
+        measured
         for site in sketches
         if (measured := verdicts[site].measurements) and penalties.get(site, 0) <= limits.review.free_penalty
     ]
-    if limits.review.clips_to_median and norms:
-        history = replace(history, median_norm=max(1, statistics.median_high(norms)))
+    if unpenalized:
+        history = _update_medians(limits.review, history, unpenalized)
     comparisons = {site: Comparison(multiplicity) for site, multiplicity in multiplicities.items()}
     return RoundReview(comparisons, replace(history, penalties=penalties))
+
+
+def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Sequence[Measurements]) -> GateHistory:
+    gain = max(0, statistics.median_high(measured.gain or 0 for measured in measurements))
+    history = replace(history, typical_gain=(history.typical_gain + gain) // 2 if history.typical_gain else gain)
+    if not policy.clips_to_median:
+        return replace(history, median_norm=MAX_INTEGER)
+    return replace(history, median_norm=max(1, statistics.median_high(measured.norm for measured in measurements)))
 
 
 def _count_copies(policy: ReviewPolicy, sketches: Sequence[bytes]) -> list[int]:

@@ -20,12 +20,12 @@ from coframe.model.data import Episodes
 from coframe.model.network import Network, Weights
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.gate_config import MIN_ACTION_GAP as MIN_ACTION_GAP
 from coframe.protocol.gate_config import Q16_ONE, Ratios
 from coframe.protocol.model_config import ModelConfig
 
 HORIZON = 5
 MAX_RATIO = 1000 * Q16_ONE
-MIN_ACTION_GAP = 0.05  # Shuffled actions raise the ratio of a model that uses them by at least this.
 
 
 class ValidationSample(NamedTuple):
@@ -41,6 +41,8 @@ class ValidationSample(NamedTuple):
 class Scores(NamedTuple):
     ratios: Ratios
     latent_norm: int  # Q10, over the current frames. The ratios do not depend on the latent's scale.
+    errors: tuple[NDArray[np.int32], NDArray[np.int32]]  # Of each predicted value, after 1 step and after 5.
+    divisors: tuple[int, int]
 
 
 class HeldOutRatios(NamedTuple):
@@ -78,11 +80,26 @@ def draw_validation_sample(episodes: Episodes, seed: bytes, count: int, rollout_
     )
 
 
-def _compute_ratio(predicted_changes: NDArray[np.int32], changes: NDArray[np.int32]) -> int:
-    error, copy_error = (
-        int(np.einsum("ij,ij->", values, values, dtype=np.int64)) for values in (predicted_changes - changes, changes)
+def _sum_products(left: NDArray[np.int32], right: NDArray[np.int32]) -> int:
+    """Factors are below 2**18, and a sample has at most 2**27 values, so the sum fits int64."""
+    return int(np.einsum("ij,ij->", left, right, dtype=np.int64))
+
+
+def _compute_ratio(errors: NDArray[np.int32], divisor: int) -> int:
+    return min(_sum_products(errors, errors) * Q16_ONE // divisor, MAX_RATIO) if divisor else MAX_RATIO
+
+
+def compute_gain(base: Scores, changed: Scores) -> int:
+    """Return the Q16 decrease of the ratios without its second-order term: 2 e . (e - e') for the errors e and e'.
+
+    That term is mostly a site's own noise, which the average over sites removes. The horizons count 3 to 1, about as
+    their samples do.
+    """
+    one_step, five_step = (
+        2 * _sum_products(errors, errors - changed_errors) * Q16_ONE // max(divisor, 1)
+        for errors, changed_errors, divisor in zip(base.errors, changed.errors, base.divisors, strict=True)
     )
-    return min(error * Q16_ONE // copy_error, MAX_RATIO) if copy_error else MAX_RATIO
+    return min(max((3 * one_step + five_step) // 4, -MAX_RATIO), MAX_RATIO)
 
 
 def _subtract_start(blocks: list[NDArray[np.int16]]) -> list[NDArray[np.int32]]:
@@ -114,12 +131,12 @@ def measure_network(network: Network, sample: ValidationSample, measures_shuffle
     if network.model.has_decoder:
         estimates = _map_blocks(network.decode, estimates)
     (next_changes, final_changes), predicted_changes = _subtract_start(targets), _subtract_start(estimates)
-    ratios = Ratios(
-        _compute_ratio(predicted_changes[0], next_changes),
-        _compute_ratio(predicted_changes[1], final_changes),
-        _compute_ratio(predicted_changes[2], next_changes) if measures_shuffled else UNSET,
-    )
-    return Scores(ratios, math.isqrt(int(np.square(current, dtype=np.int64).sum())))
+    errors = predicted_changes[0] - next_changes, predicted_changes[1] - final_changes
+    divisors = _sum_products(next_changes, next_changes), _sum_products(final_changes, final_changes)
+    shuffled = _compute_ratio(predicted_changes[2] - next_changes, divisors[0]) if measures_shuffled else UNSET
+    one_step, five_step = map(_compute_ratio, errors, divisors)
+    latent_norm = math.isqrt(int(np.square(current, dtype=np.int64).sum()))
+    return Scores(Ratios(one_step, five_step, shuffled), latent_norm, errors, divisors)
 
 
 def measure_weights(

@@ -13,6 +13,7 @@ Q16_ONE = 1 << 16
 Q24_ONE = 1 << 24
 FULL_WEIGHT = 256
 SKETCH_LENGTH = 1024
+MIN_ACTION_GAP = 0.05  # Shuffled actions raise the ratio of a model that uses them by at least this.
 
 SignedQ16 = Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]
 FractionQ16 = Annotated[int, msgspec.Meta(ge=0, le=Q16_ONE)]
@@ -35,14 +36,18 @@ class IncreaseGate(Message, frozen=True):
 
 
 class ReviewPolicy(Message, frozen=True):
-    """How a sealed round changes the sites' penalties. A penalty of 1.0 above ``free_penalty`` halves the weight."""
+    """What a sealed round changes in the next one's gates."""
 
-    free_penalty: Count = Q16_ONE // 4  # Q16. Absorbs the noise of the sketches.
+    free_penalty: Count = Q16_ONE // 4  # Q16. The weight halves for each 1.0 of penalty above this.
     max_penalty: Count = 8 * Q16_ONE  # Q16. 0 turns the penalties off.
     recovery: Count = Q16_ONE // 8  # Q16. The most that a penalty falls in one round.
     # Q16. Two deltas count as copies in proportion as their excess cosine rises from the first value to the second.
     min_similarity: FractionQ16 = Q16_ONE * 3 // 16
     full_similarity: FractionQ16 = Q16_ONE // 2
+    # The weight is proportional to the gain, up to this Q16 multiple of the typical gain. A larger multiple favors a
+    # coalition that trains on the validation set; see journal/gates-version-2.md.
+    full_weight_gain: Annotated[int, msgspec.Meta(ge=0, le=16 * Q16_ONE)] = Q16_ONE // 4
+    no_gain_weight: Weight = FULL_WEIGHT // 4  # The lower end of that range. FULL_WEIGHT ignores the gain.
     clips_to_median: bool = True  # False gains nothing, and exists as the control in journal/gates-version-2.md.
 
     def __post_init__(self) -> None:
@@ -103,6 +108,7 @@ class Measurements(Message, frozen=True):
     shrinkage: SignedQ16 | None = None  # Relative decrease of the latents' length, at a quarter of the delta.
     # Version 2. The factor in ``weight`` that comes from the site's penalty in the round's record.
     reputation: Weight | UnsetType = UNSET
+    gain: SignedQ16 | UnsetType = UNSET  # Version 2. First-order decrease of the ratios, at a quarter of the delta.
 
     @property
     def rotation_degrees(self) -> float:
@@ -161,6 +167,7 @@ class GateHistory(Message, frozen=True):
     reverts_to_best: bool = False  # The round starts from the best revision, because the head is worse.
     rate_halving_count: Annotated[int, msgspec.Meta(ge=0, le=8)] = 0  # Of the outer rate, after regressions.
     median_norm: PositiveCount = MAX_INTEGER  # Q24, of the latest reviewed round. Longer deltas are clipped to it.
+    typical_gain: Count = 0  # Q16. A moving average of the rounds' median gains.
 
 
 class Comparison(Message, frozen=True):

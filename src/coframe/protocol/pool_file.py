@@ -1,23 +1,25 @@
 """The settings of a running pool that an administrator may change, in the units that people use."""
 
+import json
 import math
 from collections.abc import Mapping
 from functools import reduce
-from operator import attrgetter
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import msgspec
 
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.config_files import ConfigError, convert_config
 from coframe.protocol.encoding import MAX_INTEGER
-from coframe.protocol.gate_config import Q16_ONE, Q24_ONE
-from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
+from coframe.protocol.model_config import DeltaEncoding
+from coframe.protocol.pool_config import DeltaAccess, PoolConfig
 
 
 class Setting(NamedTuple):
     path: tuple[str, ...]  # The field of PoolConfig.
     scale: int | None = None  # The stored integer per unit in the file; None for a count.
+    choices: Any = None  # The ``Literal`` type of a setting that is text.
 
 
 SETTINGS: dict[str, dict[str, Setting]] = {
@@ -31,6 +33,7 @@ SETTINGS: dict[str, dict[str, Setting]] = {
     "recipe": {
         "local_steps": Setting(("recipe", "local_steps")),
         "step_size": Setting(("recipe", "step_size"), Q24_ONE),
+        "delta_encoding": Setting(("recipe", "delta_encoding"), choices=DeltaEncoding),
     },
     "gates": {
         "residual_limit": Setting(("gates", "residual_limit"), Q16_ONE),
@@ -43,8 +46,14 @@ SETTINGS: dict[str, dict[str, Setting]] = {
         "regression_limit": Setting(("gates", "regression_limit"), Q16_ONE),
         "weight_decay": Setting(("gates", "weight_decay"), Q16_ONE),
         "full_rate_revisions": Setting(("gates", "full_rate_revisions")),
+        "no_gain_weight": Setting(("gates", "review", "no_gain_weight"), FULL_WEIGHT),
+        "max_penalty": Setting(("gates", "review", "max_penalty"), Q16_ONE),
     },
     "audit": {name: Setting(("audit", name)) for name in AuditPolicy.__struct_fields__},
+}
+ROOT_SETTINGS = {"delta_access": Setting(("delta_access",), choices=DeltaAccess)}
+_SETTINGS_BY_NAME = ROOT_SETTINGS | {
+    f"{table}.{key}": setting for table, settings in SETTINGS.items() for key, setting in settings.items()
 }
 
 
@@ -53,55 +62,62 @@ def _define_table(name: str, field_types: Mapping[str, Any]) -> type[msgspec.Str
     return msgspec.defstruct(name, fields)
 
 
+def _list_field_types(settings: Mapping[str, Setting]) -> dict[str, Any]:
+    return {key: setting.choices or (float if setting.scale else int) for key, setting in settings.items()}
+
+
 _FILE_TYPE = _define_table(
     "PoolConfigFile",
-    {
-        table: _define_table(table, {key: float if setting.scale else int for key, setting in settings.items()})
-        for table, settings in SETTINGS.items()
-    },
+    _list_field_types(ROOT_SETTINGS)
+    | {table: _define_table(table, _list_field_types(settings)) for table, settings in SETTINGS.items()},
 )
 
 
-def describe_config(config: PoolConfig) -> dict[str, dict[str, float]]:
-    """Return the tables of a file that ``apply_changes`` turns back into exactly ``config``."""
-    return {
-        table: {
-            key: _read_setting(config, setting)
-            for key, setting in settings.items()
-            if attrgetter(".".join(setting.path))(config) is not msgspec.UNSET
-        }
-        for table, settings in SETTINGS.items()
-    }
+def describe_config(config: PoolConfig) -> dict[str, Any]:
+    """Return the content of a file that ``apply_changes`` turns back into exactly ``config``."""
+
+    def read_settings(settings: Mapping[str, Setting]) -> dict[str, Any]:
+        values = {key: _read_setting(config, setting) for key, setting in settings.items()}
+        return {key: value for key, value in values.items() if value is not None}
+
+    return read_settings(ROOT_SETTINGS) | {table: read_settings(settings) for table, settings in SETTINGS.items()}
 
 
 def format_config(config: PoolConfig) -> str:
-    return "\n\n".join(
-        "\n".join([f"[{table}]", *(f"{key} = {value}" for key, value in values.items())])
-        for table, values in describe_config(config).items()
-    )
+    def format_entry(key: str, value: Any) -> str:
+        if isinstance(value, dict):
+            return "\n".join([f"[{key}]", *map(format_entry, value, value.values())])
+        return f"{key} = {json.dumps(value) if isinstance(value, str) else value}"
+
+    return "\n\n".join(format_entry(*entry) for entry in describe_config(config).items())
+
+
+def _flatten_tables(content: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: content[key] for key in ROOT_SETTINGS if key in content} | {
+        f"{table}.{key}": value for table in SETTINGS for key, value in content.get(table, {}).items()
+    }
 
 
 def list_changes(before: PoolConfig, after: PoolConfig) -> list[str]:
-    old, new = describe_config(before), describe_config(after)
-    return [
-        f"{table}.{key} from {old[table][key]} to {value}"
-        for table, values in new.items()
-        for key, value in values.items()
-        if value != old[table][key]
-    ]
+    if before.version != after.version:  # The two versions' limits measure different things.
+        return [f"format version from {before.version} to {after.version}"]
+    old, new = (_flatten_tables(describe_config(config)) for config in (before, after))
+    return [f"{name} from {old.get(name, 'unset')} to {value}" for name, value in new.items() if value != old.get(name)]
 
 
 def apply_changes(config: PoolConfig, tables: dict[str, Any], source: str) -> PoolConfig:
     """Return ``config`` with the values in ``tables``. Raises ``ConfigError`` for an unknown key or a bad value."""
-    for table, values in msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source)).items():
-        for key, value in values.items():
-            setting = SETTINGS[table][key]
-            is_unlimited = value == math.inf and key.endswith(("_limit", "_norm", "_width"))
-            try:
-                stored = MAX_INTEGER if is_unlimited else _convert_to_stored(value, setting)
-                config = _write_setting(config, setting, stored)
-            except ValueError as error:
-                raise ConfigError(f"{source}: {table}.{key} = {value} is out of range: {error}") from error
+    for name, value in _flatten_tables(msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source))).items():
+        setting = _SETTINGS_BY_NAME[name]
+        if _read_setting(config, setting) is None and not (setting.choices and config.version > 1):
+            remedy = "; run `coframe pool upgrade` first" if config.version == 1 else ""
+            raise ConfigError(f"{source}: this pool of format version {config.version} has no {name}{remedy}")
+        is_unlimited = value == math.inf and name.endswith(("_limit", "_norm", "_width"))
+        try:
+            stored = value if setting.choices else MAX_INTEGER if is_unlimited else _convert_to_stored(value, setting)
+            config = _write_setting(config, setting, stored)
+        except ValueError as error:
+            raise ConfigError(f"{source}: {name} = {value} is out of range: {error}") from error
     return config
 
 
@@ -112,7 +128,7 @@ def _convert_to_stored(value: float, setting: Setting) -> int:
     return round(scaled)
 
 
-def _write_setting(config: PoolConfig, setting: Setting, stored: int) -> PoolConfig:
+def _write_setting(config: PoolConfig, setting: Setting, stored: int | str) -> PoolConfig:
     fields = msgspec.to_builtins(config)
     reduce(dict.__getitem__, setting.path[:-1], fields)[setting.path[-1]] = stored
     try:
@@ -122,8 +138,13 @@ def _write_setting(config: PoolConfig, setting: Setting, stored: int) -> PoolCon
         raise ValueError(unit + str(error).partition(" - at ")[0]) from error
 
 
-def _read_setting(config: PoolConfig, setting: Setting) -> float:
-    stored: int = reduce(getattr, setting.path, config)  # type: ignore[assignment]
+def _read_setting(config: PoolConfig, setting: Setting) -> float | str | None:
+    """Return None for a setting that the configuration's version does not have."""
+    stored: int | str | msgspec.UnsetType = reduce(
+        lambda value, name: getattr(value, name, msgspec.UNSET), setting.path, cast(Any, config)
+    )
+    if not isinstance(stored, int):
+        return stored or None
     if setting.scale is None or stored % setting.scale == 0:
         return stored // (setting.scale or 1)
     if stored == MAX_INTEGER:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.definition import PoolDefinition
-from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.errors import CoframeError
@@ -87,6 +87,13 @@ def _derive_ratio_gate(increases: Sequence[int]) -> IncreaseGate:
     return replace(_derive_increase_gate(increases, 60), is_reciprocal=True)
 
 
+def _derive_scale_gate(changes: Sequence[int], minimum: int) -> IncreaseGate:
+    """These changes differ little among simulated sites, and much more among real ones."""
+    gate = _derive_increase_gate(changes, 99, minimum)
+    width = max(gate.halving_width, gate.full_weight_limit // 3)
+    return replace(gate, halving_width=width, limit=max(gate.limit, gate.full_weight_limit + 9 * width))
+
+
 def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Sequence[Measurements]) -> GateConfig:
     """Return ``open_gates`` with limits that honest deltas like ``measurements`` pass with a wide margin."""
     clip_norm = max(1, _find_percentile([entry.norm for entry in measurements], 50))
@@ -99,8 +106,8 @@ def derive_gates(model: ModelConfig, open_gates: GateConfig, measurements: Seque
         clip_norm=clip_norm,
         one_step=_derive_ratio_gate([entry.one_step_increase or 0 for entry in measurements]),
         five_step=_derive_ratio_gate([entry.five_step_increase or 0 for entry in measurements]),
-        growth=_derive_increase_gate([entry.growth for entry in measurements], 99, steady_growth),
-        shrinkage=_derive_increase_gate([entry.shrinkage or 0 for entry in measurements], 99, open_gates.weight_decay),
+        growth=_derive_scale_gate([entry.growth for entry in measurements], steady_growth),
+        shrinkage=_derive_scale_gate([entry.shrinkage or 0 for entry in measurements], open_gates.weight_decay),
         regression_limit=REGRESSION_LIMIT,
         review=ReviewPolicy(),
         contribution_shift=min(16, max(open_gates.contribution_shift, weight_rms.bit_length() - _CONTRIBUTION_BITS)),
@@ -130,7 +137,7 @@ def calibrate_gates(
         measurements += [verdict.measurements for verdict in verdicts if verdict.measurements]
     progress("Calibrating", round_count, round_count)
     before, after = (
-        compute_held_out_ratios(model, weights, federation.assets.validation, 2048)[0]
+        measure_held_out_ratios(model, weights, federation.assets.validation, 2048).one_step
         for weights in (definition.genesis_weights, federation.weights)
     )
     return derive_gates(model, open_gates, measurements), before, after

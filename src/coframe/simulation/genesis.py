@@ -47,6 +47,7 @@ _PRETRAINING_BUDGET = 4 * 10**9
 _MAX_PRETRAINING_STEPS = 2000
 _MAX_PRETRAINING_EPOCHS = 8  # With 250 epochs of a few real episodes, the genesis was five times worse than no change.
 _MIN_IMPROVEMENT = 0.002  # Rounding alone changes the ratio by less.
+_CONVERGED_RATIO = 0.1  # Public data that the model predicts this well has little left to teach it.
 _SUFFICIENT_WINDOW_COUNT = 1024  # With fewer public windows, a failed calibration says nothing about the recipe.
 _CACHE_SOURCES = (
     "model/*.py",
@@ -76,14 +77,16 @@ def get_cache_directory() -> Path:
 def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes = b"") -> PoolConfig:
     """Return a version 2 configuration before calibration: gates without limits, and a quorum of 1.
 
-    An architecture that is UNSET takes its version 2 default.
+    An architecture or a delta encoding that is UNSET takes its version 2 default.
     """
     try:
         model = replace(model, architecture=model.architecture or Architecture())
     except ValueError as error:
         raise CoframeError(f"invalid model: {error}") from error
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe)
-    return PoolConfig(model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, version=2)
+    return PoolConfig(
+        model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, version=2, delta_access="restricted"
+    )
 
 
 def pretrain_genesis(
@@ -193,7 +196,7 @@ def create_pool_definition(
         path = cache_directory / f"{_derive_cache_key(request)}.safetensors"
         tensors = _load_or_compute(path, lambda: _compute_tensors(request))
     before, after = tensors["ratios"]
-    if require_improvement and after > before * (1 - _MIN_IMPROVEMENT):
+    if require_improvement and after > max(before * (1 - _MIN_IMPROVEMENT), _CONVERGED_RATIO):
         cause = (
             f"the recipe (local_steps {recipe.local_steps}, step_size {recipe.step_size}) does not improve the model"
         )

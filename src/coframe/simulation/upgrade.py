@@ -49,5 +49,5 @@ def derive_upgrade(
         sites = split_sites(episodes, site_count)
     gates, _, _ = calibrate_gates(definition, sites, round_count, 1, thread_count, progress)
     rounds = fit_round_policy(config.rounds)
-    upgraded = replace(upgraded, gates=gates, rounds=rounds, delta_access=config.delta_access)
+    upgraded = replace(upgraded, gates=gates, rounds=rounds)
     return dataclasses.replace(definition, config=upgraded)

@@ -6,14 +6,16 @@ import numpy as np
 from msgspec import Struct
 
 from coframe.aggregation.definition import PoolDefinition
-from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.status import RoundSummary
 from coframe.replay.bundle import Bundle
-from coframe.replay.explanation import list_contributions, summarize_round
+from coframe.replay.contributions import list_contributions
+from coframe.replay.explanation import summarize_round
 from coframe.simulation.calibration import StageCallback
 from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
 from coframe.simulation.public_data import generate_held_out_episodes
@@ -40,6 +42,7 @@ class DemoRound(Struct, frozen=True):
     revision_hash: str | None
     held_out_ratio: float
     unaligned_held_out_ratio: float
+    shuffled_ratio: float | None  # With shuffled actions, on the round's validation sample.
 
 
 class DemoResult(Struct, frozen=True):
@@ -84,7 +87,9 @@ def run_demo_pool(workload: Workload, output_directory: Path, on_stage: StageCal
     for event, item, unaligned_ratio in zip(finished_rounds, summary.rounds, unaligned_ratios, strict=True):
         ratio = ratio if item.held_out_ratio is None else item.held_out_ratio
         round_summary = summarize_round(event.report, list_contributions(event.report))
-        rounds.append(DemoRound(round_summary, item.revision_hash, ratio, unaligned_ratio))
+        metrics = event.report.metrics
+        shuffled_ratio = metrics.ratios.shuffled / Q16_ONE if metrics and metrics.ratios.shuffled else None
+        rounds.append(DemoRound(round_summary, item.revision_hash, ratio, unaligned_ratio, shuffled_ratio))
     result = DemoResult(summary.genesis_held_out_ratio, rounds)
     _plot_errors(result, workload, output_directory / PLOT_NAME)
     return result
@@ -106,7 +111,7 @@ def _run_plain_average(workload: Workload, bundle: Bundle, on_stage: StageCallba
     held_out, ratios = generate_held_out_episodes(federation.assets.stem), []
     for index in range(workload.run.round_count):
         federation.run_round(sites)
-        ratios.append(compute_held_out_ratios(config.model, federation.weights, held_out)[0])
+        ratios.append(measure_held_out_ratios(config.model, federation.weights, held_out).one_step)
         on_stage("Control run without alignment", index + 1, workload.run.round_count)
     return ratios
 
@@ -125,7 +130,7 @@ def _plot_errors(result: DemoResult, workload: Workload, path: Path) -> None:
     rotated_count = sum(group.count for group in workload.group if group.behavior is Behavior.ROTATED_FRAME)
     axes.set_title(f"{rotated_count} of {workload.run.participant_count} sites train in their own latent frame")
     axes.set_xlabel("Round")
-    axes.set_ylabel("Held-out 1-step error\n(1 = copying the last latent)")
+    axes.set_ylabel("Held-out 1-step feature ratio\n(1 = predicting no change)")
     axes.set_ylim(0, 1.08 * axes.get_ylim()[1])
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
     axes.spines[["top", "right"]].set_visible(False)

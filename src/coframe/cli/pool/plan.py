@@ -12,7 +12,7 @@ from coframe.node.settings import NODE_COUNTS, NodeOptions
 from coframe.protocol.config_files import convert_config, read_toml, suggest_nearest
 from coframe.protocol.encoding import Count, Message, PositiveCount
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
-from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.pool_config import DeltaAccess, PoolConfig, RoundPolicy
 from coframe.protocol.pool_file import apply_changes
 from coframe.simulation.calibration import StageCallback
 from coframe.simulation.genesis import create_open_config, create_pool_definition
@@ -33,6 +33,7 @@ class PoolPlan(Message, frozen=True):
     logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read ``public_logs``.
     site_count: PositiveCount | None = None
     seed: Count = 1
+    delta_access: DeltaAccess = "restricted"
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
     # The tables of ``pool configure``, which ``apply_changes`` validates.
     rounds: dict[str, Any] = msgspec.field(default_factory=dict)
@@ -55,7 +56,7 @@ class PoolPlan(Message, frozen=True):
 
     def apply_tables(self, config: PoolConfig) -> PoolConfig:
         tables = {"rounds": self.rounds, "recipe": self.recipe, "gates": self.gates, "audit": self.audit}
-        return apply_changes(config, tables, SOURCE)
+        return apply_changes(replace(config, delta_access=self.delta_access), tables, SOURCE)
 
 
 def load_plan(path: Path | None, overrides: dict[str, Any]) -> PoolPlan:
