@@ -107,7 +107,7 @@ class RoundContext:
         """
         thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:
-            parsed = parse_payload(self.config.model, payload)
+            parsed = parse_payload(self.config.model, payload, self.config.recipe)
             start_layers = self._gates.compute_start_layers(parsed)
             steps: list[Callable[[], object]] = [
                 partial(self._audit_delta, commitment, start_layers, parsed, answers),
@@ -124,7 +124,7 @@ class RoundContext:
         self, payload: Bytes, partial_sum: PartialSum | None = None, delta_id: bytes = b"", participant: str = ""
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
-        parsed = parse_payload(self.config.model, payload)
+        parsed = parse_payload(self.config.model, payload, self.config.recipe)
         start_layers = self._gates.compute_start_layers(parsed)
         try:
             return self._add_gated_delta(
@@ -142,7 +142,7 @@ class RoundContext:
         sign: Literal[1, -1] = 1,
     ) -> None:
         """Add an accepted delta to ``partial_sum`` without audit or gates, or remove it if ``sign`` is -1."""
-        parsed = parse_payload(self.config.model, payload)
+        parsed = parse_payload(self.config.model, payload, self.config.recipe)
         _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
         checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum)
         if checksum != measurements.checksum:
