@@ -40,7 +40,19 @@ def count_subtrees(leaf_count: int) -> int:
 
 
 def allocate_tree(leaf_count: int) -> Words:
-    return np.empty((get_level_offsets(leaf_count)[-1] + 1, DIGEST_WORDS), np.uint32)
+    return np.zeros((get_level_offsets(leaf_count)[-1] + 1, DIGEST_WORDS), np.uint32)
+
+
+def build_subtrees(context: bytes, nodes: Words, leaf_count: int, subtrees: Int64Array) -> None:
+    """Compute the nodes of the sorted `subtrees`, up to SUBTREE_LEVEL, from their leaves."""
+    offsets = get_level_offsets(leaf_count)
+    for level in range(SUBTREE_LEVEL):
+        pairs = nodes[offsets[level] : offsets[level + 1]].reshape(-1, 2 * DIGEST_WORDS)
+        parent_count = 1 << SUBTREE_LEVEL - 1 - level
+        parents = (subtrees[:, None] * parent_count + np.arange(parent_count)).ravel()
+        parents = parents[: parents.searchsorted(len(pairs))]
+        digests = hash_rows(context, pairs.take(parents, axis=0))
+        nodes.view(DIGEST_TYPE)[offsets[level + 1] + parents] = digests.view(DIGEST_TYPE)
 
 
 def compute_trace_root(context: bytes, step_roots: Words) -> str:

@@ -148,7 +148,7 @@ class CheckPlan:
         )
         if len(wrapping := self.sample.wrapping_cells):
             cells = np.append(
-                cells, wrapping[draw_evenly(self._seed, "wrapping", policy.outlier_check_count, len(wrapping))]
+                cells, wrapping[draw_evenly(self._seed, "wrapping", 2 * policy.outlier_check_count, len(wrapping))]
             )
         steps = self._draw_weighted_steps("cell steps", weights, cells)
         requests += zip(cells[:, None].tolist(), steps.tolist(), strict=True)

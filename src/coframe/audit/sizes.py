@@ -40,7 +40,7 @@ def compute_audit_bounds(model: ModelConfig, recipe: Recipe, policy: AuditPolicy
     cell_count = sum(single_counts) + BLOCK_CELL_COUNT * len(single_counts)
     moment_count = has_moments * tie_count * MOMENTS_PER_STRIP
     pair_count = sum(max(count, policy.min_gradient_checks_per_layer) for count in single_counts)
-    pair_count += 2 * policy.outlier_check_count + moment_count
+    pair_count += 3 * policy.outlier_check_count + moment_count
     input_count = sum(get_input_check_count(policy, matmul) + len(matmul.operands) - 1 for matmul in matmuls)
     column_count = 2 * pair_count + 2 * BLOCK_SIDE * policy.block_check_count
     column_count += opened_count * (len(tensors) + input_count - len(matmuls))

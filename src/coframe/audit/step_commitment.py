@@ -9,7 +9,7 @@ from coframe.audit import _native
 from coframe.audit.hashing import Words
 from coframe.audit.layout import LEAF_MASK, TraceLayout, get_steps
 from coframe.audit.masks import MaskTables
-from coframe.audit.merkle import SUBTREE_LEVEL, allocate_tree, count_subtrees, get_level_offsets
+from coframe.audit.merkle import SUBTREE_LEVEL, allocate_tree, build_subtrees, count_subtrees, get_level_offsets
 from coframe.audit.openings import Openings
 from coframe.audit.tasks import TaskRunner
 from coframe.model.trainer import Observer, Trainer
@@ -34,7 +34,7 @@ class StepCommitter:
         tensors = [layout.tensors[name] for name in (masks.tables if masks else layout.tensors)]
         self._tensor_names = [tensor.source for tensor in tensors]
         self._matmul_names = [tensor.name for tensor in tensors if tensor.is_accumulator]
-        self._mask_tables = tuple(masks.tables.values()) if masks else ()
+        self.mask_tables = masks.tables if masks else {}
         jobs = []  # One commit_job_t of `native/kernels.h` for each tensor.
         for index, tensor in enumerate(tensors):
             strip_fields = [-1, 0, 0, 0, 0, 0]
@@ -50,7 +50,7 @@ class StepCommitter:
         tensors = tuple([trainer.tensors[name] for name in self._tensor_names])
         strips = tuple([trainer.strips[name].data for name in self._matmul_names])
         inputs = (self._secret, self.context, trainer.step, *self._tables, self._is_leaf_needed, tensors, strips)
-        commit_part = partial(_native.commit_step, *inputs, self._mask_tables, self.nodes, self.blinding)
+        commit_part = partial(_native.commit_step, *inputs, tuple(self.mask_tables.values()), self.nodes, self.blinding)
         return [partial(commit_part, index, self.runner.thread_count) for index in range(self.runner.thread_count)]
 
     def commit_step(self, trainer: Trainer) -> None:
@@ -73,8 +73,11 @@ class StepCommitter:
             if not openings.is_step_needed(step := trainer.step):
                 return
             is_subtree_needed[step].take(leaf_subtrees, out=self._is_leaf_needed)
-            self.commit_step(trainer)
-            np.copyto(self.subtree_roots, subtree_roots[step], where=~is_subtree_needed[step, :, None])
+            self.runner.run_tasks(self.list_leaf_tasks(trainer))
+            self.subtree_roots[:] = subtree_roots[step]
+            build_subtrees(
+                self.context, self.nodes, self.layout.position_count, np.flatnonzero(is_subtree_needed[step])
+            )
             _native.build_tree(self.context, self.nodes[self.subtree_slice.start :], len(self.subtree_roots))
             openings.copy_step(step, self.nodes, self.blinding, trainer.tensors, trainer.strips)
 

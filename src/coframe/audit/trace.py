@@ -15,7 +15,7 @@ from coframe.audit import _native
 from coframe.audit.committed_run import CommittedRun, TrainerFactory
 from coframe.audit.hashing import DIGEST_TYPE, DIGEST_WORDS, Words
 from coframe.audit.layout import TraceLayout, build_trace_layout
-from coframe.audit.masks import assign_tree_ranges, expand_masks
+from coframe.audit.masks import MaskTables, assign_tree_ranges, count_mask_words, expand_masks
 from coframe.audit.merkle import count_subtrees
 from coframe.audit.openings import Openings
 from coframe.audit.step_commitment import StepCommitter
@@ -59,19 +59,26 @@ def select_stored_layers(model: ModelConfig, recipe: Recipe) -> tuple[int, ...]:
     return tuple(layer for layer, size in enumerate(sizes) if size >= minimum)
 
 
-def create_committer(
-    manifest: TraceManifest, runner: TaskRunner, omitted_layers: frozenset[int] = frozenset()
-) -> StepCommitter:
+def _has_stored_masks(manifest: TraceManifest) -> bool:
+    """With every layer stored, expanding the masks again would be a sixth of the answers' time."""
+    return len(manifest.get_stored_layers()) == len(get_layer_shapes(manifest.model))
+
+
+def create_committer(manifest: TraceManifest, runner: TaskRunner, files: TraceDirectory | None = None) -> StepCommitter:
+    """Return a committer of every tensor or, given the trace's `files`, of those whose leaves they lack."""
     layout, secret, context = (
         build_trace_layout(manifest.model),
-        *map(bytes.fromhex, (manifest.secret, manifest.context)),
+        bytes.fromhex(manifest.secret),
+        bytes.fromhex(manifest.context),
     )
-    omitted_names = {name for name, matmul in layout.matmuls.items() if matmul.layer in omitted_layers}
-    tensors = [tensor for name, tensor in layout.tensors.items() if name not in omitted_names]
     ranges = assign_tree_ranges(manifest.model, manifest.recipe.local_steps, manifest.policy)
-    return StepCommitter(
-        layout, secret, context, expand_masks(layout, ranges, tensors, secret, context, runner), runner
-    )
+    stored_names = {name for name, matmul in layout.matmuls.items() if matmul.layer in manifest.get_stored_layers()}
+    tensors = [tensor for name, tensor in layout.tensors.items() if files is None or name not in stored_names]
+    if files is not None and _has_stored_masks(manifest):
+        masks = MaskTables(ranges, tensors, files.map_array("masks", np.uint32, (count_mask_words(ranges, tensors),)))
+    else:
+        masks = expand_masks(layout, ranges, tensors, secret, context, runner)
+    return StepCommitter(layout, secret, context, masks, runner)
 
 
 class _TraceWriter:
@@ -81,14 +88,14 @@ class _TraceWriter:
         self, manifest: TraceManifest, thread_count: int, files: tuple[BinaryIO, ...], executor: ThreadPoolExecutor
     ) -> None:
         (self._subtree_file, self._tensor_file, self._leaf_file), self._executor = files, executor
-        self._committer = create_committer(manifest, TaskRunner(thread_count))
+        self.committer = create_committer(manifest, TaskRunner(thread_count))
         self._tensor_names = list_given_tensors(manifest.model, manifest.get_stored_layers())
-        self._leaves = _list_stored_leaves(self._committer.layout, manifest.get_stored_layers())
+        self._leaves = _list_stored_leaves(self.committer.layout, manifest.get_stored_layers())
         self._pending: Future[None] | None = None
         self.step_roots = np.empty((manifest.recipe.local_steps, DIGEST_WORDS), np.uint32)
 
     def commit_step(self, trainer: Trainer) -> None:
-        committer = self._committer
+        committer = self.committer
         tasks: list[Callable[[], bytes | None]] = [*committer.list_leaf_tasks(trainer)]
         tasks += [partial(_native.pack_tensor, trainer.tensors[name]) for name in self._tensor_names]
         tensors = [result for result in committer.runner.run_tasks(tasks) if result]
@@ -104,10 +111,10 @@ class _TraceWriter:
             self._pending.result()
 
     def _finish_step(self, step: int, nodes: Words, blinding: Words, tensors: list[bytes]) -> None:
-        layout = self._committer.layout
-        _native.build_tree(self._committer.context, nodes, layout.position_count)
+        layout = self.committer.layout
+        _native.build_tree(self.committer.context, nodes, layout.position_count)
         self.step_roots[step] = nodes[-1]
-        self._subtree_file.write(nodes[self._committer.subtree_slice].data)
+        self._subtree_file.write(nodes[self.committer.subtree_slice].data)
         if tensors:
             self._tensor_file.writelines(tensors)
             leaves = nodes.take(layout.tree_positions[self._leaves], axis=0)
@@ -126,6 +133,11 @@ def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer
         trainer.run(transitions, writer.commit_step)
         writer.wait_for_writes()
     files.save_transitions(transitions)
+    if _has_stored_masks(manifest):
+        with files.create_file(files.get_array_path("masks")) as file:
+            file.writelines(
+                writer.committer.mask_tables[name].data for name in writer.committer.layout.activation_names
+            )
     return writer.step_roots
 
 
@@ -176,7 +188,7 @@ class DirectoryTrace:
 
     def fill_openings(self, openings: Openings) -> None:
         run, layout = self._run, openings.layout
-        committer = create_committer(self._manifest, self._runner, self._stored_layers)
+        committer = create_committer(self._manifest, self._runner, self._files)
         leaves, step_sizes = _list_stored_leaves(layout, self._stored_layers), get_step_sizes(run.model, run.recipe)
         shape, positions = (run.recipe.local_steps, len(leaves), _LEAF_RECORD_WORDS), layout.tree_positions[leaves]
         records = self._files.map_array("leaves", np.uint32, shape) if len(leaves) else np.empty(shape, np.uint32)

@@ -16,7 +16,7 @@ VERSION_1_EXCUSED_COUNT = 2  # In format version 1, this count restarts after EX
 
 
 def update_standings(
-    standings: Mapping[str, Standing], round_number: int, submissions: Iterable[Submission], version: int = 1
+    standings: Mapping[str, Standing], round_number: int, submissions: Iterable[Submission], version: int
 ) -> dict[str, Standing]:
     """Return the standings after the verdicts of round ``round_number``, whose record has ``version``."""
     updated = dict(standings)
