@@ -16,6 +16,7 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.alignment import generate_frame
 from coframe.model.data import EpisodeSource
+from coframe.model.stem import Stem
 from coframe.node.settings import NodeOptions
 from coframe.protocol.members import Member
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -33,8 +34,8 @@ from coframe.site.transport import PoolClient
 MODEL = ModelConfig(16, 16, 64)
 
 
-def create_contributor() -> Contributor:
-    return Contributor(EpisodeSource(generate_episodes(create_stem(MODEL), 1, 64)), generate_frame(b"site"))
+def create_contributor(stem: Stem | None = None) -> Contributor:
+    return Contributor(EpisodeSource(generate_episodes(stem or create_stem(MODEL), 1, 64)), generate_frame(b"site"))
 
 
 async def write_state(directory: Path) -> None:

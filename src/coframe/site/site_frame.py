@@ -42,4 +42,5 @@ def align_to_site_frame(
         raise IntegrityError(f"{path} is corrupt: {error!r}") from error
     if version != [_VERSION]:
         raise IntegrityError(f"{path} has version {version}, expected {_VERSION}")
+    probes = np.pad(probes, [(0, 0), (0, model.feature_width - probes.shape[1])])  # An upgrade can add zero features.
     return solve_procrustes(embed_probes(model, probes, layers), reference)
