@@ -47,3 +47,15 @@ Following the operations page in order (`backup`, `rotate-key`, `restore`, `reco
 administer: the backup enrolled the old key, and `rotate-key` had deleted it. Enrolling whatever key `pool/admin` holds was
 rejected, because an offline copy of `pool/` may hold a key that was replaced after a theft. `restore` now generates a key
 when the one in `pool/admin` is not an administrator's in the backup. That grants nothing new: `pool/` holds the signing key.
+
+## A key that was replaced after the newest roster
+
+Neither the backup nor any roster knows the new key, so the restore enabled the old one, which may be stolen.
+
+| Option | Outcome |
+|---|---|
+| The site keeps a rotation that its old key signed | A thief of the old key can sign one too. It does not cover a reissued invitation. |
+| The pool certifies each key with a counter | The restore sets the counter back, so a lost certificate can outrank a key that is issued afterward. |
+| **The pool certifies each key with its time of change** | Chosen. The time only orders one member's keys, and never falls. |
+
+A thief could still rotate first and get a later time, so sites cannot rotate while the pool is read-only.
