@@ -14,6 +14,7 @@ from coframe.cli.syntax.parameters import (
     PATH,
     POSITIVE_COUNT,
     DurationRange,
+    create_single_option,
 )
 
 MAX_TOKEN_HOURS = 10 * 366 * 24
@@ -55,10 +56,10 @@ _SETUP_COMMANDS = (
             help="Once for each node. A node uses 5 ports from PORT (7400).",
         ),
         Option(["--preset"], help="The model size: small (the default) or full."),
-        Option(
-            ["--public-logs"],
-            type=PATH,
-            help="Public camera-and-action logs to pre-train on, instead of synthetic episodes.",
+        create_single_option(
+            "--public-logs",
+            PATH,
+            "Public camera-and-action logs to pre-train on, instead of synthetic episodes.",
         ),
         Option(["--sites", "site_count"], type=int, help="The expected number of sites, for the storage estimate."),
         Option(["--quorum"], type=int, help="The fewest accepted deltas in a revision (3)."),
@@ -245,6 +246,13 @@ _ROUND_COMMANDS = (
         "abort", "pool.settings:abort_round", "End the current round now, without a revision.", _CREDENTIALS_OPTION
     ),
     LazyCommand("resume", "pool.settings:resume_pool", "Open rounds again after `pause`.", _CREDENTIALS_OPTION),
+    LazyCommand(
+        "upgrade",
+        "pool.upgrade:upgrade_pool",
+        "Continue a pool of release 0.1.0 under format version 2. First install this release on all nodes and sites.",
+        _CREDENTIALS_OPTION,
+        JSON_OPTION,
+    ),
 )
 
 _OVERSIGHT_COMMANDS = (
