@@ -257,6 +257,27 @@ def measure_growth(round_count: int = 200, site_count: int = 100) -> None:
     asyncio.run(run_experiment())
 
 
+@app.command("recovery")
+def measure_recovery(record_count: int = 0, repeats: int = 3) -> None:
+    """The time until all three nodes are ready after all were killed. A round leaves two records."""
+
+    async def run_experiment() -> None:
+        times_s = []
+        async with start_cluster(3) as cluster:
+            for start in range(0, record_count, 1000):
+                puts = {f"benchmark/{index}": os.urandom(300).hex().encode() for index in range(start, start + 1000)}
+                await cluster.stores[0].transact({}, puts)
+            for _ in range(repeats):
+                await cluster.stop()
+                started_at = time.monotonic()
+                cluster.start()
+                await cluster.wait_until_ready(timeout_s=600)
+                times_s.append(time.monotonic() - started_at)
+        print(f"{record_count} records: {format_range(times_s)}")
+
+    asyncio.run(run_experiment())
+
+
 @app.command("faults")
 def inject_faults(seed: int = 1, node_count: int = 3, episode_count: int = 10) -> None:
     """Kills at random instants of rejoins and recoveries, with a minority of the disks wiped or rolled back."""

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import replace as replace_fields
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -20,7 +19,6 @@ from coframe.node.settings import SETTINGS_FILE_NAME, read_node_set, read_settin
 from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NODE_COUNTS, NODES_PATH, NodeAddress, NodeSet, NodeSetStatus, TargetRequest
-from coframe.site.credentials import load_credentials, save_credentials
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
@@ -29,15 +27,6 @@ NODE_COUNT_STEP = 2
 
 async def fetch_node_status(client: PoolClient) -> NodeSetStatus:
     return await client.request("GET", NODES_PATH, NodeSetStatus)
-
-
-def update_node_urls(credentials_directory: Path, node_set: NodeSet) -> None:
-    """Make the credentials name the serving nodes. A site does this by itself, from the round records."""
-    credentials = load_credentials(credentials_directory)
-    identity = credentials.identity
-    if (node_urls := node_set.list_api_urls(identity.ca_certificate is not None)) != identity.node_urls:
-        updated = replace_fields(credentials, identity=replace(identity, node_urls=node_urls))
-        save_credentials(credentials_directory, updated)
 
 
 def _write_node(pool_directory: Path, node_set: NodeSet, node_index: int, output_directory: Path) -> None:

@@ -40,6 +40,13 @@ async def wait_until(condition: Callable[[], Awaitable[object]], timeout_s: floa
             await asyncio.sleep(0.2)
 
 
+async def wait_for_log(cluster: LocalCluster, node_index: int, text: str) -> None:
+    async def has_text() -> bool:
+        return text in cluster.get_log_path(node_index).read_text()
+
+    await wait_until(has_text)
+
+
 class MetadataCluster(LocalCluster):
     def __init__(self, directory: Path, node_count: int, **pool_arguments) -> None:
         create_pool(directory, build_untrained_definition(), node_count, **pool_arguments)
@@ -83,12 +90,6 @@ class MetadataCluster(LocalCluster):
             while True:
                 with suppress(UnavailableError):
                     return await store.get(key)
-
-    async def wait_for_log(self, node_index: int, text: str) -> None:
-        async def has_text() -> bool:
-            return text in self.get_log_path(node_index).read_text()
-
-        await wait_until(has_text)
 
     def save_disk(self, node_index: int) -> None:
         self.pause_node(node_index)

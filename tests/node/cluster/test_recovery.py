@@ -10,7 +10,7 @@ from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.etcd.write_ahead_log import read_log_position
 from coframe.protocol.errors import UnavailableError
-from tests.node.cluster.metadata_cluster import MetadataCluster, wait_until
+from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 
 A, B, C, D, E = range(5)
 
@@ -45,7 +45,7 @@ async def test_rollback_cannot_fork(pool_path, is_member_running):
         await commit_then_roll_back(cluster)
         cluster.start_node(B)
         cluster.start_node(C, arguments=["--without-guard"] if is_member_running else [])
-        await cluster.wait_for_log(B, "nodes [0] may have the only current log")
+        await wait_for_log(cluster, B, "nodes [0] may have the only current log")
         async with cluster.open_store(B) as store_b, cluster.open_store(C) as store_c:
             writes = [store.transact({"revisions/7": None}, {"revisions/7": b"second"}) for store in (store_b, store_c)]
             outcomes = await asyncio.gather(*writes, return_exceptions=True)
@@ -110,11 +110,11 @@ async def test_all_nodes_restart_with_one_empty_disk_and_one_replaced_member(poo
 
 async def test_a_majority_of_empty_disks_never_creates_a_new_cluster(pool_path):
     async with MetadataCluster(pool_path, 3) as cluster:
-        await cluster.wait_for_log(A, "node_serving")
+        await wait_for_log(cluster, A, "node_serving")
         for index in range(3):
             cluster.wipe_disk(index)
         cluster.start()
-        await cluster.wait_for_log(B, "0 nodes have a log, but 2 are needed")
+        await wait_for_log(cluster, B, "0 nodes have a log, but 2 are needed")
         assert not any(status and status.state != "waiting" for status in await cluster.fetch_member_statuses())
 
 
@@ -138,7 +138,7 @@ async def test_the_log_position_matches_etcd_and_the_override_recovers_without_t
 
 async def test_a_member_of_a_replaced_cluster_joins_the_new_one(pool_path):
     async with MetadataCluster(pool_path, 3) as cluster:
-        await cluster.wait_for_log(A, "node_serving")
+        await wait_for_log(cluster, A, "node_serving")
         cluster.pause_node(A)
         for node_index in (B, C):
             cluster.kill_node(node_index)

@@ -1,6 +1,7 @@
 """Real nodes and real site clients that train for a few steps."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from coframe.node.settings import NodeOptions
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.members import Member
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
@@ -28,16 +30,25 @@ MODEL = MODEL_PRESETS["small"]
 class TrainingPool(AsyncExitStack):
     """Creates the pool in ``directory``. The caller starts its nodes."""
 
-    def __init__(self, directory: Path, node_count: int, quorum: int) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        node_count: int,
+        quorum: int,
+        addresses: Sequence[NodeAddress] | None = None,
+        options: NodeOptions | None = None,
+    ) -> None:
         super().__init__()
         rounds = RoundPolicy(quorum, interval_ms=0, deadline_ms=300_000, extension_ms=0)
         definition = create_pool_definition(MODEL, Recipe(), rounds, 1, cache_directory=get_cache_directory())
         # The calibrated gates belong to the default recipe.
         config = replace(definition.config, recipe=Recipe(local_steps=4), gates=GateConfig())
         definition = type(definition)(config, definition.assets_bytes, definition.genesis_weights)
-        options = NodeOptions(api_worker_count=1, evaluator_thread_count=1)
+        options = options or NodeOptions(api_worker_count=1, evaluator_thread_count=1)
         self.directory = directory
-        self.credentials = create_pool(directory, definition, node_count, options=options, last_round=0)
+        self.credentials = create_pool(
+            directory, definition, node_count, addresses=addresses, options=options, last_round=0
+        )
         self.administrator = PoolClient(self.credentials, ClientOptions(retry_timeout_s=90))
         self.push_async_callback(self.administrator.close)
         self.sites: dict[str, SiteClient] = {}

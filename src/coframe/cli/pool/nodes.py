@@ -17,6 +17,7 @@ from coframe.cli.output import print_json, print_table
 from coframe.node.node_directory import get_node_directory
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus
+from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.transport import PoolClient
 from coframe.storage.blobs.layout import get_fault_tolerance
 
@@ -48,7 +49,8 @@ def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
     node_set = status.node_set
     if node_set.generation:
         with suppress(OSError):  # Read-only credentials keep their addresses.
-            node_changes.update_node_urls(credentials, node_set)
+            tls = load_credentials(credentials).identity.ca_certificate is not None
+            save_node_urls(credentials, node_set.list_api_urls(tls))
     if as_json:
         print_json(status)
         return

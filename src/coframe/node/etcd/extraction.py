@@ -22,6 +22,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
+REPLAY_TIMEOUT_S = 300.0
 SNAPSHOT_PATH = Path("member", "snap")
 # Values of raftpb.EntryType and raftpb.ConfChangeType, and a field number of raftpb.ConfChange.
 MEMBERSHIP_ENTRY = 1
@@ -81,7 +82,8 @@ async def extract_records(directory: NodeDirectory, settings: NodeSettings, stat
             run_etcd(settings.etcd.executable, options, copy_directory) as process,
             aclosing(EtcdGateway.connect_socket(copy_directory / directory.etcd_member_socket_path.name)) as gateway,
         ):
-            await process.run_while_alive(wait_for_quorum(gateway))
+            async with asyncio.timeout(REPLAY_TIMEOUT_S):
+                await process.run_while_alive(wait_for_quorum(gateway))
             return await EtcdStore(gateway).get_prefix("")
     finally:
         shutil.rmtree(copy_directory, ignore_errors=True)

@@ -4,7 +4,8 @@ A copy is deleted only while a more recent one is on the same disk, so a restart
 """
 
 import asyncio
-import shutil
+import re
+import secrets
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -34,6 +35,14 @@ from coframe.storage.metadata.sqlite import SqliteStore, create_database
 SUPERVISOR_PREFIX = "supervisor/"  # Records that do not outlive their epoch.
 EPOCH_KEY = f"{SUPERVISOR_PREFIX}epoch"  # In decimal, and written after all other records. Absent in epoch 0.
 EPOCH_FILE_NAME = "epoch.json"
+DISCARDED_PREFIX = "discarded-"
+LOG_ENTRY_PATTERN = re.compile(
+    r"""\.?epoch\.json(\.\w+\.tmp)? | member
+    | member/wal(\.tmp)? (/([-0-9a-f]{33}\.wal(\.broken)? | [01]\.tmp))?
+    | member/snap (/([-0-9a-f]{16,33}\.snap(\.db|\.broken)? | db(\.tmp[.0-9]*)? | tmp[0-9]+))?""",
+    re.VERBOSE,
+)
+"""What the supervisor and etcd create in a log's directory."""
 
 log = structlog.get_logger()
 
@@ -126,13 +135,17 @@ class LogStore:
         return {key: value for key, value in records.items() if not key.startswith(SUPERVISOR_PREFIX)}
 
     def _delete_log(self, path: Path) -> None:
-        """The rename ensures that a crash leaves all of the log or none."""
-        deleted_path = self._directory.etcd_directory / "deleted"
-        shutil.rmtree(deleted_path, ignore_errors=True)
+        """The rename ensures that a crash leaves all of the log or none. An operator's files in it are kept."""
         with suppress(FileNotFoundError):
-            path.rename(deleted_path)
+            path.rename(path.with_name(f"{DISCARDED_PREFIX}{secrets.token_hex(8)}"))
             fsync_directory(path.parent)
-            shutil.rmtree(deleted_path)
+        for directory in list(path.parent.glob(DISCARDED_PREFIX + 16 * "[0-9a-f]")):
+            for entry in sorted(directory.rglob("*"), reverse=True):
+                if LOG_ENTRY_PATTERN.fullmatch(str(entry.relative_to(directory))):
+                    with suppress(OSError):
+                        (entry.rmdir if entry.is_dir() else entry.unlink)()
+            with suppress(OSError):
+                directory.rmdir()
 
     def start_log(self, best_log: StoredLog | None, content: EpochFile) -> None:
         """Give the next member an empty directory, and keep ``best_log``."""
@@ -141,7 +154,7 @@ class LogStore:
         if best_log is not None and best_log.path == self._current_path:
             self._delete_log(self._previous_path)
             self._current_path.rename(self._previous_path)
-            for preallocated_path in (self._previous_path / WAL_PATH).glob("*.tmp"):
+            for preallocated_path in (self._previous_path / WAL_PATH).glob("[01].tmp"):
                 preallocated_path.unlink()
         else:
             self._delete_log(self._current_path)

@@ -25,6 +25,7 @@ from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
 GROWTH_TIMEOUT_S = 15.0
+MISSING_DATABASE_POLL_INTERVAL_S = 5.0
 
 Backend = Literal["sqlite", "etcd"]
 
@@ -51,13 +52,26 @@ class MetadataReplica:
 
     async def run(self) -> None:
         async with aclosing(EtcdGateway.connect_socket(self._directory.etcd_member_socket_path)) as gateway:
-            await run_until_first(self._serve_supervisors(gateway), self._run_backends(gateway))
+            await run_until_first(
+                self._serve_supervisors(gateway), self._run_backends(gateway), self._state.announce_node_set()
+            )
 
     async def _serve_supervisors(self, gateway: EtcdGateway) -> None:
         state = self._state
-        await state.changes.wait_until(lambda: state.node_set.generation or len(state.node_set.nodes) > 1)
-        async with serve_supervisor_api(self._directory, state.settings, gateway, state.build_status):
-            await asyncio.Event().wait()
+
+        def has_peers() -> bool:
+            return max(len(state.node_set.nodes), len(state.node_set.target)) > 1
+
+        while True:
+            try:
+                async with serve_supervisor_api(
+                    self._directory, state.settings, gateway, state.build_status, state.adopt_node_set
+                ):
+                    await asyncio.Event().wait()
+            except OSError:
+                if has_peers():
+                    raise
+            await state.changes.wait_until(has_peers)
 
     async def _run_backends(self, gateway: EtcdGateway) -> None:
         async def wait_for_other_backend(backend: Backend | None) -> None:
@@ -82,22 +96,41 @@ class MetadataReplica:
                 advice = "the pool has removed this node; stop it, and erase its keys"
             if previous_advice != (previous_advice := state.describe_certificate_problem() or advice):
                 log.warning("node_not_in_pool", advice=previous_advice)
+            await state.fetch_statuses(state.node_set.target)
             await state.poll_nodes()
             await asyncio.sleep(IDLE_POLL_INTERVAL_S)
 
-    async def _run_sqlite(self) -> None:
-        logs, path = LogStore(self._directory, self._state.settings), self._directory.database_path
+    async def _prepare_database(self) -> bool:
+        """Return whether the node has a database that can be current."""
+        state, logs = self._state, LogStore(self._directory, self._state.settings)
         if (best_log := await logs.find_best_log()) is None:
-            # An empty database would reissue revision numbers.
-            raise CoframeError(f"{path} is missing; run `coframe pool restore` with a backup")
-        if best_log.path != path:
-            await logs.write_database(await read_successor_records(self._state, logs, best_log), best_log.epoch + 1)
+            return False
+        if best_log.path != self._directory.database_path:
+            await logs.write_database(await read_successor_records(state, logs, best_log), best_log.epoch + 1)
         logs.delete_etcd_logs()
         async with open_metadata(self._directory) as store:
+            if (stored := await fetch_node_set(store)) is None:
+                return state.node_set.generation == 0
             # Only the node's own file has the generation that abandons a growth.
-            if (stored := await fetch_node_set(store)) and stored.generation < self._state.node_set.generation:
-                await swap_node_set(store, stored, self._state.node_set)
-        self._state.member = MemberStatus("running", "", has_quorum=True, is_leader=True)
+            if stored.generation < state.node_set.generation:
+                await swap_node_set(store, stored, state.node_set)
+        return True
+
+    async def _run_sqlite(self) -> None:
+        state, problem = self._state, f"{self._directory.database_path} is missing or was never used"
+        while True:
+            # The administrator's copy of the node set has the request to grow, but not the steps that followed.
+            await state.fetch_statuses(state.node_set.target[1:])
+            if self._get_backend() != "sqlite":
+                return
+            if await self._prepare_database():
+                break
+            if len(state.node_set.target) == 1:
+                # An empty database would reissue revision numbers.
+                raise CoframeError(f"{problem}; run `coframe pool restore` with a backup")
+            log.warning("waiting_for_other_nodes", cause=problem)
+            await asyncio.sleep(MISSING_DATABASE_POLL_INTERVAL_S)
+        state.member = MemberStatus("running", "", has_quorum=True, is_leader=True)
         await self._serve_store(None)
 
     async def _run_etcd(self, gateway: EtcdGateway) -> None:

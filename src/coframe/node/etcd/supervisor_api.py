@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import aiohttp
 import msgspec
@@ -14,19 +14,28 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import RefusalError, UnavailableError
-from coframe.protocol.nodes import NodeAddress
+from coframe.protocol.nodes import NodeAddress, NodeSet
 from coframe.storage.metadata.gateway import EtcdGateway
 
 STATUS_PATH = "/status"
+NODE_SET_PATH = "/node-set"
 STATUS_TIMEOUT_S = 1.0
 
 
 @asynccontextmanager
 async def serve_supervisor_api(
-    directory: NodeDirectory, settings: NodeSettings, gateway: EtcdGateway, get_status: Callable[[], MemberStatus]
+    directory: NodeDirectory,
+    settings: NodeSettings,
+    gateway: EtcdGateway,
+    get_status: Callable[[], MemberStatus],
+    adopt_node_set: Callable[[NodeSet], object],
 ) -> AsyncIterator[None]:
     async def handle_status(_request: web.Request) -> web.Response:
         return web.Response(body=encode_message(get_status()), content_type="application/json")
+
+    async def handle_node_set(request: web.Request) -> web.Response:
+        adopt_node_set(decode_message(await request.read(), NodeSet))
+        return web.Response(status=204)
 
     async def forward_call(request: web.Request) -> web.Response:
         try:
@@ -36,7 +45,13 @@ async def serve_supervisor_api(
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
     application = web.Application()
-    application.add_routes([web.get(STATUS_PATH, handle_status), web.post("/v3/{method:.+}", forward_call)])
+    application.add_routes(
+        [
+            web.get(STATUS_PATH, handle_status),
+            web.put(NODE_SET_PATH, handle_node_set),
+            web.post("/v3/{method:.+}", forward_call),
+        ]
+    )
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1, handler_cancellation=True)
     await runner.setup()
     try:
@@ -62,6 +77,14 @@ async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddr
             return error
 
     return list(await asyncio.gather(*map(fetch_reply, nodes)))
+
+
+async def send_node_set(session: aiohttp.ClientSession, node: NodeAddress, node_set: NodeSet) -> None:
+    """Try once, and ignore any failure."""
+    url = node.supervisor_url + NODE_SET_PATH
+    with suppress(aiohttp.ClientError, OSError):
+        async with asyncio.timeout(STATUS_TIMEOUT_S), session.put(url, data=encode_message(node_set)):
+            pass
 
 
 async def fetch_statuses(directory: NodeDirectory, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:

@@ -1,5 +1,6 @@
 """What a supervisor knows of the pool's nodes, and what it tells the other supervisors."""
 
+import asyncio
 import ssl
 from collections.abc import Sequence
 
@@ -12,13 +13,15 @@ from coframe.concurrency.tasks import Notifier
 from coframe.node.certificates import RENEWAL_ADVICE, describe_invalid_certificate
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.steps import ResizingStep
-from coframe.node.etcd.supervisor_api import fetch_replies
+from coframe.node.etcd.supervisor_api import fetch_replies, send_node_set
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
 from coframe.protocol.nodes import NodeAddress, NodeSet
 from coframe.storage.blobs.status import read_maintenance_status
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import reach_crash_point
+
+ANNOUNCEMENT_INTERVAL_S = 1.0
 
 log = structlog.get_logger()
 
@@ -93,6 +96,13 @@ class SupervisorState:
             statuses = await self.fetch_statuses(nodes)
             if nodes == self.node_set.nodes:
                 return statuses
+
+    async def announce_node_set(self) -> None:
+        """Keep telling node 0. Restored from the time when it was the only node, it would ask no other."""
+        while True:
+            await self.changes.wait_until(lambda: self.node_set.generation and self.settings.node_index)
+            await send_node_set(self._session, self.node_set.nodes[0], self.node_set)
+            await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
 
     def describe_certificate_problem(self) -> str | None:
         """Return why a certificate kept the last poll from reaching a node, if one did."""
