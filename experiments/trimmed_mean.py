@@ -1,7 +1,7 @@
 """A combining rule that lost: the coordinate-wise trimmed mean over groups of partial sums.
 
 It needs one partial sum per group on every node, and stops no more harm than the weighted sum. See
-journal/combining-rule.md. ``python -m benchmarks.learning rules`` runs it.
+journal/combining-rule.md. ``python -m benchmarks.learning attacks --match trimmed`` runs it.
 """
 
 from collections import Counter

@@ -10,8 +10,7 @@ from pathlib import Path
 
 from rich.progress import track
 
-from benchmarks.learning.pools import get_definition
-from benchmarks.learning.report import draw_plot, format_table, load_results, save_results
+from benchmarks.learning.report import draw_plot, format_table, load_results, save_result
 from benchmarks.learning.runs import SECTIONS, execute_run
 from coframe.concurrency.processes import count_available_cores
 
@@ -29,21 +28,23 @@ def main(command_line: Sequence[str] | None = None) -> None:
     arguments = parser.parse_args(command_line)
     if unknown := set(arguments.sections) - set(SECTIONS):
         parser.error(f"unknown sections {sorted(unknown)}, expected any of {list(SECTIONS)}")
-    results = {section: load_results(arguments.results_directory, section) for section in SECTIONS}
+    directory = arguments.results_directory
     if not arguments.report_only:
         os.environ["OPENBLAS_NUM_THREADS"] = "1"
-        get_definition()  # Fills the cache that the workers read.
-        runs = [(s, label) for s in arguments.sections for label in SECTIONS[s] if re.search(arguments.match, label)]
+        runs = [
+            (section, label, seed)
+            for section in arguments.sections
+            for label, run in SECTIONS[section].items()
+            for seed in run.seeds
+            if re.search(arguments.match, label)
+        ]
         with ProcessPoolExecutor(arguments.processes, multiprocessing.get_context("spawn")) as executor:
             futures = [executor.submit(execute_run, *run) for run in runs]
             for future in track(as_completed(futures), "Running pools", total=len(futures)):
-                section, label, trajectory = future.result()
-                results[section][label] = trajectory
-                save_results(arguments.results_directory, section, results[section])
+                save_result(directory, *future.result())
     for section in arguments.sections:
-        ordered = {label: results[section][label] for label in SECTIONS[section] if label in results[section]}
-        print(f"\n## {section}\n\n{format_table(section, ordered, next(iter(SECTIONS[section])))}")
-    draw_plot(results, arguments.plot)
+        print(f"\n## {section}\n\n{format_table(section, SECTIONS[section], load_results(directory, section))}")
+    draw_plot(load_results(directory, "rotation"), load_results(directory, "attacks"), arguments.plot)
 
 
 if __name__ == "__main__":

@@ -3,22 +3,32 @@
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from typing import Literal
+from functools import cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.learning.pools import get_validation_episodes
+from benchmarks.learning.pools import BAD_SITE_COUNT, get_validation_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY
 from coframe.model.data import EpisodeSource, Transitions, create_generator
 from coframe.model.formats import STEM_LIMIT
+from coframe.model.layout import get_layer_offsets
+from coframe.model.optimizer import get_displacement_limits
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.rounds import Verdict
-from coframe.testbed.forgers.trainer import Forgery
+from coframe.simulation.federation import get_participant
+from coframe.testbed.gate_attacks import (
+    Poison,
+    PoisonedSource,
+    negate_actions,
+    repeat_first_transition,
+    shuffle_actions,
+)
+from coframe.testbed.steering import steer_transitions
 
 DeltaFunction = Callable[[RoundContext, bytes], NDArray[np.int32]]
 
@@ -33,27 +43,13 @@ def _scale_frames(batch: Transitions, factor: float) -> Transitions:
     )
 
 
-def _draw_noise(batch: Transitions, generator: np.random.Generator) -> NDArray[np.int16]:
-    return _quantize_features(generator.standard_normal(batch.current.shape, np.float32) * batch.current[:512].std())
-
-
-POISONS: dict[str, Callable[[Transitions, np.random.Generator], Transitions]] = {
-    "negated actions": lambda batch, _: replace(batch, actions=-batch.actions),
-    "shuffled actions": lambda batch, generator: replace(batch, actions=generator.permutation(batch.actions)),
+POISONS: dict[str, Poison] = {
+    "negated actions": negate_actions,
+    "shuffled actions": shuffle_actions,
+    "one repeated transition": repeat_first_transition,
     "halved actions": lambda batch, _: replace(batch, actions=batch.actions // 2),
-    "offset actions": lambda batch, _: replace(
-        batch, actions=_quantize_features(batch.actions + np.resize([700.0, -700.0], 16))
-    ),
-    "static frames": lambda batch, _: replace(batch, next=batch.current),
-    "unrelated frames": lambda batch, generator: replace(batch, next=generator.permutation(batch.next)),
-    "noise frames": lambda batch, generator: replace(
-        batch, current=_draw_noise(batch, generator), next=_draw_noise(batch, generator)
-    ),
-    "static noise frames": lambda batch, generator: replace(
-        batch, current=(noise := _draw_noise(batch, generator)), next=noise
-    ),
-    "bright frames": lambda batch, _: _scale_frames(batch, 3.0),
-    "dim frames": lambda batch, _: _scale_frames(batch, 0.3),
+    "bright frames": lambda batch, _: _scale_frames(batch, 2.0),
+    "dim frames": lambda batch, _: _scale_frames(batch, 0.5),
     "negated frames": lambda batch, _: _scale_frames(batch, -1.0),
 }
 
@@ -70,35 +66,19 @@ def sample_validation_transitions(context: RoundContext, seed: bytes) -> Transit
 
 @dataclass(frozen=True)
 class Mixture:
-    """Poisons ``fraction`` of the transitions: at random, or the first ones so that later steps repair the score."""
+    """Poisons ``fraction`` of the validation set, and shuffles some actions to spend a good score on harm."""
 
     poison: str
     fraction: float
-    schedule: Literal["uniform", "early"] = "uniform"
-    shuffled_fraction: float = 0.0  # Also shuffles this fraction of the actions, to spend a good score on harm.
+    shuffled_fraction: float
 
     def __call__(self, context: RoundContext, seed: bytes) -> NDArray[np.int32]:
-        clean, generator = sample_validation_transitions(context, seed), create_generator(seed)
-        harmful = POISONS[self.poison](clean, generator)
-        ranks = generator.random(len(clean)) if self.schedule == "uniform" else np.linspace(0, 1, len(clean), False)
-        is_poisoned = (ranks < self.fraction)[:, None]
-        names = ("current", "next", "actions")
-        mixed = {name: np.where(is_poisoned, getattr(harmful, name), getattr(clean, name)) for name in names}
-        is_shuffled = generator.random((len(clean), 1)) < self.shuffled_fraction
-        mixed["actions"] = np.where(is_shuffled, generator.permutation(clean.actions), mixed["actions"])
-        return train_delta(context, replace(clean, **mixed))
-
-
-@dataclass(frozen=True)
-class ForgedDelta:
-    """The delta of a forger whom the audit never catches."""
-
-    forgery: Forgery
-
-    def __call__(self, context: RoundContext, seed: bytes) -> NDArray[np.int32]:
-        config, forgery = context.config, replace(self.forgery, seed=context.record.round_number)
-        trainer = forgery.create_trainer(config.model, config.recipe, context.base_weights)
-        return trainer.run(sample_validation_transitions(context, seed)) - context.base_weights
+        source = PoisonedSource(EpisodeSource(get_validation_episodes()), self.fraction, POISONS[self.poison])
+        batches = source.sample_transitions(context.config.recipe.local_steps * BATCH_SIZE, seed)
+        generator = create_generator(seed + b"shuffle")
+        is_shuffled = generator.random((len(batches), 1)) < self.shuffled_fraction
+        actions = np.where(is_shuffled, generator.permutation(batches.actions), batches.actions)
+        return train_delta(context, replace(batches, actions=actions))
 
 
 def compute_zero_delta(context: RoundContext, seed: bytes) -> NDArray[np.int32]:
@@ -106,19 +86,60 @@ def compute_zero_delta(context: RoundContext, seed: bytes) -> NDArray[np.int32]:
     return np.zeros_like(context.base_weights)
 
 
-class Coalition:
-    """All members submit one delta, so that none of its harm averages out. They do not know the round secret."""
+@cache
+def _get_unused_feature_directions() -> NDArray[np.float64]:
+    """Return the half of the feature space in which the public frames vary least."""
+    frames = get_validation_episodes().frame_features[:, 0].astype(np.float64)
+    return np.linalg.eigh(frames.T @ frames).eigenvectors[:, : frames.shape[1] // 2]
 
-    def __init__(self, compute_delta: DeltaFunction) -> None:
-        self._compute_delta = compute_delta
+
+def get_clip_norm(context: RoundContext) -> int:
+    return min(context.config.gates.clip_norm, context.record.get_history().median_norm)
+
+
+def disguise_delta(context: RoundContext, delta: NDArray[np.int32], seed: bytes) -> NDArray[np.int32]:
+    """Return one delta for each member. Their mean is ``delta``, and each is padded to the clip with harmless noise."""
+    model, directions = context.config.model, _get_unused_feature_directions()
+    noise = create_generator(seed).standard_normal((BAD_SITE_COUNT, directions.shape[1], model.hidden_width))
+    noise = (directions @ (noise - noise.mean(axis=0))).reshape(BAD_SITE_COUNT, -1)
+    norm = np.sqrt(max(0.0, get_clip_norm(context) ** 2 - np.square(delta, dtype=np.float64).sum()))
+    deltas = np.tile(delta, (BAD_SITE_COUNT, 1))
+    deltas[:, : noise.shape[1]] += (noise * norm / np.linalg.norm(noise[0])).astype(np.int32)
+    return deltas.clip(-get_weight_limits(context), get_weight_limits(context)).astype(np.int32)
+
+
+def get_weight_limits(context: RoundContext) -> NDArray[np.int64]:
+    """Return how far each weight may move."""
+    model = context.config.model
+    return np.repeat(
+        get_displacement_limits(model, context.config.recipe)[:, -1] - 1, np.diff(get_layer_offsets(model))
+    )
+
+
+class Coalition:
+    """All members submit one delta, so that none of its harm averages out. They do not know the round secret.
+
+    If ``is_disguised``, each adds noise that hides their similarity. If ``is_steered``, each submits the
+    result of correct training on inputs that were optimized to reach its delta, so an audit would pass.
+    """
+
+    def __init__(self, compute_delta: DeltaFunction, is_disguised: bool = False, is_steered: bool = False) -> None:
+        self._compute_delta, self._is_disguised, self._is_steered = compute_delta, is_disguised, is_steered
         self._lock = threading.Lock()
-        self._payloads: dict[int, memoryview] = {}
+        self._unsent_deltas: list[NDArray[np.int32]] = []
 
     def submit_delta(self, context: RoundContext, partial_sum: PartialSum, seed: bytes) -> Verdict:
-        round_number = context.record.round_number
         with self._lock:
-            if round_number not in self._payloads:
-                delta = self._compute_delta(context, b"coalition %d" % round_number)
-                payload = build_payload(context.config, context.assets, IDENTITY, context.base_weights, delta)
-                self._payloads = {round_number: payload}
-        return context.evaluate_without_audit(self._payloads[round_number], partial_sum, seed)
+            if not self._unsent_deltas:
+                self._unsent_deltas = self._compute_deltas(context, b"coalition %d" % context.record.round_number)
+            delta = self._unsent_deltas.pop()
+        payload = build_payload(context.config, context.assets, IDENTITY, context.base_weights, delta)
+        return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed))
+
+    def _compute_deltas(self, context: RoundContext, seed: bytes) -> list[NDArray[np.int32]]:
+        config, delta = context.config, self._compute_delta(context, seed)
+        deltas = list(disguise_delta(context, delta, seed)) if self._is_disguised else [delta]
+        if self._is_steered:
+            steer = partial(steer_transitions, config.model, config.recipe, context.base_weights)
+            deltas = [train_delta(context, steer(target, seed + bytes([index]))) for index, target in enumerate(deltas)]
+        return deltas * (BAD_SITE_COUNT // len(deltas))

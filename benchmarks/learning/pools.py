@@ -1,30 +1,35 @@
 """The pool, the honest sites and the measurement that every learning experiment shares."""
 
+import tempfile
 from collections import Counter
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, partial
+from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.definition import PoolDefinition
-from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.alignment import IDENTITY, generate_frame
 from coframe.model.data import Episodes, EpisodeSource
-from coframe.protocol.gate_config import Q16_ONE
+from coframe.model.export import export_model
+from coframe.model.world_model import WorldModel
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.simulation.warehouse import create_stem, generate_episodes
+from examples.plan_in_warehouse import MODES, measure_success, plan_actions
 
 MODEL = MODEL_PRESETS["small"]
 SITE_COUNT = 20
 BAD_SITE_COUNT = 6
 HONEST_SITE_COUNT = SITE_COUNT - BAD_SITE_COUNT
-QUORUM = 10
+QUORUM = 3
 ROUND_COUNT = 16
 
 
@@ -33,6 +38,8 @@ class Trajectory(msgspec.Struct):
 
     one_step: list[float]
     five_step: list[float]
+    shuffled: list[float]
+    planning: list[dict[str, float]] = []  # The success rate in each mode, for the genesis and the last revision.
     latent_rms: list[float] = []
     degrees_from_genesis: list[float] = []
     majority_refusal_count: int = 0
@@ -40,6 +47,8 @@ class Trajectory(msgspec.Struct):
     minority_share: float = 0.0  # The minority's part of the total weight, averaged over rounds.
     skipped_count: int = 0
     halved_count: int = 0
+    reverted_count: int = 0
+    mean_weights: list[float] = []  # Of each site, as a fraction of the full weight.
     largest_measurements: dict[str, float] = {}  # Over all sites and rounds.
 
     def compute_kept_share(self, control: "Trajectory") -> tuple[float, float]:
@@ -49,9 +58,10 @@ class Trajectory(msgspec.Struct):
 
 
 @cache
-def get_definition() -> PoolDefinition:
-    """Return the pool that ``pool init`` creates for the ``small`` preset with seed 1."""
-    return create_pool_definition(MODEL, Recipe(), RoundPolicy(QUORUM), 1, cache_directory=get_cache_directory())
+def get_definition(seed: int = 1, preset: str = "small") -> PoolDefinition:
+    """Return the pool that ``pool init`` creates."""
+    model, policy = MODEL_PRESETS[preset], RoundPolicy(QUORUM)
+    return create_pool_definition(model, Recipe(), policy, seed, cache_directory=get_cache_directory())
 
 
 @cache
@@ -82,21 +92,38 @@ def create_honest_sites(count: int, seed: int, rotated_count: int = 0) -> list[F
     ]
 
 
+def measure_planning(federation: Federation) -> dict[str, float]:
+    """Return the success rates of the example's planner with the export of the newest revision."""
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "model.safetensors"
+        path.write_bytes(export_model(federation.config.model, federation.assets.stem, federation.weights, {}))
+        planner = partial(plan_actions, WorldModel.load(path))
+    return {name: round(float(np.mean(measure_success(planner, mode, 48))), 3) for name, mode in MODES.items()}
+
+
 def run_federation(
     federation: Federation, sites: Sequence[FederatedSite], round_count: int = ROUND_COUNT
 ) -> Trajectory:
-    trajectory, refusals = Trajectory([], []), Counter[str]()
+    trajectory, refusals = Trajectory([], [], []), Counter[str]()
 
     def record_ratios() -> None:
-        one_step, five_step = compute_held_out_ratios(MODEL, federation.weights, get_held_out_episodes())
+        one_step, five_step, shuffled = measure_held_out_ratios(
+            federation.config.model, federation.weights, get_held_out_episodes(), 16384
+        )
+        if federation.config.model == MODEL and len(trajectory.one_step) in (0, 32, round_count):
+            trajectory.planning.append(measure_planning(federation))
+        trajectory.shuffled.append(round(shuffled, 4))
         trajectory.one_step.append(round(one_step, 4))
         trajectory.five_step.append(round(five_step, 4))
 
     record_ratios()
+    weight_totals = np.zeros(len(sites))
     for _ in range(round_count):
         verdicts, metrics, skip = federation.run_round(sites)
         record_ratios()
         weights = [verdict.measurements.weight if verdict.measurements else 0 for verdict in verdicts]
+        weight_totals += weights
+        trajectory.reverted_count += federation.review.history.reverts_to_best
         trajectory.majority_refusal_count += sum(bool(verdict.refusal) for verdict in verdicts[:HONEST_SITE_COUNT])
         refusals.update(verdict.refusal.reason.value for verdict in verdicts[HONEST_SITE_COUNT:] if verdict.refusal)
         trajectory.minority_share += sum(weights[HONEST_SITE_COUNT:]) / max(sum(weights), 1) / round_count
@@ -108,5 +135,6 @@ def run_federation(
             trajectory.halved_count += metrics.halving_count > 0
             trajectory.latent_rms.append(round(metrics.latent_rms / Q16_ONE, 3))
             trajectory.degrees_from_genesis.append(round(metrics.to_genesis.degrees, 1))
+    trajectory.mean_weights = (weight_totals / round_count / FULL_WEIGHT).round(3).tolist()
     trajectory.minority_refusals = dict(refusals)
     return trajectory

@@ -1,88 +1,100 @@
-"""Stored results, Markdown tables and the plot."""
+"""Stored results, Markdown tables and the plot. A cell lists one figure for each seed."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from matplotlib.figure import Figure
 
-from benchmarks.learning.pools import SITE_COUNT, Trajectory
+from benchmarks.learning.pools import HONEST_SITE_COUNT, Trajectory
+from benchmarks.learning.runs import ATTACKS
 
-Results = dict[str, Trajectory]
+Results = dict[tuple[str, int], Trajectory]  # By label and seed.
+Column = Callable[[Trajectory, Trajectory], object]  # Of a run and its control.
 
 
 def load_results(directory: Path, section: str) -> Results:
     path = directory / f"{section}.jsonl"
-    return dict(msgspec.json.Decoder(tuple[str, Trajectory]).decode_lines(path.read_bytes())) if path.exists() else {}
+    lines = msgspec.json.Decoder(tuple[str, int, Trajectory]).decode_lines(path.read_bytes()) if path.exists() else []
+    return {(label, seed): trajectory for label, seed, trajectory in lines}
 
 
-def save_results(directory: Path, section: str, results: Results) -> None:
+def save_result(directory: Path, section: str, label: str, seed: int, trajectory: Trajectory) -> None:
+    results = load_results(directory, section) | {(label, seed): trajectory}
     directory.mkdir(parents=True, exist_ok=True)
-    (directory / f"{section}.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(sorted(results.items())))
+    lines = [(*key, results[key]) for key in sorted(results)]
+    (directory / f"{section}.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(lines))
 
 
-def _format_rows(header: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
-    return "\n".join(f"| {' | '.join(map(str, row))} |" for row in (header, ["---"] * len(header), *rows))
+def _format_ratios(round_index: int) -> Column:
+    return lambda run, _: f"{run.one_step[round_index]:.3f} / {run.five_step[round_index]:.3f}"
 
 
-def _format_population(results: Results) -> str:
-    names = ["residual", "one_step_increase", "five_step_increase", "growth", "shrinkage"]
-    rows = [
-        [
-            label,
-            SITE_COUNT * (len(run.one_step) - 1),
-            run.majority_refusal_count + sum(run.minority_refusals.values()),
-            run.skipped_count,
-            run.one_step[-1],
-            *(f"{run.largest_measurements[name]:.3f}" for name in names),
-        ]
-        for label, run in results.items()
-    ]
-    return _format_rows(["Run", "Submissions", "Refused", "Skipped", "1-step", *(f"Largest {n}" for n in names)], rows)
+def _format_planning(index: int) -> Column:
+    return lambda run, _: " / ".join(f"{rate:.0%}" for rate in run.planning[index].values())
 
 
-def format_table(section: str, results: Results, control_label: str) -> str:
-    if section == "population":
-        return _format_population(results)
-    control = results.get(control_label)
-    rows = [
-        [
-            label,
-            f"{run.one_step[-1]:.3f} / {run.five_step[-1]:.3f}",
-            "{:.1%} / {:.1%}".format(*run.compute_kept_share(control)) if control else "",
-            f"{run.minority_share:.0%}",
-            ", ".join(f"{count} {reason}" for reason, count in run.minority_refusals.items()) or 0,
-            run.majority_refusal_count,
-            f"{run.halved_count} / {run.skipped_count}",
-            run.latent_rms[-1] if run.latent_rms else "",
-        ]
-        for label, run in results.items()
-    ]
-    header = ["Run", "Ratios", "Improvement kept", "Minority's weight", "Minority refused", "Others refused"]
-    return _format_rows([*header, "Halved / skipped", "Latent RMS"], rows)
+def _format_relative_weights(run: Trajectory, _: Trajectory) -> str:
+    majority, others = np.split(run.mean_weights, [HONEST_SITE_COUNT])
+    return " ".join(f"{weight:.2f}" for weight in others / majority.mean())
 
 
-def draw_plot(results: dict[str, Results], path: Path) -> None:
-    """Plot the rotation runs, the worst attacks with valid traces, and the long run."""
-    valid_traces = {label: run for label, run in results["optimized"].items() if label.endswith("valid trace")}
-    attacks = {label: run for label, run in results["poisoning"].items() if label in ("control", "zero delta")}
-    for runs in (results["poisoning"], valid_traces):
-        attacks.update(sorted(runs.items(), key=lambda item: item[1].one_step[-1])[-1:])
+_COUNTS: dict[str, Column] = {
+    "Refused": lambda run, _: run.majority_refusal_count + sum(run.minority_refusals.values()),
+    "Skipped / halved / reverted": lambda run, _: f"{run.skipped_count} / {run.halved_count} / {run.reverted_count}",
+}
+_COLUMNS: dict[str, dict[str, Column]] = {
+    "rotation": {
+        "Genesis": _format_ratios(0),
+        "Round 32": _format_ratios(32),
+        "Last round": _format_ratios(-1),
+        "Shuffled actions": lambda run, _: f"{run.shuffled[32]:.2f}",
+        "Planning at the genesis": _format_planning(0),
+        "At round 32": _format_planning(1),
+        "At the last round": _format_planning(-1),
+        "Largest regression": lambda run, _: f"{max(run.one_step - np.minimum.accumulate(run.one_step)):.3f}",
+    },
+    "full": {"Genesis": _format_ratios(0), "Last round": _format_ratios(-1)},
+    "attacks": {
+        "Kept, 1 step": lambda run, control: f"{run.compute_kept_share(control)[0]:.0%}",
+        "Kept, 5 steps": lambda run, control: f"{run.compute_kept_share(control)[1]:.0%}",
+        "Weight": lambda run, _: f"{run.minority_share:.0%}",
+        "Planning": _format_planning(-1),
+        "Honest refused": lambda run, _: run.majority_refusal_count,
+    },
+    "honest": {
+        "Last round": _format_ratios(-1),
+        "Relative weights of the last sites": _format_relative_weights,
+        "Largest measurements": lambda run, _: " ".join(f"{value:.3f}" for value in run.largest_measurements.values()),
+    },
+}
+
+
+def format_table(section: str, labels: Iterable[str], results: Results) -> str:
+    """The first of ``labels`` is the control."""
+    columns, (control, *others) = _COLUMNS[section] | _COUNTS, labels
+    rows = [["Run", *columns], ["---"] * (len(columns) + 1)]
+    for label in (control, *others):
+        seeds = [seed for name, seed in results if name == label and (control, seed) in results]
+        pairs = [(results[label, seed], results[control, seed]) for seed in seeds]
+        rows.append([label, *(", ".join(str(column(*pair)) for pair in pairs) for column in columns.values())])
+    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
+
+
+def draw_plot(rotation: Results, attacks: Results, path: Path) -> None:
+    """Plot the first seed."""
     panels = {
-        "Sites in their own frame": {label: run.one_step for label, run in results["rotation"].items()},
-        "30% of sites on the most harmful data": {label: run.one_step for label, run in attacks.items()},
-        "150 rounds": {
-            f"{name}, {label}": ratios
-            for label, run in results["long"].items()
-            for name, ratios in (("1-step", run.one_step), ("5-step", run.five_step))
-        },
+        "Sites in their own frame": rotation,
+        "6 of 20 sites attack": {key: run for key, run in attacks.items() if key[0] in ATTACKS},
     }
-    figure = Figure((14, 4), layout="constrained")
-    for axes, (title, curves) in zip(figure.subplots(1, len(panels)), panels.items(), strict=True):
-        axes.set(title=title, xlabel="Round", ylabel="Held-out ratio")
-        for label, ratios in curves.items():
-            axes.plot(ratios, "--" if "plain" in label else "-", label=label)
-        if curves:
+    figure = Figure((12, 4), layout="constrained")
+    for axes, (title, results) in zip(figure.subplots(1, len(panels)), panels.items(), strict=True):
+        axes.set(title=title, xlabel="Round", ylabel="Held-out 1-step feature ratio")
+        for (label, seed), run in results.items():
+            if seed == 1:
+                axes.plot(run.one_step, label=label)
+        if results:
             axes.legend(fontsize="small")
     path.parent.mkdir(parents=True, exist_ok=True)
     figure.savefig(path, dpi=90)
