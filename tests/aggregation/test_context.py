@@ -251,7 +251,7 @@ def test_delta_that_only_shrinks_the_latent_is_refused(context):
 def test_outer_rate_follows_the_total_weight_and_the_revision(context, count, parent_revision, rate):
     record = replace(context.record, parent_revision=parent_revision)
     later = RoundContext(context.config, context.assets, record, context.secret, *[context.base_weights] * 2)
-    step = later.compute_outer_step(96 * count)
+    step = later.compute_outer_step(160 * count)
     assert step.decay_factor == rate * 256 * context.config.gates.weight_decay
 
 

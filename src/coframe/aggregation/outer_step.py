@@ -5,12 +5,12 @@ from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateConfig
 from coframe.protocol.rounds import RoundRecord
 
 FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and both factors of the outer step.
-_TYPICAL_WEIGHTS = {1: 160, 2: 96}  # Of an honest delta, by the round's version. Version 2 also weights by gain.
+_TYPICAL_WEIGHT = 160  # Of an honest delta.
 
 
 def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: int) -> OuterStep:
     # A rate above 1 would overshoot with the noisy mean of few or poor deltas, and with the large first updates.
-    eighths = min(total_weight // _TYPICAL_WEIGHTS[record.version], 8 + record.parent_revision)
+    eighths = min(total_weight // _TYPICAL_WEIGHT, 8 + record.parent_revision)
     rate_limit = max(8, eighths) * Q16_ONE // 8
     full_rate = min(limits.outer_rate, rate_limit) << FACTOR_BITS - 16
     rate = min(full_rate, full_rate * limits.full_rate_revisions // (record.parent_revision + 1))

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -12,12 +13,18 @@ from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.gates import describe_excess
 from coframe.aggregation.networks import borrow_network
 from coframe.aggregation.update import halve_update
-from coframe.aggregation.validation import draw_validation_sample, measure_network, measure_weights
+from coframe.aggregation.validation import (
+    Scores,
+    compute_significant_increases,
+    draw_validation_sample,
+    measure_network,
+    measure_weights,
+)
 from coframe.alignment.procrustes import ROTATION_BITS, compute_mean_cosine, solve_procrustes
 from coframe.model.formats import ACTIVATION_BITS
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import FrameChange, Ratios, RoundMetrics
+from coframe.protocol.gate_config import FrameChange, RoundMetrics
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundRecord
 
@@ -57,11 +64,13 @@ class ResultCheck:
         self._model, self._limits, self._assets, self._record = config.model, config.gates, assets, record
         self._base_embeddings = references.base_embeddings
         # The result is validated once a round, so it can afford a larger sample, which no delta was selected on.
-        counts = 2 * config.gates.validation_count, 2 * config.gates.rollout_count
+        factor = config.gates.result_sample_factor or 2
+        counts = factor * config.gates.validation_count, factor * config.gates.rollout_count
         self._sample = draw_validation_sample(assets.validation, seed + b"result", *counts)
-        self._base_ratios = self._best_ratios = self._measure_ratios(references.base_weights)
+        self._best = measure_weights(self._model, self._sample, references.base_weights)
+        self._base_ratios = self._best.ratios
         if record.best_weights.digest != record.base_weights.digest:
-            self._best_ratios = self._measure_ratios(references.best_weights)
+            self._best = measure_weights(self._model, self._sample, references.best_weights)
 
     def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
@@ -69,20 +78,22 @@ class ResultCheck:
         with borrow_network(self._model, thread_count) as network:
             network.load(weights)
             embeddings = network.encode(self._assets.probes)
-            ratios = measure_network(network, self._sample, measures_shuffled=self._model.has_decoder).ratios
+            scores = measure_network(network, self._sample, measures_shuffled=self._model.has_decoder)
+        ratios, increases = scores.ratios, self._compute_increases(scores)
         squared_latents = int(np.square(embeddings, dtype=np.int64).sum())
         metrics = RoundMetrics(
             ratios=ratios,
             base_ratios=self._base_ratios,
-            best_ratios=self._best_ratios,
+            best_ratios=self._best.ratios,
             total_weight=total_weight,
             update_norm=update_norm,
             latent_rms=math.isqrt((squared_latents << 2 * (16 - ACTIVATION_BITS)) // embeddings.size),
             to_base=_measure_frame_change(embeddings, self._base_embeddings),
             to_genesis=_measure_frame_change(embeddings, self._assets.genesis_embeddings),
+            regression=UNSET if self._record.version == 1 else max(increases),
         )
-        skip = self._check_regression(ratios)
-        return FinishedRevision(weights, metrics, skip, skip is None and ratios.total <= self._best_ratios.total)
+        skip = self._check_regression(increases)
+        return FinishedRevision(weights, metrics, skip, skip is None and ratios.total <= self._best.ratios.total)
 
     def halve_harmful_update(
         self, update: Bytes, finished: FinishedRevision, finish_update: Callable[[Bytes], FinishedRevision]
@@ -104,13 +115,16 @@ class ResultCheck:
                 finished = candidate._replace(metrics=replace(candidate.metrics, halving_count=halving_count))
         return update, finished
 
-    def _measure_ratios(self, weights: NDArray[np.int32]) -> Ratios:
-        return measure_weights(self._model, self._sample, weights).ratios
+    def _compute_increases(self, scores: Scores) -> list[int]:
+        """Return the increases over the best revision. Latent errors of two models cannot be paired."""
+        if self._model.has_decoder:
+            return compute_significant_increases(self._best, scores)
+        ratios, best = scores.ratios, self._best.ratios
+        return [ratios.one_step - best.one_step, ratios.five_step - best.five_step]
 
-    def _check_regression(self, ratios: Ratios) -> Refusal | None:
-        best, limit = self._best_ratios, self._limits.regression_limit
-        increases = {"1-step": ratios.one_step - best.one_step, "5-step": ratios.five_step - best.five_step}
-        for name, increase in increases.items():
+    def _check_regression(self, increases: list[int]) -> Refusal | None:
+        limit = self._limits.regression_limit
+        for name, increase in zip(("1-step", "5-step"), increases, strict=True):
             if increase > limit:
                 subject = f"the increase of the {name} validation ratio over revision {self._record.best_revision}"
                 return Refusal(Reason.REGRESSION, describe_excess(subject, increase, limit))

@@ -92,9 +92,10 @@ def _update_penalties(
 
 
 def _choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics | None) -> GateHistory:
+    """Go back to the best revision, at half the rate, before the head is so much worse that rounds are skipped."""
     if metrics is None:
         return history
-    if metrics.ratios.compute_increase(metrics.best_ratios) > limits.regression_limit // 2:
+    if (metrics.regression or 0) > limits.regression_limit // 2:
         halving_count = min(history.rate_halving_count + 1, MAX_RATE_HALVING_COUNT)
         return replace(history, reverts_to_best=True, rate_halving_count=halving_count)
     is_new_best = metrics.ratios.total <= metrics.best_ratios.total

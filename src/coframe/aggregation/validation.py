@@ -81,7 +81,7 @@ def draw_validation_sample(episodes: Episodes, seed: bytes, count: int, rollout_
 
 
 def _sum_products(left: NDArray[np.int32], right: NDArray[np.int32]) -> int:
-    """Factors are below 2**18, and a sample has at most 2**27 values, so the sum fits int64."""
+    """Factors are below 2**17.5, and a sample has at most 2**28 values, so the sum fits int64."""
     return int(np.einsum("ij,ij->", left, right, dtype=np.int64))
 
 
@@ -100,6 +100,17 @@ def compute_gain(base: Scores, changed: Scores) -> int:
         for errors, changed_errors, divisor in zip(base.errors, changed.errors, base.divisors, strict=True)
     )
     return min(max((3 * one_step + five_step) // 4, -MAX_RATIO), MAX_RATIO)
+
+
+def compute_significant_increases(reference: Scores, changed: Scores) -> list[int]:
+    """Return the Q16 increase of each ratio, less two standard errors of the paired differences."""
+    increases = []
+    for before, after, divisor in zip(reference.errors, changed.errors, reference.divisors, strict=True):
+        differences = np.einsum("ij,ij->i", after - before, after + before, dtype=np.int64).tolist()
+        total = sum(differences)
+        standard_error = math.isqrt(sum(value * value for value in differences) - total * total // len(differences))
+        increases.append(min(max((total - 2 * standard_error) * Q16_ONE // max(divisor, 1), -MAX_RATIO), MAX_RATIO))
+    return increases
 
 
 def _subtract_start(blocks: list[NDArray[np.int16]]) -> list[NDArray[np.int32]]:

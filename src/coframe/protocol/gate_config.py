@@ -83,6 +83,7 @@ class GateConfig(Message, frozen=True):
     # Version 2 adds the remaining fields.
     # Alignment prefers the declared frame, with 2**-shift of the probe latents' energy. UNSET means no preference.
     frame_prior_shift: Annotated[int, msgspec.Meta(ge=0, le=32)] | UnsetType = UNSET
+    result_sample_factor: Annotated[int, msgspec.Meta(ge=1, le=4)] | UnsetType = UNSET  # Of both counts; UNSET means 2.
     checked_probe_count: SampleCount | UnsetType = UNSET  # Embeddings that are recomputed. UNSET means all.
     review: ReviewPolicy | UnsetType = UNSET  # UNSET keeps no history: no penalties, and no remedy for a regression.
 
@@ -129,10 +130,6 @@ class Ratios(Message, frozen=True):
     def total(self) -> int:
         return self.one_step + self.five_step
 
-    def compute_increase(self, reference: "Ratios") -> int:
-        """Return the larger of the two ratios' increases over ``reference``."""
-        return max(self.one_step - reference.one_step, self.five_step - reference.five_step)
-
 
 class FrameChange(Message, frozen=True):
     """The rotation that takes a revision's latents into the frame of an earlier revision."""
@@ -158,6 +155,8 @@ class RoundMetrics(Message, frozen=True):
     to_base: FrameChange
     to_genesis: FrameChange
     halving_count: Count = 0  # How often the update was halved because the result was worse than the base.
+    # Version 2. The larger increase of a ratio over the best revision's, less twice its standard error. Q16.
+    regression: SignedQ16 | UnsetType = UNSET
 
 
 class GateHistory(Message, frozen=True):

@@ -53,6 +53,7 @@ def create_open_gates(model: ModelConfig, recipe: Recipe) -> GateConfig:
         validation_count=count,
         rollout_count=count // 4,
         frame_prior_shift=_FRAME_PRIOR_SHIFT,
+        result_sample_factor=min(2 * _MAX_SAMPLE_COUNT // count, 4),
         checked_probe_count=min(count // 2, PROBE_COUNT),
         weight_decay=scale_weight_decay(recipe),
         regression_limit=REGRESSION_LIMIT,

@@ -83,6 +83,7 @@ def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes =
         model = replace(model, architecture=model.architecture or Architecture())
     except ValueError as error:
         raise CoframeError(f"invalid model: {error}") from error
+    recipe = replace(recipe, delta_encoding=recipe.delta_encoding or "compact")
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe)
     return PoolConfig(
         model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, version=2, delta_access="restricted"
