@@ -14,7 +14,7 @@ import numpy as np
 from coframe.audit import _native
 from coframe.audit.committed_run import CommittedRun, TrainerFactory
 from coframe.audit.hashing import DIGEST_TYPE, DIGEST_WORDS, Words
-from coframe.audit.layout import TraceLayout, build_trace_layout
+from coframe.audit.layout import TensorLayout, TraceLayout, build_trace_layout
 from coframe.audit.masks import MaskTables, assign_tree_ranges, count_mask_words, expand_masks
 from coframe.audit.merkle import count_subtrees
 from coframe.audit.openings import Openings
@@ -40,6 +40,12 @@ _LEAF_RECORD_WORDS = DIGEST_WORDS + 1  # The leaf and the column's first blindin
 def _list_stored_leaves(layout: TraceLayout, stored_layers: frozenset[int]) -> Int64Array:
     tensors = [layout.tensors[name] for name, matmul in layout.matmuls.items() if matmul.layer in stored_layers]
     return np.concatenate([np.arange(0), *(tensor.leaf_offset + np.arange(tensor.width) for tensor in tensors)])
+
+
+def list_rehashed_tensors(layout: TraceLayout, stored_layers: frozenset[int]) -> list[TensorLayout]:
+    """Return the tensors whose leaves a prover computes again."""
+    stored_names = {name for name, matmul in layout.matmuls.items() if matmul.layer in stored_layers}
+    return [tensor for name, tensor in layout.tensors.items() if name not in stored_names]
 
 
 def get_records_size(model: ModelConfig, recipe: Recipe, stored_layers: frozenset[int]) -> int:
@@ -72,8 +78,7 @@ def create_committer(manifest: TraceManifest, runner: TaskRunner, files: TraceDi
         bytes.fromhex(manifest.context),
     )
     ranges = assign_tree_ranges(manifest.model, manifest.recipe.local_steps, manifest.policy)
-    stored_names = {name for name, matmul in layout.matmuls.items() if matmul.layer in manifest.get_stored_layers()}
-    tensors = [tensor for name, tensor in layout.tensors.items() if files is None or name not in stored_names]
+    tensors = list_rehashed_tensors(layout, frozenset() if files is None else manifest.get_stored_layers())
     if files is not None and _has_stored_masks(manifest):
         masks = MaskTables(ranges, tensors, files.map_array("masks", np.uint32, (count_mask_words(ranges, tensors),)))
     else:
@@ -135,9 +140,8 @@ def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer
     files.save_transitions(transitions)
     if _has_stored_masks(manifest):
         with files.create_file(files.get_array_path("masks")) as file:
-            file.writelines(
-                writer.committer.mask_tables[name].data for name in writer.committer.layout.activation_names
-            )
+            tensors = list_rehashed_tensors(writer.committer.layout, manifest.get_stored_layers())
+            file.writelines(writer.committer.mask_tables[tensor.name].data for tensor in tensors)
     return writer.step_roots
 
 
