@@ -9,8 +9,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from coframe.node.settings import LOOPBACK_HOST, PORTS_PER_NODE, NodeAddress, NodeSettings, build_address
+from coframe.node.settings import LOOPBACK_HOST, PORTS_PER_NODE, NodeSettings, build_address
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.nodes import NodeAddress
 
 FIRST_PORTS = range(10_000, 65_536 - PORTS_PER_NODE, PORTS_PER_NODE)
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from coframe.admin.ports import is_local as is_local
-from coframe.node.settings import ALL_INTERFACES, PORTS_PER_NODE, NodeAddress, NodeOptions, build_address
+from coframe.node.settings import ALL_INTERFACES, PORTS_PER_NODE, NodeOptions, build_address
 from coframe.protocol.config_files import ConfigError
+from coframe.protocol.nodes import NodeAddress
 
 DEFAULT_FIRST_PORT = 7400
 MAX_FIRST_PORT = 65536 - PORTS_PER_NODE

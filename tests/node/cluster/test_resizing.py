@@ -203,6 +203,10 @@ async def test_the_commands_grow_and_shrink_a_pool_under_cluster_up(pool_path):
         shutil.rmtree(pool_path / "node-2")
         assert (await run_command("add-node", pool_path))["serving_count"] == 3
         assert len(load_credentials(pool_path / "admin").identity.node_urls) == 3
+        with pytest.raises(RefusalError, match="the sites know only"):
+            await node_changes.move_node(
+                pool.administrator, pool_path, 0, allocate_loopback_address(), pool_path / "new"
+            )
         assert (await pool.run_round(1))[0].revision == 1
         assert len((await run_command("remove-node", pool_path))["nodes"]) == 1
         assert any("was removed" in line for line in cluster.stdout)

@@ -11,7 +11,7 @@ from coframe.node.runtime import NodeRuntime
 from coframe.node.state.node_set import fetch_node_set, swap_node_set
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
-from coframe.protocol.nodes import NODES_PATH, NodeSet, NodeSetStatus, TargetRequest
+from coframe.protocol.nodes import NODES_PATH, NodeAddress, NodeSet, NodeSetStatus, TargetRequest, format_url
 
 
 async def _fetch_current_node_set(runtime: NodeRuntime) -> NodeSet:
@@ -36,6 +36,17 @@ async def get_nodes(call: Call, _: Member) -> NodeSetStatus:
     return await fetch_node_set_status(call.context.runtime)
 
 
+async def _check_sites_can_follow(call: Call, target: tuple[NodeAddress, ...]) -> None:
+    runtime, record = call.context.runtime, (await call.context.view.refresh()).record
+    known_urls = (record and record.node_urls) or NodeDirectory(runtime.directory).load_pool_record().identity.node_urls
+    if not any(format_url(node.host, node.api_port, runtime.settings.tls) in known_urls for node in target):
+        message = (
+            f"the sites know only {', '.join(known_urls)}, and none of these would remain; "
+            "wait until a round has announced the current nodes, which needs `pool upgrade` in a pool from 0.1.0"
+        )
+        raise RefusalError(Reason.CONFLICT, message)
+
+
 async def put_target(call: Call, _: Member) -> NodeSet:
     request, runtime = await call.read_message(TargetRequest), call.context.runtime
     if len(request.target) > 1:
@@ -47,7 +58,9 @@ async def put_target(call: Call, _: Member) -> NodeSet:
         if current.generation != request.generation:
             message = f"the node set has generation {current.generation}, but the request expects {request.generation}"
             raise RefusalError(Reason.CONFLICT, message)
-        await swap_node_set(runtime.metadata, current, current.request_target(request.target))
+        requested = current.request_target(request.target)
+        await _check_sites_can_follow(call, request.target)
+        await swap_node_set(runtime.metadata, current, requested)
     return current
 
 

@@ -96,7 +96,7 @@ def encode_segment(records: Iterable[Record]) -> bytes:
 def read_log(state_directory: Path) -> RaftLog:
     """Return the log of the member in ``state_directory``, including the entries after its commit index."""
     entries: list[tuple[LogPosition, bytes]] = []
-    snapshots, commit_index = {EMPTY_POSITION: b""}, 0
+    snapshots, start, commit_index = {EMPTY_POSITION: b""}, EMPTY_POSITION, 0
     for path in sorted((state_directory / WAL_PATH).glob("*.wal")):
         try:
             last_state = b""
@@ -116,10 +116,10 @@ def read_log(state_directory: Path) -> RaftLog:
             commit_index = max(commit_index, Fields(last_state).get_integer(STATE_COMMIT))
         except IntegrityError as error:
             raise IntegrityError(f"{path} is not a valid etcd log segment: {error}") from error
-    # etcd ignores a snapshot until it has also recorded that the snapshot's index is committed.
-    start = max(position for position in snapshots if position.entry_index <= commit_index)
-    # A snapshot from the leader also supersedes later entries of earlier terms.
-    entries = [item for item in entries if item[0].entry_index > start.entry_index and item[0].term >= start.term]
+        # etcd ignores a snapshot until it has also recorded that the snapshot's index is committed.
+        start = max(position for position in snapshots if position.entry_index <= commit_index)
+        # A snapshot from the leader also supersedes later entries of earlier terms.
+        entries = [item for item in entries if item[0].entry_index > start.entry_index and item[0].term >= start.term]
     return RaftLog(start, snapshots[start], entries)
 
 
