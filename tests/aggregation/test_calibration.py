@@ -148,3 +148,10 @@ def test_short_simulation_leaves_room_for_later_rounds():
     gates = derive_gates(MODEL, GateConfig(), [first_round] * 8)
     assert min(gates.one_step.full_weight_limit, gates.shrinkage.full_weight_limit) > 0
     assert gates.growth.full_weight_limit > 2 * gates.weight_decay and gates.growth.limit > Q16_ONE // 8
+
+
+@pytest.mark.usefixtures("small_budget")
+def test_failed_calibration_on_few_episodes_does_not_blame_the_recipe(public):
+    few = PublicData(public.stem, public.episodes.select(slice(40)))
+    with pytest.raises(CalibrationError, match=r"^too few public episodes \(40 windows"):
+        create_pool_definition(MODEL, Recipe(200, 1), POLICY, 1, few)

@@ -1,0 +1,68 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from coframe.aggregation.assets import decode_assets, encode_assets
+from coframe.aggregation.conversion import convert_weights
+from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.model.data import Episodes
+from coframe.model.layout import initialize_weights
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.trainer import train
+from coframe.protocol.audit_policy import VERSION_1_AUDIT_POLICY, AuditPolicy
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import derive_bytes, hash_bytes
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.gate_config import GateConfig
+from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.round_budget import describe_shortening
+from coframe.simulation import calibration
+from coframe.simulation.federation import Federation, TrainingSite
+from coframe.simulation.genesis import build_assets, create_open_config
+from coframe.simulation.upgrade import derive_upgrade
+from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
+
+MODEL = ModelConfig(64, 16, 64)
+STEM = create_stem(MODEL)
+ROUNDS = RoundPolicy(2, deadline_ms=720_000, extension_ms=120_000)
+CONFIG = PoolConfig(
+    MODEL, Recipe(32), VERSION_1_AUDIT_POLICY, GateConfig(), ROUNDS, describe_blob(BlobKind.RECORD, 0, b"")
+)
+
+
+def test_upgraded_pool_predicts_and_publishes(sources, monkeypatch):
+    monkeypatch.setattr(calibration, "_CALIBRATION_BUDGET", 0)
+    head = train(MODEL, Recipe(), initialize_weights(MODEL, 1), sources[0].sample_transitions(500 * BATCH_SIZE, b""))
+    assets = build_assets(MODEL, STEM, generate_mixed_episodes(STEM, range(100, 132), 128), head)
+    upgraded = derive_upgrade(CONFIG, encode_assets(assets), head)
+    config, validation = upgraded.config, decode_assets(upgraded.assets_bytes).validation
+    assert (config.version, config.audit, config.recipe) == (2, AuditPolicy(), Recipe(32, delta_encoding="compact"))
+    assert describe_shortening(ROUNDS) and not describe_shortening(config.rounds) and config.rounds.quorum == 2
+    assert validation.episode_count == 3072  # Without the episodes that the conversion trains on.
+    assert measure_held_out_ratios(config.model, upgraded.genesis_weights, validation).one_step < 0.9
+    result = Federation(upgraded, 1, 1).run_round(list(map(TrainingSite, sources)))
+    assert result.skip is None and not any(verdict.refusal for verdict in result.verdicts)
+    with pytest.raises(CoframeError, match="has version 2, expected 1"):
+        derive_upgrade(config, upgraded.assets_bytes, upgraded.genesis_weights)
+
+
+@pytest.fixture(scope="module")
+def vector_assets():
+    values = np.frombuffer(derive_bytes("vector", length=64 * 6 * 80), np.int8).astype(np.int16).reshape(64, 6, 80)
+    episodes = Episodes(values[:, :, :64].copy(), values[:, :5, 64:].copy())
+    return build_assets(MODEL, STEM, episodes, initialize_weights(MODEL, 1))
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_conversion_test_vector(vector_assets, thread_count):
+    """The vector of docs/formats/aggregation.md."""
+    new_config = create_open_config(MODEL, Recipe())
+    weights = convert_weights(CONFIG, vector_assets, new_config, initialize_weights(MODEL, 1), thread_count)
+    assert hash_bytes(weights.tobytes())[:16] == "c1ea9ffcf56f2ad6"
+
+
+def test_conversion_to_other_widths_is_refused(vector_assets):
+    new_config = create_open_config(replace(MODEL, hidden_width=128), Recipe())
+    with pytest.raises(CoframeError, match="expected"):
+        convert_weights(CONFIG, vector_assets, new_config, initialize_weights(MODEL, 1))
