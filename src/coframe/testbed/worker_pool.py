@@ -12,7 +12,6 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from coframe.aggregation.payload import get_payload_size
 from coframe.audit.commitment import get_trace_size
 from coframe.concurrency.processes import (
     build_module_command,
@@ -20,6 +19,7 @@ from coframe.concurrency.processes import (
     describe_log_tail,
     raise_open_file_limit,
 )
+from coframe.model.layout import get_parameter_count
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
@@ -63,7 +63,7 @@ def select_scratch_directory(workload: Workload, site_count: int, output_directo
     """Prefer memory: real sites have their own disks, so their writes must not compete with the nodes' writes."""
     model = MODEL_PRESETS[workload.pool.preset]
     trace_bytes = get_trace_size(model, Recipe(local_steps=workload.pool.local_steps), AuditPolicy())
-    required_bytes = site_count * (2 * get_payload_size(model) + trace_bytes)  # The weights are as large as a payload.
+    required_bytes = site_count * (8 * get_parameter_count(model) + trace_bytes)  # Weights and an exact payload.
     if os.access(MEMORY_DIRECTORY, os.W_OK):
         available_bytes = min(shutil.disk_usage(MEMORY_DIRECTORY).free, 0.75 * psutil.virtual_memory().available)
         if required_bytes <= available_bytes:

@@ -120,7 +120,7 @@ _NODE_RUN_COMMAND = LazyCommand(
     Option(
         ["--trust-disk"],
         is_flag=True,
-        help="Start without a quorum of other nodes. If this disk is an old copy, the chain can fork.",
+        help="Recover with a majority, without the absent nodes. If a disk is an old copy, the chain can fork.",
     ),
 )
 
