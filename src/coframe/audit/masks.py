@@ -41,7 +41,7 @@ def get_input_check_count(policy: AuditPolicy, matmul: MatmulLayout) -> int:
 
     A forger can fit a mixture to any outputs by changing as many of its entries as there are outputs.
     """
-    return max(1, policy.input_check_percent * matmul.operand_width // (100 * matmul.width))
+    return max(1, (policy.input_check_percent * matmul.operand_width // matmul.width + 50) // 100)
 
 
 @dataclass(frozen=True)
