@@ -8,7 +8,8 @@ import click
 from msgspec.structs import replace
 
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, check_empty_directory, create_pool
-from coframe.cli.addresses import choose_listen_hosts, is_local, parse_hosts
+from coframe.admin.ports import is_local
+from coframe.cli.addresses import choose_listen_hosts, parse_hosts
 from coframe.cli.log_options import build_log_options
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.output import print_json

@@ -8,10 +8,11 @@ import msgspec
 from msgspec.structs import replace
 
 from coframe.aggregation.definition import PoolDefinition
-from coframe.node.settings import NODE_COUNTS, NodeOptions
+from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config, read_toml, suggest_nearest
 from coframe.protocol.encoding import Count, Message, PositiveCount
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
+from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_config import DeltaAccess, PoolConfig, RoundPolicy
 from coframe.protocol.pool_file import apply_changes
 from coframe.simulation.calibration import StageCallback
