@@ -7,7 +7,6 @@ import argparse
 import json
 import time
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -15,20 +14,19 @@ from unittest import mock
 
 import msgspec
 import numpy as np
-from real_logs import SPLITS
+from real_logs import SPLITS, read_split
 
 from coframe.aggregation import payload
 from coframe.aggregation.definition import PoolDefinition
-from coframe.aggregation.validation import HORIZON, compute_held_out_ratios
+from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.model import rounding
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation import federation
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
-from coframe.simulation.public_data import PublicData, generate_held_out_episodes
+from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.simulation.warehouse import create_stem, generate_episodes
-from coframe.site.logs import LogSource, open_logs, read_public_data
 
 # The coarse and the fine step in quarters of the step sizes' norm, and whether the rounding is dithered.
 DEFAULT_STEPS = rounding.COARSE_STEP_QUARTERS, rounding.FINE_STEP_QUARTERS
@@ -45,20 +43,17 @@ def create_pool(arguments: argparse.Namespace, seed: int) -> tuple[PoolDefinitio
     """Return the pool's definition, each site's episodes and the held-out episodes."""
     model, public = MODEL_PRESETS[arguments.preset], None
     if arguments.logs:
-        logs = open_logs(arguments.logs)
-        public_indices, site_indices, held_out_index = SPLITS[seed % len(SPLITS)]
-        groups = public_indices, *([index] for index in (held_out_index, *site_indices))
-        public_logs, *private_logs = (replace(logs, episodes=[logs.episodes[i] for i in group]) for group in groups)
-        model, stem, episodes = read_public_data(public_logs, model)
-        public = PublicData(stem, episodes)
-        held_out = LogSource(private_logs[0], stem).sample_episodes(4096, HORIZON, b"")
-        sites = [LogSource(site_logs, stem).sample_episodes(4096, 1, b"") for site_logs in private_logs[1:]]
+        model, public, sites, held_out = read_split(arguments.logs, SPLITS[seed % len(SPLITS)])
     else:
         held_out = generate_held_out_episodes(create_stem(model))
         sites = [generate_episodes(create_stem(model), 100 * seed + index, 1024) for index in range(arguments.sites)]
     recipe, policy = Recipe(arguments.local_steps, delta_encoding="compact"), RoundPolicy(quorum=2)
     options = {"cache_directory": get_cache_directory(), "thread_count": arguments.processes}
-    return create_pool_definition(model, recipe, policy, 1, public, require_improvement=False, **options), sites, held_out
+    return (
+        create_pool_definition(model, recipe, policy, 1, public, require_improvement=False, **options),
+        sites,
+        held_out,
+    )
 
 
 def run_pool(arguments: argparse.Namespace, run: tuple[int, str]) -> dict:
@@ -84,17 +79,19 @@ def run_pool(arguments: argparse.Namespace, run: tuple[int, str]) -> dict:
         sizes.append(len(buffer))
         return buffer
 
-    before = compute_held_out_ratios(config.model, pool.weights, held_out)
+    before = measure_held_out_ratios(config.model, pool.weights, held_out)[:2]
     with (
         mock.patch.multiple(rounding, COARSE_STEP_QUARTERS=coarse_quarters, FINE_STEP_QUARTERS=fine_quarters),
-        mock.patch.multiple(payload, compute_codes=compute_codes, get_rounding_grid=rounding.get_rounding_grid.__wrapped__),
+        mock.patch.multiple(
+            payload, compute_codes=compute_codes, get_rounding_grid=rounding.get_rounding_grid.__wrapped__
+        ),
         mock.patch.object(federation, "build_payload", build_payload),
     ):
         rounds = [pool.run_round(sites) for _ in range(arguments.rounds)]
     return {
         "seed": seed,
         "encoding": encoding,
-        "improvement": np.subtract(before, compute_held_out_ratios(config.model, pool.weights, held_out)).tolist(),
+        "improvement": np.subtract(before, measure_held_out_ratios(config.model, pool.weights, held_out)[:2]).tolist(),
         "payload_bytes": max(sizes),
         "decoding_ms": round(1000 * np.median(decoding_times), 1),
         "refused_count": sum(verdict.refusal is not None for result in rounds for verdict in result.verdicts),

@@ -11,7 +11,7 @@ import numpy as np
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
-from coframe.aggregation.partial_sum import PartialSum, add_exports
+from coframe.aggregation.partial_sum import PartialSum, add_packed_sums, split_export
 from coframe.aggregation.update import encode_update
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.gate_config import GateConfig
@@ -43,7 +43,8 @@ class TrimmedMeanFederation(Federation):
                 checksum += verdict.measurements.checksum
         (stripe,) = context.split_stripes(1)
         total_weight, group_weights = weights.total(), np.array(list(weights.values()))
-        sums = np.stack([add_exports(stripe, [group.export_stripe(stripe)]) for group in weights]).astype(np.int64)
+        exports = [split_export(stripe, group.export_stripe(stripe), [stripe]) for group in weights]
+        sums = np.stack([add_packed_sums(stripe, export) for export in exports]).astype(np.int64)
         means = sums * total_weight // group_weights[:, None]
         # Trim by weight, not by count, so that a group of barely accepted deltas does not count as a full one.
         order = np.argsort(means, axis=0, kind="stable")

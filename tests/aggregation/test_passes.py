@@ -11,7 +11,8 @@ from coframe.aggregation.partial_sum import (
     PartialSum,
     Stripe,
     add_contribution,
-    add_exports,
+    add_packed_sums,
+    split_export,
     split_stripes,
 )
 from coframe.aggregation.threads import SEGMENT_LENGTH
@@ -24,6 +25,7 @@ from coframe.aggregation.update import (
     get_update_size,
 )
 from coframe.model.formats import MASTER_LIMIT
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError
 
@@ -34,22 +36,30 @@ def generate_values(seed, limit):
     return np.random.default_rng(seed).integers(-limit, limit + 1, COUNT).astype(np.int32)
 
 
+def add_exports(stripe, exports):
+    return add_packed_sums(stripe, [split_export(stripe, export, [stripe])[0] for export in exports])
+
+
 def create_sum(values):
     partial_sum = PartialSum(COUNT)
-    add_contribution(Contribution([values], 1, 0, 0), partial_sum)
+    add_contribution(Contribution([DeltaLayer(values)], 1, 0, 0), partial_sum)
     return partial_sum
 
 
 def test_norm_is_exact_beyond_64_bits():
     values = np.full(100_000, 2 * MASTER_LIMIT, np.int32)
     squared_norm = 100_000 * (2 * MASTER_LIMIT) ** 2
-    assert _native.measure_values(values, values // 2) == (2 * MASTER_LIMIT, squared_norm, squared_norm // 2)
-    assert _native.measure_values(values, -values // 2)[2] == -squared_norm // 2
+    assert _native.measure_values(DeltaLayer(values), values // 2) == (
+        2 * MASTER_LIMIT,
+        squared_norm,
+        squared_norm // 2,
+    )
+    assert _native.measure_values(DeltaLayer(values), -values // 2)[2] == -squared_norm // 2
 
 
 def test_magnitude_of_the_most_negative_value():
     values = np.array([5, -(2**31)], np.int32)
-    assert _native.measure_values(values, values)[0] == 2**31
+    assert _native.measure_values(DeltaLayer(values), values)[0] == 2**31
 
 
 @pytest.mark.parametrize("factor", [0, 1, 3001, 200 * 60_000, 2**24])
@@ -61,7 +71,9 @@ def test_contribution_and_checksum_match_the_specification(factor, shift):
     mixed = (np.arange(COUNT, dtype=np.uint32) ^ np.uint32(key)) * np.uint32(0x9E3779B1)
     multipliers = (mixed ^ (mixed >> 15)) * np.uint32(0x85EBCA6B) | 1
     partial_sum, stripe = PartialSum(COUNT), Stripe(0, COUNT)
-    checksum = add_contribution(Contribution([delta[:333], delta[333:]], factor, shift, key), partial_sum)
+    checksum = add_contribution(
+        Contribution([DeltaLayer(delta[:333]), DeltaLayer(delta[333:])], factor, shift, key), partial_sum
+    )
     assert checksum == int((expected * multipliers).sum()) % 2**32
     assert np.array_equal(add_exports(stripe, [partial_sum.export_stripe(stripe)])[:COUNT], expected)
 
@@ -69,7 +81,9 @@ def test_contribution_and_checksum_match_the_specification(factor, shift):
 def test_segments_and_threads_do_not_change_a_contribution():
     delta = np.resize(generate_values(0, 2**17), 2 * SEGMENT_LENGTH + 300)
     partial_sum, stripe = PartialSum(len(delta)), Stripe(0, len(delta))
-    checksum = add_contribution(Contribution(np.split(delta, [5, SEGMENT_LENGTH]), 1, 0, 7), partial_sum, 3)
+    checksum = add_contribution(
+        Contribution(list(map(DeltaLayer, np.split(delta, [5, SEGMENT_LENGTH]))), 1, 0, 7), partial_sum, 3
+    )
     assert checksum == _native.compute_checksum(delta, 0, 7)
     assert np.array_equal(add_exports(stripe, [partial_sum.export_stripe(stripe)])[: len(delta)], delta)
 

@@ -14,8 +14,16 @@ import numpy as np
 import pytest
 
 from coframe.admin.backup import Backup, BackupManifest
-from coframe.aggregation.partial_sum import Contribution, PartialSum, Stripe, add_contribution, add_exports
+from coframe.aggregation.partial_sum import (
+    Contribution,
+    PartialSum,
+    Stripe,
+    add_contribution,
+    add_packed_sums,
+    split_export,
+)
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
+from coframe.model.rounding import DeltaLayer
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.audit_policy import VERSION_1_AUDIT_POLICY
@@ -235,13 +243,13 @@ def test_read_token() -> None:
 
 def test_partial_sum_stripe() -> None:
     values, stripe, partial_sum = np.arange(-150, 150, dtype=np.int32), Stripe(0, 300), PartialSum(300)
-    add_contribution(Contribution([values], factor=2, shift=1, checksum_key=0), partial_sum)
+    add_contribution(Contribution([DeltaLayer(values)], factor=2, shift=1, checksum_key=0), partial_sum)
     export = bytes(partial_sum.export_stripe(stripe))
     description = f"{len(export)} bytes, first {export[:32].hex()}, BLAKE3 {hash_bytes(export)}"
     assert description.encode() == read_vector("aggregation", "stripe")
-    assert np.array_equal(add_exports(stripe, [export])[:300], values)
+    assert np.array_equal(add_packed_sums(stripe, split_export(stripe, export, [stripe]))[:300], values)
     with pytest.raises(IntegrityError, match="not a valid encoding"):
-        add_exports(stripe, [export[:4] + b"\2" + export[5:]])
+        split_export(stripe, export[:4] + b"\2" + export[5:], [stripe])
 
 
 def test_simulation_history(tmp_path: Path) -> None:

@@ -1,18 +1,19 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import Bytes
 
 _Values = NDArray[np.int32]
 
-def measure_values(values: _Values, weights: _Values, /) -> tuple[int, int, int]:
+def measure_values(delta: DeltaLayer, weights: _Values, /) -> tuple[int, int, int]:
     """Return the largest magnitude, the sum of squares, and the dot product with ``weights``.
 
     Both sums are exact if that magnitude is below 2**28.
     """
 
 def add_contribution(
-    sums: _Values, delta: _Values, offset: int, factor: int, shift: int, key: int, sign: int, /
+    sums: _Values, delta: DeltaLayer, offset: int, factor: int, shift: int, key: int, sign: int, /
 ) -> int:
     """Return the checksum of ``delta * factor / 2**shift``, clamped. Add it to ``sums`` unless empty."""
 

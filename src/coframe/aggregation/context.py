@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.gates import GatedDelta, Gates, check_frame
-from coframe.aggregation.networks import Layers
+from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.outer_step import FACTOR_BITS, compute_outer_step
 from coframe.aggregation.partial_sum import (
     CHECKSUM_MODULUS,
@@ -260,7 +260,7 @@ class RoundContext:
         )
         return replace(verdict, measurements=replace(verdict.measurements, checksum=checksum))
 
-    def _describe_contribution(self, layers: Layers, measurements: Measurements, sign: int = 1) -> Contribution:
+    def _describe_contribution(self, layers: DeltaLayers, measurements: Measurements, sign: int = 1) -> Contribution:
         shift = FACTOR_BITS + self.config.gates.contribution_shift
         return Contribution(layers, measurements.weight * measurements.clip, shift, self._checksum_key, sign)
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.networks import Layers, borrow_network, embed_probes
+from coframe.aggregation.networks import DeltaLayers, Layers, borrow_network, embed_probes
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.threads import Segment, map_in_threads, split_segments
 from coframe.alignment.frames import FRAME_ENTRY_LIMIT, fold_layers, list_frame_layers
@@ -23,13 +23,14 @@ from coframe.model.formats import MASTER_LIMIT
 from coframe.model.layout import split_layers
 from coframe.model.network import Network
 from coframe.model.optimizer import get_displacement_limits
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 
 
 class AlignedDelta(NamedTuple):
     alignment: Alignment
-    layers: Layers  # The trained weights in the base frame, minus the base weights.
+    layers: DeltaLayers  # The trained weights in the base frame, minus the base weights.
     norm: int  # Q24
     outward_product: int  # The sum over the layers of the positive dot products with the base weights.
 
@@ -40,7 +41,7 @@ class Extent(NamedTuple):
     dot_product: int  # With the base weights.
 
 
-def _measure_delta(delta: NDArray[np.int32], base: NDArray[np.int32]) -> Extent:
+def _measure_delta(delta: DeltaLayer, base: NDArray[np.int32]) -> Extent:
     return Extent(*_native.measure_values(delta, base))
 
 
@@ -57,7 +58,7 @@ class DeltaAligner:
         self._prior_shift = config.gates.frame_prior_shift
         self._delta_limits = get_displacement_limits(config.model, config.recipe)[:, -1].clip(max=2 * MASTER_LIMIT)
         self._base_weights, self._base_layers = base_weights, split_layers(config.model, base_weights)
-        self.base_squared_norm = _measure_delta(base_weights, base_weights).squared_norm
+        self.base_squared_norm = _measure_delta(DeltaLayer(base_weights), base_weights).squared_norm
         self.base_embeddings = embed_probes(config.model, assets.probes, self._base_layers)
 
     def compute_start_layers(self, payload: Payload) -> Layers:
@@ -68,20 +69,20 @@ class DeltaAligner:
             raise RefusalError(Reason.INVALID_FRAME, message)
         return fold_layers(self._model, self._base_layers, payload.frame)
 
-    def align_delta(self, payload: Payload, start_layers: Layers) -> tuple[Alignment, Layers]:
+    def align_delta(self, payload: Payload, start_layers: Layers) -> tuple[Alignment, DeltaLayers]:
         """Return the alignment, and the trained weights in the base frame minus the base weights.
 
         Layers that do not depend on the frame stay views of the payload.
         """
         prior = None if self._prior_shift is UNSET else payload.frame.T
         alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings, prior, self._prior_shift or 0)
-        layers = list(split_layers(self._model, payload.delta))
+        layers, trained = list(payload.delta_layers), list(start_layers)
         for index in list_frame_layers(self._model):
-            layers[index] = (start_layers[index] + layers[index]).clip(-MASTER_LIMIT, MASTER_LIMIT)
+            trained[index] = (trained[index] + layers[index].decode_values()).clip(-MASTER_LIMIT, MASTER_LIMIT)
         if self._is_aligned:
-            layers = fold_layers(self._model, layers, alignment.rotation)
+            trained = fold_layers(self._model, trained, alignment.rotation)
         for index in list_frame_layers(self._model):
-            layers[index] -= self._base_layers[index]
+            layers[index] = DeltaLayer(trained[index] - self._base_layers[index])
         return alignment, layers
 
     def measure_aligned_delta(self, payload: Payload, start_layers: Layers, extents: list[Extent]) -> AlignedDelta:
@@ -96,9 +97,9 @@ class DeltaAligner:
         """Return the extent of each layer of the delta. The range check makes its sums exact."""
 
         def measure_segment(segment: Segment) -> Extent:
-            return _measure_delta(segment.values, self._base_weights[segment.offset :][: len(segment.values)])
+            return _measure_delta(segment.delta, self._base_weights[segment.indices])
 
-        segments = split_segments(split_layers(self._model, payload.delta))
+        segments = split_segments(payload.delta_layers)
         extents = [Extent(0, 0, 0)] * len(self._base_layers)
         for segment, extent in zip(segments, map_in_threads(measure_segment, segments, thread_count), strict=True):
             extents[segment.layer_index] = _merge_extents(extents[segment.layer_index], extent)
@@ -110,18 +111,18 @@ class DeltaAligner:
                 )
         return extents
 
-    def gather_values(self, layers: Layers, layer_index: int, indices: NDArray[np.int64]) -> NDArray[np.int32]:
+    def gather_values(self, layers: DeltaLayers, layer_index: int, indices: NDArray[np.int64]) -> NDArray[np.int32]:
         """Return the values of one aligned layer at the flat ``indices``."""
-        return layers[layer_index].take(indices)
+        return layers[layer_index].gather_values(indices)
 
     def embed_with_delta(
         self, frames: NDArray[np.int16], payload: Payload, start_layers: Layers, thread_count: int
     ) -> NDArray[np.int16]:
         """Return the latents of ``frames`` under the submitted weights, in the site's frame."""
-        return embed_probes(self._model, frames, start_layers, split_layers(self._model, payload.delta), thread_count)
+        return embed_probes(self._model, frames, start_layers, payload.delta_layers, thread_count)
 
     @contextmanager
-    def borrow_scaled_network(self, layers: Layers | None, scale: int, thread_count: int) -> Iterator[Network]:
+    def borrow_scaled_network(self, layers: DeltaLayers | None, scale: int, thread_count: int) -> Iterator[Network]:
         """Lend a network with the base weights plus ``layers * scale / 2**16``."""
         with borrow_network(self._model, thread_count) as network:
             network.load(self._base_layers, layers, scale)

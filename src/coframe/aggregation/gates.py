@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.deltas import DeltaAligner
-from coframe.aggregation.networks import Layers
+from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.sketches import SketchProjection
 from coframe.aggregation.validation import MAX_RATIO, compute_gain, draw_validation_sample, measure_network
@@ -34,7 +34,7 @@ FRAME_TOLERANCE = 1024  # Q24, about 6e-5: admits an orthogonal matrix that was 
 
 class GatedDelta(NamedTuple):
     verdict: Verdict
-    aligned_layers: Layers
+    aligned_layers: DeltaLayers
 
 
 def compute_weight(gate: IncreaseGate, increase: int) -> int:
@@ -110,7 +110,7 @@ class Gates(DeltaAligner):
         verdict = self._validate_delta(layers, measurements, delta_id, thread_count)
         return GatedDelta(self._apply_history(verdict, layers, self._history.penalties.get(participant, 0)), layers)
 
-    def _apply_history(self, verdict: Verdict, layers: Layers, penalty: int) -> Verdict:
+    def _apply_history(self, verdict: Verdict, layers: DeltaLayers, penalty: int) -> Verdict:
         """Weight an accepted delta by its gain and its site's penalty, and attach the sketch for the review."""
         policy, measured = self._limits.review, verdict.measurements
         if policy is UNSET or verdict.refusal or measured is None:
@@ -151,7 +151,7 @@ class Gates(DeltaAligner):
         return check_frame(payload.frame)
 
     def _validate_delta(
-        self, layers: Layers, measurements: Measurements, delta_id: bytes, thread_count: int
+        self, layers: DeltaLayers, measurements: Measurements, delta_id: bytes, thread_count: int
     ) -> Verdict:
         limits = self._limits
         # With a known scale, a coalition could make its delta harmless up to that scale and harmful beyond it.

@@ -8,9 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.model.network import Network
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.model_config import ModelConfig
 
 Layers = Sequence[NDArray[np.int32]]
+DeltaLayers = Sequence[DeltaLayer]
 
 _idle_networks: defaultdict[ModelConfig, list[Network]] = defaultdict(list)
 
@@ -35,7 +37,7 @@ def embed_probes(
     model: ModelConfig,
     probes: NDArray[np.int16],
     layers: Layers,
-    delta_layers: Layers | None = None,
+    delta_layers: DeltaLayers | None = None,
     thread_count: int = 1,
 ) -> NDArray[np.int16]:
     """Return the latents of ``probes`` under the weights ``layers + delta_layers``."""

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from coframe.aggregation import _native
 from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
 from coframe.aggregation.update import BLOCK_LENGTH, get_block_count
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
 
@@ -38,7 +39,7 @@ class Stripe(NamedTuple):
 class Contribution(NamedTuple):
     """What one delta adds to a sum: ``layers * factor / 2**shift``, rounded and clamped below 2**18."""
 
-    layers: Sequence[NDArray[np.int32]]
+    layers: Sequence[DeltaLayer]
     factor: int
     shift: int
     checksum_key: int
@@ -69,11 +70,9 @@ class PartialSum:
         self._sums.fill(0)
 
     def add_segment(self, contribution: Contribution, segment: Segment) -> int:
-        _, offset, values = segment
+        _, offset, delta = segment
         with self._segment_locks[offset // SEGMENT_LENGTH]:
-            return _native.add_contribution(
-                self._sums[offset : offset + len(values)], values, offset, *contribution[1:]
-            )
+            return _native.add_contribution(self._sums[segment.indices], delta, offset, *contribution[1:])
 
     def export_stripe(self, stripe: Stripe) -> memoryview:
         """Return the sums of ``stripe``, each block in as few bytes as its values need. No addition may be running."""
@@ -89,7 +88,7 @@ def add_contribution(contribution: Contribution, partial_sum: PartialSum | None,
 
     def add_segment(segment: Segment) -> int:
         if partial_sum is None:
-            return _native.add_contribution(_NO_SUMS, segment.values, segment.offset, *contribution[1:])
+            return _native.add_contribution(_NO_SUMS, segment.delta, segment.offset, *contribution[1:])
         return partial_sum.add_segment(contribution, segment)
 
     return sum(map_in_threads(add_segment, split_segments(contribution.layers), thread_count)) % CHECKSUM_MODULUS
@@ -114,8 +113,3 @@ def add_packed_sums(part: Stripe, packed_sums: Iterable[Bytes]) -> NDArray[np.in
     for packed in packed_sums:
         _native.add_packed_sums(sums, packed)
     return sums
-
-
-def add_exports(stripe: Stripe, exports: Iterable[Bytes]) -> NDArray[np.int32]:
-    """Return the total of the ``export_stripe`` results in ``exports``, as one part."""
-    return add_packed_sums(stripe, [split_export(stripe, export, [stripe])[0] for export in exports])

@@ -5,8 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from typing import NamedTuple, TypeVar
 
-import numpy as np
-from numpy.typing import NDArray
+from coframe.model.rounding import DeltaLayer
 
 SEGMENT_LENGTH = 1 << 21  # Weights. Milliseconds of work, against which a call and a lock cost nothing.
 
@@ -19,15 +18,21 @@ class Segment(NamedTuple):
 
     layer_index: int
     offset: int  # In the flat array.
-    values: NDArray[np.int32]
+    delta: DeltaLayer  # Flat.
+
+    @property
+    def indices(self) -> slice:
+        return slice(self.offset, self.offset + len(self.delta.codes))
 
 
-def split_segments(layers: Sequence[NDArray[np.int32]]) -> list[Segment]:
+def split_segments(layers: Sequence[DeltaLayer]) -> list[Segment]:
     segments, offset = [], 0
-    for layer_index, layer in enumerate(layers):
-        values = layer.reshape(-1)
+    for layer_index, (layer, step) in enumerate(layers):
+        codes = layer.reshape(-1)
         bounds = [0, *range(SEGMENT_LENGTH - offset % SEGMENT_LENGTH, layer.size, SEGMENT_LENGTH), layer.size]
-        segments += [Segment(layer_index, offset + start, values[start:end]) for start, end in pairwise(bounds)]
+        segments += [
+            Segment(layer_index, offset + start, DeltaLayer(codes[start:end], step)) for start, end in pairwise(bounds)
+        ]
         offset += layer.size
     return segments
 

@@ -17,9 +17,8 @@ from coframe.audit.layout import LeafRange, MatmulLayout, TraceLayout, get_steps
 from coframe.audit.merkle import compute_step_roots, compute_trace_root
 from coframe.audit.transcript import AnswerReader, AuditError
 from coframe.model.formats import FORWARD_SHIFT, Int16Array, Int32Array, Int64Array, quantize_weights
-from coframe.model.layout import split_layers
 from coframe.model.optimizer import get_displacement_limits, get_step_sizes, replay_histories
-from coframe.model.rounding import get_rounding_errors, round_cells
+from coframe.model.rounding import Codes, DeltaLayer, get_rounding_errors, round_cells, split_delta
 from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -58,18 +57,22 @@ def check_moments(
 
 @dataclass(frozen=True)
 class DeltaClaim:
-    """The decoded `delta` results from `recipe` on `start_layers`, by the computation that `trace_root` commits to."""
+    """`delta` results from `recipe` on `start_layers`, by the computation that `trace_root` commits to."""
 
     model: ModelConfig
     recipe: Recipe
     start_layers: Sequence[Int32Array]
-    delta: Int32Array
+    delta: Codes
     trace_root: str
     context: bytes
 
     @cached_property
     def _displacement_limits(self) -> Int64Array:
         return get_displacement_limits(self.model, self.recipe)
+
+    @cached_property
+    def _delta_layers(self) -> list[DeltaLayer]:
+        return split_delta(self.model, self.recipe, self.delta)
 
     def check_histories(self, cells: WeightCells, gradients: Int32Array) -> Int16Array:
         """Return the forward weights [cell, step] that `gradients` [step, cell] imply. They must end at the delta."""
@@ -80,7 +83,8 @@ class DeltaClaim:
         weights = replay_histories(start, gradients.T, get_step_sizes(self.model, self.recipe)[cells.layers])
         indices = cells.get_parameter_indices(self.model)
         exact = weights[:, -1].astype(np.int64) - start
-        actual, expected = self.delta[indices], round_cells(self.model, self.recipe, cells.layers, exact)
+        steps = np.array([layer.step for layer in self._delta_layers])[cells.layers]
+        actual, expected = self.delta[indices] * steps, round_cells(self.model, self.recipe, cells.layers, exact)
         for index in np.flatnonzero(actual != expected)[:1]:
             cell = f"layer {cells.layers[index]}, row {cells.rows[index]}, column {cells.columns[index]}"
             raise AuditError("delta", f"{cell} is {actual[index]}, but its gradient history gives {expected[index]}")
@@ -95,7 +99,8 @@ class DeltaClaim:
             return []
         units, elapsed, errors = matmul.get_units(keys), self._displacement_limits[layer, get_steps(keys)], []
         remaining = self._displacement_limits[layer, -1] - elapsed + get_rounding_errors(self.model, self.recipe)[layer]
-        from_end = matmul.select_strips(split_layers(self.model, self.delta)[layer], units, np.int16)
+        final_strips = self._delta_layers[layer].gather_values(units, axis=int(matmul.has_bias))
+        from_end = matmul.select_strips(final_strips, np.arange(len(units)), np.int16)
         from_end -= strips
         # The limits allow for the roundings to Q12.
         for name, offsets, limits in (

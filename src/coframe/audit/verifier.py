@@ -22,6 +22,7 @@ from coframe.audit.short_calls import serialize_short_calls
 from coframe.audit.transcript import AnswerReader, AuditError
 from coframe.audit.version1 import verifier as version1
 from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, Int64Array
+from coframe.model.rounding import Codes
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -32,7 +33,7 @@ def verify_transcript(
     recipe: Recipe,
     policy: AuditPolicy,
     start_layers: Sequence[Int32Array],
-    delta: Int32Array,
+    delta: Codes,
     trace_root: str,
     context: bytes,
     seeds: Sequence[bytes],

@@ -8,6 +8,7 @@ from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int16Array, Int32Arra
 from coframe.model.kernels import MAXIMUM_BATCH_SIZE, PackedMatrix, allocate_layer_scratch, allocate_left_operand
 from coframe.model.layout import LATENT_WIDTH, Layer, Part, get_layer_shapes, list_layers, split_layers
 from coframe.model.program import Instruction, Opcode, Program
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig
 
@@ -34,17 +35,19 @@ class Network:
         widths = {layer.input_width for layer in list_layers(model)}
         self._inputs = {width: allocate_left_operand(MAXIMUM_BATCH_SIZE, width, True) for width in widths}
         self._scratch = allocate_layer_scratch(max(widths) + 1)
-        self._sources: list[tuple[Int32Array | None, Int32Array | None]] = []
+        self._sources: list[tuple[Int32Array | None, DeltaLayer | None]] = []
         self._delta_scale = UNIT_SCALE
         if weights is not None:
             self.load(weights)
 
-    def load(self, weights: Weights, delta: Weights | None = None, delta_scale: int = UNIT_SCALE) -> None:
+    def load(
+        self, weights: Weights, delta: Weights | Sequence[DeltaLayer] | None = None, delta_scale: int = UNIT_SCALE
+    ) -> None:
         """Use weights + round(delta * delta_scale / 2**16), for a scale up to UNIT_SCALE.
 
         Neither array is copied, so they must not change until the next `load` or `unload`.
         """
-        deltas = [None] * len(self._shapes) if delta is None else self._split_weights(delta)
+        deltas = [None] * len(self._shapes) if delta is None else self._split_delta(delta)
         self._sources = list(zip(self._split_weights(weights), deltas, strict=True))
         self._delta_scale = delta_scale
 
@@ -83,6 +86,13 @@ class Network:
             check_shape(f"layer {index}", layer, shape)
         return [np.ascontiguousarray(layer) for layer in layers]
 
+    def _split_delta(self, delta: Weights | Sequence[DeltaLayer]) -> list[DeltaLayer]:
+        items = split_layers(self.model, delta) if isinstance(delta, np.ndarray) else delta
+        layers = [item if isinstance(item, DeltaLayer) else DeltaLayer(np.ascontiguousarray(item)) for item in items]
+        for index, (layer, shape) in enumerate(zip(layers, self._shapes, strict=True)):
+            check_shape(f"layer {index} of the delta", layer.codes, shape)
+        return layers
+
     def _run_layers(self, part: Part, inputs: Int16Array) -> Int16Array:
         if not self._sources:
             raise CoframeError("the network has no weights, expected a call of load")
@@ -97,10 +107,14 @@ class Network:
         buffers[0][:, : inputs.shape[1]] = inputs
         for layer, source, target in zip(layers, buffers, buffers[1:], strict=False):
             activations = target[:, : layer.output_width], source[:, : layer.input_width + 1], self._scratch
-            operands = *activations, *self._sources[layer.index], self._packed_layers.get(layer.index)
+            weights, delta = self._sources[layer.index]
+            codes, step = delta or (None, 1)
+            operands = *activations, weights, codes, self._packed_layers.get(layer.index)
             minimum = 0 if layer.activation == "relu" else -INT16_LIMIT
             leak_shift = LEAK_SHIFT if layer.activation == "leaky_relu" else 0
-            instructions.append(Instruction(Opcode.APPLY_LAYER, operands, (minimum, self._delta_scale, leak_shift)))
+            instructions.append(
+                Instruction(Opcode.APPLY_LAYER, operands, (minimum, self._delta_scale, leak_shift, step))
+            )
         Program(instructions, self.thread_count).run()
         for layer in layers:
             if layer.index in self._packed_layers:

@@ -33,8 +33,9 @@ class Opcode(IntEnum):
     REPLAY = 8  # weights by step with the first column set, gradients by step, step sizes by step
     GATHER = 9  # target, source, the source row of each target row by step (modulo the source's row count)
     # outputs, inputs, scratch, weights or None, delta or None, [packed weights] or None; the outputs' minimum, the
-    # delta's Q16 scale, the right shift of negative outputs. It quantizes weights + scaled delta, multiplies and
-    # requantizes. It writes the packed weights, or reads them if weights is None. The outputs may overwrite the inputs.
+    # delta's Q16 scale, the right shift of negative outputs, the step of an int8 delta. It quantizes weights + scaled
+    # delta, multiplies and requantizes. It writes the packed weights, or reads them if weights is None. The outputs may
+    # overwrite the inputs.
     APPLY_LAYER = 10
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.model.formats import MASTER_LIMIT, Int32Array, Int64Array
-from coframe.model.layout import get_layer_shapes
+from coframe.model.layout import get_layer_shapes, split_layers
 from coframe.model.optimizer import get_step_sizes
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -20,12 +20,37 @@ MIN_COARSE_WEIGHT_COUNT = 1 << 19  # Smaller layers cost few bytes, so they get 
 # In quarters of the Euclidean norm of a layer's step sizes. The RMS of an honest delta is 2 to 5 such norms.
 COARSE_STEP_QUARTERS, FINE_STEP_QUARTERS = 10, 4
 
+Codes = NDArray[np.int8 | np.int32]
+"""A delta as int8 multiples of each layer's step, or as int32 Q24 values."""
+
 
 class RoundingGrid(NamedTuple):
     """For each layer, the Q24 step and the largest magnitude of a code. Their product is within the recipe's reach."""
 
     steps: Int32Array
     code_limits: Int32Array
+
+
+class DeltaLayer(NamedTuple):
+    """One layer of a delta, whose Q24 values are `codes * step`. Passes over int8 codes read a quarter of the bytes."""
+
+    codes: Codes
+    step: int = 1  # Always 1 for int32 codes.
+
+    def decode_values(self) -> Int32Array:
+        values: Int32Array = np.multiply(self.codes, self.step, dtype=np.int32)
+        return values
+
+    def gather_values(self, indices: NDArray[np.integer], axis: int | None = None) -> Int32Array:
+        """Return the values at `indices` along `axis`, or in the flattened layer."""
+        return DeltaLayer(self.codes.take(indices, axis), self.step).decode_values()
+
+
+def split_delta(model: ModelConfig, recipe: Recipe, codes: Codes) -> list[DeltaLayer]:
+    """Return views of the layers of a flat delta."""
+    layers = split_layers(model, codes)
+    steps = get_rounding_grid(model, recipe).steps.tolist() if codes.dtype == np.int8 else [1] * len(layers)
+    return list(map(DeltaLayer, layers, steps))
 
 
 @cache

@@ -19,13 +19,16 @@ static PyObject *build_integer(__int128 value) {
     return PyLong_FromString(digits, NULL, 16);
 }
 
+static int is_delta(const Py_buffer *codes, int step) { return codes->itemsize == 1 || (codes->itemsize == 4 && step == 1); }
+
 static PyObject *call_measure_values(PyObject *module, PyObject *arguments) {
     BUFFER(values);
     BUFFER(weights);
-    if (!PyArg_ParseTuple(arguments, "y*y*", &values, &weights)) return NULL;
-    REQUIRE(weights.len == values.len);
+    int step;
+    if (!PyArg_ParseTuple(arguments, "(y*i)y*", &values, &step, &weights)) return NULL;
+    REQUIRE(is_delta(&values, step) && weights.len == values.len / values.itemsize * 4);
     Extent extent;
-    WITHOUT_GIL(extent = measure_values(values.buf, weights.buf, values.len / 4));
+    WITHOUT_GIL(extent = measure_values((Delta){values.buf, values.itemsize, step}, weights.buf, weights.len / 4));
     return Py_BuildValue("LNN", (long long)extent.max_magnitude, build_integer(extent.squared_norm),
                          build_integer(extent.dot_product));
 }
@@ -34,10 +37,13 @@ static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {
     BUFFER(sums);
     BUFFER(delta);
     unsigned int offset, key, checksum;
-    int factor, shift, sign;
-    if (!PyArg_ParseTuple(arguments, "w*y*IiiIi", &sums, &delta, &offset, &factor, &shift, &key, &sign)) return NULL;
-    REQUIRE((sums.len == 0 || sums.len == delta.len) && factor >= 0 && factor <= 1 << 24 && shift >= 0 && shift <= 40);
-    WITHOUT_GIL(checksum = add_contribution(sums.len ? sums.buf : NULL, delta.buf, delta.len / 4, offset, factor, shift, key, sign));
+    int step, factor, shift, sign;
+    if (!PyArg_ParseTuple(arguments, "w*(y*i)IiiIi", &sums, &delta, &step, &offset, &factor, &shift, &key, &sign)) return NULL;
+    REQUIRE(is_delta(&delta, step));
+    Py_ssize_t count = delta.len / delta.itemsize;
+    Delta source = {delta.buf, delta.itemsize, step};
+    REQUIRE((sums.len == 0 || sums.len == 4 * count) && factor >= 0 && factor <= 1 << 24 && shift >= 0 && shift <= 40);
+    WITHOUT_GIL(checksum = add_contribution(sums.len ? sums.buf : NULL, source, count, offset, factor, shift, key, sign));
     return PyLong_FromUnsignedLong(checksum);
 }
 

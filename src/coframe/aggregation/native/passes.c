@@ -44,25 +44,36 @@ static inline __attribute__((always_inline)) void prefetch_later_block(const int
     for (int index = 0; index < BLOCK_LENGTH; index += 16) __builtin_prefetch(block + PREFETCH_LENGTH + index, 0, 2);
 }
 
+/* Returns the values of one block, which are in buffer if they had to be decoded. */
+static inline __attribute__((always_inline)) const int32_t *read_block(Delta delta, size_t start, size_t length, int32_t *restrict buffer) {
+    const int8_t *block = (const int8_t *)delta.data + start * delta.item_size;
+    for (int index = 0; index < BLOCK_LENGTH * delta.item_size; index += 64)
+        __builtin_prefetch(block + PREFETCH_LENGTH * delta.item_size + index, 0, 2);
+    if (delta.item_size == 4) return (const int32_t *)block;
+    for (size_t index = 0; index < length; index++) buffer[index] = block[index] * delta.step;
+    return buffer;
+}
+
 /* The multiplier is odd, so a change of any single value changes the checksum. */
 static inline uint32_t get_checksum_multiplier(uint32_t index, uint32_t key) {
     uint32_t mixed = (index ^ key) * 0x9E3779B1u;
     return (mixed ^ (mixed >> 15)) * 0x85EBCA6Bu | 1;
 }
 
-CPU_CLONES Extent measure_values(const int32_t *values, const int32_t *weights, size_t count) {
+CPU_CLONES Extent measure_values(Delta delta, const int32_t *weights, size_t count) {
     Extent extent = {0, 0, 0};
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
         size_t length = get_block_length(start, count);
         uint32_t maximum = 0;
         int64_t squared_norm = 0, dot_product = 0;
-        prefetch_later_block(values + start);
+        int32_t buffer[BLOCK_LENGTH];
+        const int32_t *values = read_block(delta, start, length, buffer);
         prefetch_later_block(weights + start);
-        for (size_t index = start; index < start + length; index++) {
+        for (size_t index = 0; index < length; index++) {
             uint32_t magnitude = get_magnitude(values[index]);
             maximum = magnitude > maximum ? magnitude : maximum;
             squared_norm += (int64_t)values[index] * values[index];
-            dot_product += (int64_t)values[index] * weights[index];
+            dot_product += (int64_t)values[index] * weights[start + index];
         }
         if (maximum > extent.max_magnitude) extent.max_magnitude = maximum;
         extent.squared_norm += (uint64_t)squared_norm;
@@ -77,7 +88,7 @@ CPU_CLONES uint32_t compute_checksum(const int32_t *values, size_t count, uint32
     return checksum;
 }
 
-CPU_CLONES uint32_t add_contribution(int32_t *restrict sums, const int32_t *restrict delta, size_t count, uint32_t offset,
+CPU_CLONES uint32_t add_contribution(int32_t *restrict sums, Delta delta, size_t count, uint32_t offset,
                                      int32_t factor, int shift, uint32_t key, int32_t sign) {
     /* Any larger magnitude gives the same clamped contribution, so every quotient fits 32 bits. */
     int64_t saturating_value = factor ? ((int64_t)(CONTRIBUTION_LIMIT + 1) << shift) / factor + 1 : 0;
@@ -85,11 +96,11 @@ CPU_CLONES uint32_t add_contribution(int32_t *restrict sums, const int32_t *rest
     uint32_t checksum = 0;
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
         size_t length = get_block_length(start, count);
-        int32_t contribution[BLOCK_LENGTH];
-        prefetch_later_block(delta + start);
+        int32_t buffer[BLOCK_LENGTH], contribution[BLOCK_LENGTH];
+        const int32_t *values = read_block(delta, start, length, buffer);
         if (sums) prefetch_later_block(sums + start);
         for (size_t index = 0; index < length; index++) {
-            int32_t value = clamp_int32(delta[start + index], -maximum - 1, maximum);
+            int32_t value = clamp_int32(values[index], -maximum - 1, maximum);
             contribution[index] = clamp_int32(shift_to_int32((int64_t)value * factor, shift), -CONTRIBUTION_LIMIT, CONTRIBUTION_LIMIT);
         }
         for (size_t index = 0; index < length; index++) checksum += (uint32_t)contribution[index] * get_checksum_multiplier(offset++, key);

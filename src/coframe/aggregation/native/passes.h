@@ -6,6 +6,13 @@
 
 enum { BLOCK_LENGTH = 256, CONTRIBUTION_LIMIT = (1 << 18) - 1 };
 
+/* int32 values, or int8 codes that are multiplied by step. */
+typedef struct {
+    const char *data;
+    int item_size;
+    int32_t step;
+} Delta;
+
 typedef struct {
     int64_t max_magnitude;
     unsigned __int128 squared_norm; /* Both sums are exact if max_magnitude is below 2**28. */
@@ -22,10 +29,10 @@ static inline size_t get_block_count(size_t count) { return (count + BLOCK_LENGT
 static inline size_t get_update_block_size(int bits) { return 4 + BLOCK_LENGTH / 8 * bits; }
 
 /* The dot product is with weights, which are below 2**27 in magnitude. */
-Extent measure_values(const int32_t *values, const int32_t *weights, size_t count);
+Extent measure_values(Delta delta, const int32_t *weights, size_t count);
 /* Add sign times the contribution of delta to sums, unless sums is NULL, and return its checksum.
  * factor is 0 to 2**24, and shift is 0 to 40. */
-uint32_t add_contribution(int32_t *sums, const int32_t *delta, size_t count, uint32_t offset, int32_t factor, int shift, uint32_t key,
+uint32_t add_contribution(int32_t *sums, Delta delta, size_t count, uint32_t offset, int32_t factor, int shift, uint32_t key,
                           int32_t sign);
 uint32_t compute_checksum(const int32_t *values, size_t count, uint32_t offset, uint32_t key);
 /* Return the size of the output, at most 1 + 4 * BLOCK_LENGTH bytes a block. */

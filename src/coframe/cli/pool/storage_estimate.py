@@ -3,9 +3,10 @@
 import shutil
 from pathlib import Path
 
+from coframe.admin.ports import is_local
 from coframe.aggregation.payload import get_payload_size
 from coframe.audit.sizes import get_answer_size_limit
-from coframe.cli.addresses import is_local, parse_hosts
+from coframe.cli.addresses import parse_hosts
 from coframe.cli.pool.plan import PoolPlan
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -26,7 +27,7 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
     majority, site_count = node_count // 2 + 1, plan.site_count or config.rounds.quorum
     node_share = majority / node_count if storage.redundancy is Redundancy.FULL_COPIES else 1 / majority
     revision_bytes = get_parameter_count(config.model) * (32 + config.gates.update_bits) // 8
-    site_bytes = get_payload_size(config.model)
+    site_bytes = get_payload_size(config.model, config.recipe)
     site_bytes += sum(
         get_answer_size_limit(config.model, config.recipe, config.audit, index) for index in range(EXCHANGE_COUNT)
     )

@@ -29,6 +29,16 @@ TARGET static inline void quantize_scaled_row(int16_t *restrict target, const in
         target[column] = quantize_weight(add_scaled_delta(weights[column], delta[column], scale));
 }
 
+static inline const int8_t *get_delta_address(const struct matrix *delta, ptrdiff_t row, ptrdiff_t panel) {
+    return (const int8_t *)delta->data + (row * delta->stride + panel * PANEL_WIDTH) * delta->item_size;
+}
+
+TARGET static inline void quantize_coded_row(int16_t *restrict target, const int32_t *restrict weights,
+                                             const int8_t *restrict codes, int32_t step, int32_t scale) {
+    for (int column = 0; column < PANEL_WIDTH; column++)
+        target[column] = quantize_weight(add_scaled_delta(weights[column], codes[column] * step, scale));
+}
+
 /* Writes row_count weight rows of a panel, from first_row on, in the packed order. */
 TARGET static void quantize_pairs(int16_t *target, const struct instruction *instruction, ptrdiff_t first_row,
                                   ptrdiff_t row_count, ptrdiff_t panel) {
@@ -38,6 +48,8 @@ TARGET static void quantize_pairs(int16_t *target, const struct instruction *ins
     for (ptrdiff_t index = 0, row = first_row; index < row_count; index++, row++) {
         const int32_t *source = get_row32(weights, row) + panel * PANEL_WIDTH;
         if (!delta->data) quantize_row(values[index % 2], source);
+        else if (delta->item_size == 1)
+            quantize_coded_row(values[index % 2], source, get_delta_address(delta, row, panel), instruction->parameters[3], scale);
         else quantize_scaled_row(values[index % 2], source, get_row32(delta, row) + panel * PANEL_WIDTH, scale);
         if (index % 2 || index + 1 == row_count)
             interleave_rows(target + index / 2 * PAIR_ROW_LENGTH, values[0], index % 2 ? values[1] : ZERO_ROW, PANEL_WIDTH);
@@ -52,10 +64,10 @@ static inline __attribute__((always_inline)) void prefetch_weight_row(const stru
     if (row >= input_count) row -= input_count, panel++;
     if (row >= input_count || panel * PANEL_WIDTH >= output->column_count) return;
     /* A row that does not start on a cache line touches one more. */
-    for (int index = 0; weights->data && index <= PANEL_WIDTH; index += CACHE_LINE_SIZE / sizeof(int32_t)) {
+    for (int index = 0; weights->data && index <= PANEL_WIDTH; index += CACHE_LINE_SIZE / sizeof(int32_t))
         __builtin_prefetch(get_row32(weights, row) + panel * PANEL_WIDTH + index, 0, 2);
-        if (delta->data) __builtin_prefetch(get_row32(delta, row) + panel * PANEL_WIDTH + index, 0, 2);
-    }
+    for (int index = 0; delta->data && index <= PANEL_WIDTH * delta->item_size; index += CACHE_LINE_SIZE)
+        __builtin_prefetch(get_delta_address(delta, row, panel) + index, 0, 2);
     for (int index = 0; packed->data && index < PANEL_WIDTH; index += CACHE_LINE_SIZE / sizeof(int16_t))
         __builtin_prefetch(get_row16(packed, panel) + row * PANEL_WIDTH + index, 0, 2);
 }

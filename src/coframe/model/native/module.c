@@ -28,13 +28,14 @@ static void free_program(PyObject *capsule) {
     PyMem_Free(program);
 }
 
-static int parse_matrix(struct program *program, PyObject *object, int is_output, struct matrix *matrix) {
+static int parse_matrix(struct program *program, PyObject *object, int is_output, int allows_int8, struct matrix *matrix) {
     Py_buffer *view = &program->views[program->view_count];
     if (object == Py_None) return 1;
     if (PyObject_GetBuffer(object, view, is_output ? PyBUF_RECORDS : PyBUF_RECORDS_RO)) return 0;
     program->view_count++;
     const char *format = view->format + (view->format[0] == '<' || view->format[0] == '=');
-    if (view->ndim != 2 || (strcmp(format, "h") && strcmp(format, "i")) || view->strides[0] % view->itemsize ||
+    int is_integer = !strcmp(format, "h") || !strcmp(format, "i") || (allows_int8 && !strcmp(format, "b"));
+    if (view->ndim != 2 || !is_integer || view->strides[0] % view->itemsize ||
         (view->shape[1] > 1 && view->strides[1] != view->itemsize)) {
         PyErr_Format(PyExc_ValueError, "operand has %d dimensions and format %s, expected an int16 or int32 matrix "
                      "with contiguous rows", view->ndim, view->format);
@@ -70,7 +71,7 @@ static int parse_instruction(struct program *program, PyObject *item, struct ins
     instruction->parameter_count = (int)PyTuple_GET_SIZE(parameters);
     for (int index = 0; index < instruction->operand_count; index++)
         if (!parse_matrix(program, PyTuple_GET_ITEM(operands, index), get_output_mask(instruction->opcode) >> index & 1,
-                          &instruction->operands[index]))
+                          instruction->opcode == APPLY_LAYER, &instruction->operands[index]))
             return 0;
     for (int index = 0; index < instruction->parameter_count; index++)
         if (!PyArg_Parse(PyTuple_GET_ITEM(parameters, index), "i", &instruction->parameters[index])) return 0;

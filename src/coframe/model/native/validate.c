@@ -49,7 +49,8 @@ static int is_layer(const struct instruction *instruction) {
            (uint32_t)instruction->parameters[2] < 32 && scratch->item_size == 2 && scratch->row_count >= instruction->setup_count &&
            scratch->column_count >= batch_size * (2 * BLOCK_LENGTH + 1) && scratch->stride >= scratch->column_count &&
            (weights->data ? has_shape(weights, 4, input_count, unit_count) : packed->data != NULL) &&
-           (!delta->data || is_like(delta, 4, weights)) && (!packed->data || is_packed(packed, input_count, unit_count));
+           (!delta->data || is_like(delta, 4, weights) || is_like(delta, 1, weights)) &&
+           (!packed->data || is_packed(packed, input_count, unit_count));
 }
 
 static int is_expression(const struct instruction *instruction) {
