@@ -32,3 +32,9 @@ def encode_update(
 ) -> None: ...
 def apply_update(base: _Values, blocks: Bytes, bits: int, limit: int, weights: _Values, /) -> int:
     """Return the squared norm of the update."""
+
+def encode_stream(lengths: bytes, symbols: Bytes, output: Bytes, /) -> int:
+    """Return the number of bytes written."""
+
+def decode_streams(lengths: bytes, streams: Bytes, sizes: list[int], symbols: Bytes, /) -> bool:
+    """Fill ``symbols``. Return whether ``lengths`` is a complete code and each stream has exactly the needed size."""

@@ -4,10 +4,10 @@ import struct
 from typing import NamedTuple
 
 import numpy as np
-import zstandard
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
+from coframe.aggregation.huffman import decode_section, encode_section
 from coframe.aggregation.networks import embed_probes
 from coframe.aggregation.threads import split_segments
 from coframe.alignment import Rotation
@@ -23,10 +23,6 @@ _EXACT_VERSION, _COMPACT_VERSION = 1, 2
 _HEADER = struct.Struct("<4s5I40x")  # Magic, version, the three widths, probe count. 64 bytes, to align the arrays.
 _EMBEDDINGS_OFFSET = _HEADER.size + 4 * LATENT_WIDTH**2
 DELTA_OFFSET = _EMBEDDINGS_OFFSET + 2 * PROBE_COUNT * LATENT_WIDTH
-# Codes hardly repeat, so the smallest match finder leaves only Huffman coding, which is smaller and faster.
-_COMPRESSION = zstandard.ZstdCompressionParameters(
-    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7, write_content_size=1
-)
 
 
 class Payload(NamedTuple):
@@ -42,7 +38,7 @@ def get_payload_size(model: ModelConfig, recipe: Recipe) -> int:
     """Return the size of an exact payload, or the limit on the size of a compact one."""
     if not recipe.has_compact_delta:
         return DELTA_OFFSET + 4 * get_parameter_count(model)
-    # Half a bit more than a fixed-width code covers the tables and the matches of the entropy coder.
+    # A Huffman code is no longer than a fixed-width one. Half a bit covers the limit on the length of a codeword.
     half_bits = [2 * int(2 * limit).bit_length() + 1 for limit in get_rounding_grid(model, recipe).code_limits]
     return DELTA_OFFSET + int(np.diff(get_layer_offsets(model)) @ half_bits) // 16 + (64 << 10)
 
@@ -74,12 +70,7 @@ def parse_payload(model: ModelConfig, buffer: Bytes, recipe: Recipe) -> Payload:
     if (header := data[: _HEADER.size].tobytes()) != (expected := _encode_header(model, recipe)):
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload header is {header.hex()}, expected {expected.hex()}")
     body = data[DELTA_OFFSET:]
-    delta: Codes
-    if recipe.has_compact_delta:
-        delta = _decompress_codes(body.data, get_parameter_count(model))
-        _check_codes(model, recipe, delta)
-    else:
-        delta = body.view("<i4")
+    delta = _decode_codes(model, recipe, body.data) if recipe.has_compact_delta else body.view("<i4")
     return Payload(get_frame(buffer), get_probe_embeddings(buffer), delta, split_delta(model, recipe, delta))
 
 
@@ -95,7 +86,8 @@ def build_payload(
     codes: Codes = delta
     if recipe.has_compact_delta:
         codes = _round_delta(model, recipe, delta)
-        body = np.frombuffer(_compress_codes(split_layers(model, codes)), np.uint8)
+        sections = [encode_section(layer.view(np.uint8)) for layer in split_layers(model, codes)]
+        body = np.frombuffer(b"".join(sections), np.uint8)
     else:
         body = np.ascontiguousarray(delta, "<i4").view(np.uint8)
     buffer = np.empty(DELTA_OFFSET + len(body), np.uint8).data
@@ -115,30 +107,13 @@ def _round_delta(model: ModelConfig, recipe: Recipe, delta: NDArray[np.int32]) -
     return codes
 
 
-def _check_codes(model: ModelConfig, recipe: Recipe, codes: Codes) -> None:
+def _decode_codes(model: ModelConfig, recipe: Recipe, data: memoryview) -> NDArray[np.int8]:
+    codes = np.frombuffer(allocate_buffer(get_parameter_count(model)), np.int8)
     code_limits = get_rounding_grid(model, recipe).code_limits
     for index, (layer, limit) in enumerate(zip(split_layers(model, codes), code_limits, strict=True)):
-        if (magnitude := max(int(layer.max()), -int(layer.min()))) > limit:
+        symbols, data = decode_section(data, layer.view(np.uint8))
+        if (magnitude := np.abs(symbols.view(np.int8), dtype=np.int32).max()) > limit:
             raise RefusalError(Reason.OUT_OF_RANGE, f"a code of layer {index} has magnitude {magnitude}, limit {limit}")
-
-
-def _compress_codes(layers: list[Codes]) -> bytes:
-    """Return one Zstandard frame, in which each layer starts a new block and so has its own code table."""
-    stream = zstandard.ZstdCompressor(compression_params=_COMPRESSION).compressobj(sum(layer.size for layer in layers))
-    blocks = [stream.compress(layer.tobytes()) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK) for layer in layers]
-    return b"".join([*blocks, stream.flush()])
-
-
-def _decompress_codes(body: memoryview, code_count: int) -> NDArray[np.int8]:
-    # The message is part of the verdict, so it must not quote the library's.
-    error = RefusalError(Reason.MALFORMED_REQUEST, f"the delta is not a Zstandard frame of {code_count} codes")
-    output = allocate_buffer(code_count + 1)
-    try:
-        if zstandard.frame_content_size(body) != code_count:
-            raise error
-        with zstandard.ZstdDecompressor().stream_reader(body, read_across_frames=True) as reader:
-            if reader.readinto(output) != code_count:
-                raise error
-    except zstandard.ZstdError:
-        raise error from None
-    return np.frombuffer(output, np.int8, code_count)
+    if data:
+        raise RefusalError(Reason.MALFORMED_REQUEST, f"payload has {len(data)} bytes after its last layer, expected 0")
+    return codes

@@ -1,7 +1,8 @@
-/* Python bindings of passes.h. Each one checks its buffer sizes and releases the GIL. */
+/* Python bindings of passes.h and huffman.h. Each one checks its buffer sizes and releases the GIL. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "huffman.h"
 #include "passes.h"
 
 #define BUFFER(name) Py_buffer name __attribute__((cleanup(PyBuffer_Release))) = {0}
@@ -109,7 +110,34 @@ static PyObject *call_apply_update(PyObject *module, PyObject *arguments) {
     return build_integer(squared_norm);
 }
 
+static PyObject *call_encode_stream(PyObject *module, PyObject *arguments) {
+    BUFFER(lengths);
+    BUFFER(symbols);
+    BUFFER(output);
+    if (!PyArg_ParseTuple(arguments, "y*y*w*", &lengths, &symbols, &output)) return NULL;
+    REQUIRE(lengths.len == SYMBOL_COUNT && is_complete_code(lengths.buf) && output.len >= symbols.len * MAX_CODEWORD_LENGTH / 8 + 8);
+    size_t size;
+    WITHOUT_GIL(size = encode_stream(lengths.buf, symbols.buf, symbols.len, output.buf));
+    return PyLong_FromSize_t(size);
+}
+
+static PyObject *call_decode_streams(PyObject *module, PyObject *arguments) {
+    BUFFER(lengths);
+    BUFFER(input);
+    BUFFER(symbols);
+    uint32_t sizes[STREAM_COUNT];
+    if (!PyArg_ParseTuple(arguments, "y*y*(IIII)w*", &lengths, &input, sizes, sizes + 1, sizes + 2, sizes + 3, &symbols)) return NULL;
+    REQUIRE(lengths.len == SYMBOL_COUNT && symbols.len % STREAM_COUNT == 0);
+    REQUIRE(input.len == (int64_t)sizes[0] + sizes[1] + sizes[2] + sizes[3]);
+    if (!is_complete_code(lengths.buf)) Py_RETURN_FALSE;
+    int is_valid;
+    WITHOUT_GIL(is_valid = decode_streams(lengths.buf, input.buf, sizes, symbols.len / STREAM_COUNT, symbols.buf));
+    return PyBool_FromLong(is_valid);
+}
+
 static PyMethodDef methods[] = {
+    {"encode_stream", call_encode_stream, METH_VARARGS, NULL},
+    {"decode_streams", call_decode_streams, METH_VARARGS, NULL},
     {"measure_values", call_measure_values, METH_VARARGS, NULL},
     {"add_contribution", call_add_contribution, METH_VARARGS, NULL},
     {"compute_checksum", call_compute_checksum, METH_VARARGS, NULL},
