@@ -2,8 +2,8 @@
 
 Examples (the figures are in docs/performance.md):
 
-    taskset -c 0-15 python benchmarks/close_round.py burst --sites 50 100 --tls off on \\
-        --flower "flower-venv/bin/python flower_round.py" --coframe baseline=baseline/.venv/bin/coframe
+    taskset -c 0-15 python benchmarks/close_round.py burst --sites 50 --encodings compact exact \\
+        --flower flower-venv/bin/python --coframe 0.1.0=coframe-0.1.0/.venv/bin/coframe
     python benchmarks/close_round.py uneven uneven-leader-killed
 
 Each workload is a file in benchmarks/workloads/speed. Its last round is reported, so the earlier ones warm up.
@@ -25,9 +25,11 @@ from process_times import ProcessSampler
 from roofline import compute_burst_floor, measure_limits
 
 from coframe.testbed.history import FaultChanged, RunStarted, read_history
+from coframe.testbed.summary import compute_quantile
 
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads" / "speed"
-STORED_BYTES_PER_SITE = 130e6
+STORED_BYTES_PER_SITE = 25e6
+FLOWER_UPDATE_SIZES_MB = (80, 6)  # Those of an exact and of a compact delta.
 ROUND_FIELDS = ("round_s", "burst_s", "upload_s", "overhead_s", "publish_s", "distribution_s", "ack_p99_s")
 
 
@@ -62,6 +64,21 @@ def find_fault_time(history_path: Path) -> float | None:
     return max((epoch_s + fault.time_s for fault in faults), default=None)
 
 
+def compute_verdict_delays(history_path: Path, round_number: int) -> list[float]:
+    """Return for each site the seconds from its first request of the submission to its verdict."""
+    epoch_s, started_times, verdict_times = 0.0, {}, {}
+    for event in map(json.loads, history_path.read_text().splitlines()):
+        epoch_s = event.get("unix_time_s", epoch_s)
+        if event.get("target", "").startswith(f"/v1/rounds/{round_number}/") and event["method"] != "GET":
+            started_times.setdefault(event["client"], []).append(event["started_s"])
+    pattern = (
+        rf'"commitment":{{"message":{{"round_number":{round_number},.*?"participant":"(.*?)".*?"decided_at_ms":(\d+)'
+    )
+    for site, time_ms in re.findall(pattern, history_path.read_text()):
+        verdict_times[site] = int(time_ms) / 1000 - epoch_s
+    return [time_s - min(started_times[site]) for site, time_s in verdict_times.items()]
+
+
 def run_coframe(command: list[str], workload: str, arguments: argparse.Namespace) -> dict:
     with tempfile.TemporaryDirectory(dir=arguments.directory) as scratch:
         workload_path, output_directory = Path(scratch, "workload.toml"), Path(scratch, "output")
@@ -80,9 +97,11 @@ def run_coframe(command: list[str], workload: str, arguments: argparse.Namespace
         summary = json.loads((output_directory / "summary.json").read_text())
         opened_at, started_at, held_at = find_round_times(output_directory / "history.jsonl", len(summary["rounds"]))
         overhead_floor_s = compute_overhead_floor(output_directory / "history.jsonl")
+        verdict_delays = compute_verdict_delays(output_directory / "history.jsonl", len(summary["rounds"]))
         fault_at = find_fault_time(output_directory / "history.jsonl")
-    last_round, honest = summary["rounds"][-1], summary["groups"]["honest"]
-    is_complete = honest["accepted_count"] == honest["submitted_count"] and last_round["outcome"] == "published"
+    last_round, groups = summary["rounds"][-1], summary["groups"].values()
+    is_complete = all(group["accepted_count"] == group["submitted_count"] for group in groups)
+    is_complete &= last_round["outcome"] == "published"
     has_all_faults = summary["injected_fault_count"] == workload.count("[[fault]]")
     result = {name: round(last_round[name], 2) for name in ROUND_FIELDS} | {
         "is_valid": exit_code == 0 and is_complete and has_all_faults,
@@ -92,6 +111,7 @@ def run_coframe(command: list[str], workload: str, arguments: argparse.Namespace
         "cpu_s_per_delta": round(last_round["coordinator_cpu_s"] / max(1, last_round["saved_count"]), 3),
         "node_rss_bytes": max(summary["node_peak_rss_bytes"]),
         "peak_rss_mb": sampler.peak_rss_mb,
+        "verdict_p99_s": round(compute_quantile(verdict_delays, 0.99), 2),
         "overhead_floor_s": round(overhead_floor_s, 2),
         "uploaded_bytes": summary["uploaded_bytes_per_delta"],
         "stored_bytes": summary["stored_bytes_per_delta"],
@@ -106,9 +126,10 @@ def run_coframe(command: list[str], workload: str, arguments: argparse.Namespace
     return result
 
 
-def run_flower(command: str, site_count: int) -> dict:
-    options = ["--participants", str(site_count), "--update-mb", "80", "--max-rss-gb", "110"]
-    report = json.loads(subprocess.run([*shlex.split(command), *options], stdout=subprocess.PIPE).stdout)
+def run_flower(python: str, site_count: int, update_mb: int) -> dict:
+    options = ["--participants", str(site_count), "--update-mb", str(update_mb), "--max-rss-gb", "110"]
+    command = [python, Path(__file__).with_name("flower_round.py"), *options, "--warmup-rounds", "1"]
+    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
     return {
         "round_s": report.get("round_seconds"),
         "burst_s": report.get("upload_to_aggregate_seconds"),
@@ -124,10 +145,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("workloads", nargs="+", choices=sorted(path.stem for path in WORKLOAD_DIRECTORY.glob("*.toml")))
     parser.add_argument("--sites", type=int, nargs="+", default=[None], help="replaces participant_count")
     parser.add_argument("--tls", choices=("on", "off"), nargs="+", default=["on"])
+    parser.add_argument("--encodings", choices=("compact", "exact"), nargs="*", default=["compact"])
     parser.add_argument("--set", action="append", default=[], metavar="KEY=TOML", help="replaces a workload value")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--replay", choices=("live", "none"), default="live")
-    parser.add_argument("--flower", metavar="COMMAND", help="runs flower_round.py, for each count in --sites")
+    parser.add_argument("--flower", metavar="PYTHON", help="runs flower_round.py, for each count in --sites")
     parser.add_argument(
         "--coframe",
         action="append",
@@ -142,8 +164,10 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     commands = {name: shlex.split(command) for name, command in (entry.split("=", 1) for entry in arguments.coframe)}
-    runs = [(system, command, arguments.tls[0]) for system, command in commands.items()]
-    runs += [("coframe", [sys.executable, "-m", "coframe"], tls) for tls in arguments.tls]
+    runs = [(system, command, arguments.tls[0], None) for system, command in commands.items()]
+    runs += [
+        (name, [sys.executable, "-m", "coframe"], tls, name) for name in arguments.encodings for tls in arguments.tls
+    ]
     results = []
 
     def report_result(result: dict) -> None:
@@ -156,11 +180,13 @@ def main() -> int:
             workload = set_value(workload, *entry.split("=", 1))
         limits = measure_limits(arguments.directory, (site_count or 30) * STORED_BYTES_PER_SITE)
         report_result({"system": "limits"} | {key: float(f"{value:.3g}") for key, value in asdict(limits).items()})
-        if arguments.flower and site_count:
-            report_result({"system": "flower", "sites": site_count} | run_flower(arguments.flower, site_count))
-        for system, command, tls in runs:
-            result = run_coframe(command, set_value(workload, "tls", tls == "on"), arguments)
-            if name.startswith("burst") and "cpu_s" in result:
+        for update_mb in FLOWER_UPDATE_SIZES_MB if arguments.flower and site_count else ():
+            result = run_flower(arguments.flower, site_count, update_mb)
+            report_result({"system": f"flower-{update_mb}", "sites": site_count} | result)
+        for system, command, tls, encoding in runs:
+            text = set_value(workload, "delta_encoding", f'"{encoding}"') if encoding else workload
+            result = run_coframe(command, set_value(text, "tls", tls == "on"), arguments)
+            if encoding and name.startswith("burst") and "cpu_s" in result:
                 sizes = result["accepted_count"], result["uploaded_bytes"], result["stored_bytes"]
                 result["floor"] = {key: round(value, 2) for key, value in compute_burst_floor(limits, *sizes).items()}
             report_result({"system": system, "workload": name, "sites": site_count, "tls": tls} | result)

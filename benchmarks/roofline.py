@@ -4,6 +4,7 @@ Usage: python benchmarks/roofline.py [DIRECTORY]
 """
 
 import json
+import math
 import mmap
 import os
 import socket
@@ -16,17 +17,19 @@ from pathlib import Path
 
 import numpy as np
 from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from coframe.aggregation.assets import PROBE_COUNT
+from coframe.aggregation.validation import HORIZON
 from coframe.model.kernels import PackedMatrix, multiply_matrices
-from coframe.model.layout import get_layer_shapes
-from coframe.protocol.gate_config import GateConfig
-from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.model.layout import get_parameter_count, list_layers
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.simulation.calibration import create_open_gates
 
 BLOCK_SIZE = 4 << 20
 BUFFER_SIZE = 80 << 20
 DISK_THREAD_COUNT = 8
-PROBE_COUNT = 512
-HORIZON = 5
+NODE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -36,6 +39,7 @@ class Limits:
     core_count: int
     disk_write: float
     loopback: float
+    encryption: float
     hashing: float
     memory_copy: float
     multiply_accumulate: float
@@ -83,6 +87,12 @@ def prepare_loopback(_: int):
     return transfer_bytes
 
 
+def prepare_encryption(_: int):
+    cipher = Cipher(algorithms.AES(bytes(32)), modes.GCM(bytes(12))).encryptor()
+    source, target = bytes(BLOCK_SIZE), bytearray(BLOCK_SIZE + 16)
+    return lambda: sum(cipher.update_into(source, target) for _ in range(200))
+
+
 def prepare_hashing(_: int):
     data = np.ones(BUFFER_SIZE, np.uint8)
     return lambda: sum(BUFFER_SIZE for _ in range(10) if blake3(data).digest())
@@ -104,32 +114,37 @@ def measure_limits(directory: Path, disk_bytes: float = 4e9) -> Limits:
     core_count = len(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory(dir=directory) as scratch:
         disk_write = measure_rate(DISK_THREAD_COUNT, lambda index: prepare_disk_write(Path(scratch), index, file_count))
-    preparations = (prepare_loopback, prepare_hashing, prepare_memory_copy, prepare_multiplication)
+    preparations = (prepare_loopback, prepare_encryption, prepare_hashing, prepare_memory_copy, prepare_multiplication)
     return Limits(core_count, disk_write, *(measure_rate(core_count, prepare) for prepare in preparations))
-
-
-def count_multiplications(preset: str) -> int:
-    """Return the multiply-accumulates of one delta's probe check and validation."""
-    sizes = [rows * columns for rows, columns in get_layer_shapes(MODEL_PRESETS[preset])]
-    gates = GateConfig()
-    encoded_count = PROBE_COUNT + 2 * gates.validation_count + gates.rollout_count
-    predicted_count = gates.validation_count + (HORIZON - 1) * gates.rollout_count
-    return encoded_count * sum(sizes[:3]) + predicted_count * sum(sizes[3:])
 
 
 def compute_burst_floor(limits: Limits, site_count: int, uploaded_bytes: int, stored_bytes: int) -> dict[str, float]:
     """Return the seconds that the disk and the cores each need for a burst of ``full`` deltas on three local nodes.
 
-    The cores must move each byte from its site and two thirds of the stored bytes between nodes, hash each byte, read
-    it for the gates and again for the sum, and multiply. TLS, the audit and publication are left out.
+    For each delta, the cores move its bytes from the site and two thirds of the stored bytes between nodes, encrypt and
+    decrypt them, hash them, multiply for the gates, and read and write the sum. Each node then applies, hashes,
+    validates and stores the revision. The audit's computation is left out, for both the site and the node.
     """
-    core_s = (
-        (uploaded_bytes + stored_bytes * 2 / 3) / limits.loopback
-        + uploaded_bytes / limits.hashing
-        + 2 * uploaded_bytes / limits.memory_copy
-        + count_multiplications("full") / limits.multiply_accumulate
+    model = MODEL_PRESETS["full"]
+    gates, weight_bytes = create_open_gates(model, Recipe()), 4 * get_parameter_count(model)
+    encoder, predictor, decoder = (
+        sum(math.prod(layer.shape) for layer in list_layers(model, part))
+        for part in ("encoder", "predictor", "decoder")
     )
-    return {"disk_s": site_count * stored_bytes / limits.disk_write, "cores_s": site_count * core_s}
+    validation = gates.validation_count * (encoder + predictor + 2 * decoder)
+    validation += gates.rollout_count * ((HORIZON - 1) * predictor + decoder)
+    delta_s = (
+        (uploaded_bytes + stored_bytes * 2 / 3) * (1 / limits.loopback + 2 / limits.encryption)
+        + uploaded_bytes / limits.hashing
+        + weight_bytes / limits.memory_copy
+        + (gates.checked_probe_count * encoder + validation) / limits.multiply_accumulate
+    )
+    revision_s = weight_bytes * (1 / limits.memory_copy + 1 / limits.hashing)
+    revision_s += (PROBE_COUNT * encoder + gates.result_sample_factor * validation) / limits.multiply_accumulate
+    return {
+        "disk_s": (site_count * stored_bytes + NODE_COUNT * weight_bytes) / limits.disk_write,
+        "cores_s": site_count * delta_s + NODE_COUNT * revision_s,
+    }
 
 
 if __name__ == "__main__":
