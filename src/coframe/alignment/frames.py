@@ -17,9 +17,6 @@ from coframe.model.formats import MASTER_LIMIT
 from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
 from coframe.protocol.model_config import ModelConfig
 
-ENCODER_OUTPUT, PREDICTOR_INPUT, PREDICTOR_OUTPUT = FRAME_LAYERS = (2, 3, 5)
-"""The indices of the only layers that depend on the frame."""
-
 # 64 products of a weight (below 2**27) and a frame entry (at most 2**28) sum to less than 2**61.
 FRAME_ENTRY_LIMIT = 16 << ROTATION_BITS
 
@@ -31,17 +28,6 @@ def generate_frame(seed: bytes) -> Rotation:
 
 def _rotate_rows(rows: NDArray[np.int32], rotation: Rotation) -> NDArray[np.int32]:
     return multiply_q24(rows, rotation).clip(-MASTER_LIMIT, MASTER_LIMIT).astype(np.int32)
-
-
-def rotate_layers(layers: Sequence[NDArray[np.int32]], rotation: Rotation) -> list[NDArray[np.int32]]:
-    """Return the layers of the model whose latent is ``z @ rotation``. Unchanged layers are not copied."""
-    rotated = list(layers)
-    if not np.array_equal(rotation, IDENTITY):
-        rotated[ENCODER_OUTPUT] = _rotate_rows(layers[ENCODER_OUTPUT], rotation)
-        rotated[PREDICTOR_OUTPUT] = _rotate_rows(layers[PREDICTOR_OUTPUT], rotation)
-        rotated[PREDICTOR_INPUT] = layers[PREDICTOR_INPUT].copy()
-        rotated[PREDICTOR_INPUT][:LATENT_WIDTH] = _rotate_rows(layers[PREDICTOR_INPUT][:LATENT_WIDTH].T, rotation).T
-    return rotated
 
 
 def list_frame_layers(model: ModelConfig) -> list[int]:

@@ -11,7 +11,7 @@ from coframe.model.expressions import Cell, Requantize, Subtract, compile_expres
 from coframe.model.formats import Int16Array, Int32Array, check_shape
 from coframe.model.kernels import PackedMatrix, allocate_aligned, allocate_left_operand
 from coframe.model.layout import get_parameter_count, split_layers
-from coframe.model.optimizer import apply_gradients, get_step_sizes
+from coframe.model.optimizer import get_step_sizes
 from coframe.model.program import Instruction, Opcode, Program
 from coframe.model.step_table import (
     BATCH_SIZE,
@@ -162,57 +162,6 @@ class Trainer:
         state = (split_layers(self.model, flat)[layer] for flat in (self.weights, self.momentum))
         operands = (*state, *factors, self.step_sizes[layer : layer + 1], *self._get_panels(layer))
         return [*pack, Instruction(Opcode.UPDATE, operands)]
-
-
-class StepwiseTrainer(Trainer):
-    """Computes the same bits as `Trainer`, one method call at a time, so that a subclass can change any stage."""
-
-    def __init__(self, model: ModelConfig, recipe: Recipe, start_weights: Int32Array, thread_count: int = 1) -> None:
-        super().__init__(model, recipe, start_weights, thread_count)
-        self._programs = {item: Program(self._compile_operation(item), thread_count) for item in self.table.operations}
-        self._gradients = np.empty_like(self.weights)
-        instructions = []
-        for layer, output in enumerate(split_layers(model, self._gradients)):
-            gather, _ = self._compile_operand(self.table.matmuls[f"forward{layer}"])
-            pack, factors = self._compile_factors(f"forward{layer}", self.tensors[f"gradient{layer}"])
-            instructions += [*gather, *pack, Instruction(Opcode.MULTIPLY_TRANSPOSED, (output, *factors))]
-        self._gradient_program = Program(instructions, thread_count)
-
-    def load_batch(self, transitions: TrainingExamples) -> None:
-        Program(self._compile_batch(transitions)).run(self.step)
-
-    def run_operation(self, operation: Operation) -> None:
-        self._programs[operation].run()
-
-    def compute_tensors(self) -> None:
-        for operation in self.table.operations:
-            self.run_operation(operation)
-
-    def compute_weight_gradients(self) -> Int32Array:
-        """Return the flat gradient of the current tensors, in a buffer that the next call overwrites."""
-        self._gradient_program.run()
-        return self._gradients
-
-    def apply_gradients(self, gradients: Int32Array) -> None:
-        layers = zip(
-            *(split_layers(self.model, flat) for flat in (self.weights, self.momentum, gradients)), strict=True
-        )
-        for (weights, momentum, gradient), step_size in zip(layers, self.step_sizes[:, self.step], strict=True):
-            apply_gradients(weights, momentum, gradient, int(step_size))
-        self.refresh_strips()
-
-    def update_weights(self) -> None:
-        self.apply_gradients(self.compute_weight_gradients())
-
-    def run(self, transitions: TrainingExamples, observer: Observer | None = None) -> Int32Array:
-        while self.step < self.recipe.local_steps:
-            self.load_batch(transitions)
-            self.compute_tensors()
-            if observer is not None:
-                observer(self)
-            self.update_weights()
-            self.step += 1
-        return self.weights
 
 
 def train(

@@ -105,4 +105,3 @@ MODEL_PRESETS = {
     "small": ModelConfig(256, 16, 128, Architecture()),
     "full": ModelConfig(256, 16, 3072, Architecture(decoder_width=512)),
 }
-VERSION_2_PRESETS = MODEL_PRESETS
