@@ -21,7 +21,7 @@ from coframe.model.network import Network
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateConfig, ReviewPolicy
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateConfig, GateHistory, ReviewPolicy, RoundReview
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.testbed.gate_attacks import (
@@ -115,6 +115,14 @@ def test_deltas_without_gain_get_at_most_a_quarter(definition, context, sources)
     context = Federation(dataclasses.replace(definition, config=config), 1, 1).open_round()
     constant = TrainingSite(PoisonedSource(sources[0], 1, repeat_first_transition))
     assert np.mean([constant.submit_delta(context, None, bytes([i])).measurements.weight for i in range(8)]) <= 64
+
+
+def test_converged_pool_does_not_weight_by_gain(definition):
+    federation = Federation(definition, 1, 1)
+    federation.review = RoundReview({}, GateHistory(typical_gain=0))
+    context = federation.open_round()
+    zero = build_payload(context.config, context.assets, IDENTITY, context.base_weights, 0 * context.base_weights)
+    assert context.evaluate_without_audit(zero).measurements.weight == FULL_WEIGHT
 
 
 def test_copies_lose_weight_from_the_next_round_on(definition, sources):

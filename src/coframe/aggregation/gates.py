@@ -117,7 +117,8 @@ class Gates(DeltaAligner):
             return verdict
         reputation = compute_weight(IncreaseGate(policy.free_penalty, Q16_ONE), penalty)
         full_gain = max(1, self._history.typical_gain * policy.full_weight_gain // Q16_ONE)
-        gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, policy.no_gain_weight), FULL_WEIGHT)
+        minimum = policy.no_gain_weight if self._history.typical_gain else FULL_WEIGHT
+        gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, minimum), FULL_WEIGHT)
         weight = measured.weight * reputation * gain_weight // FULL_WEIGHT**2
         measured = replace(measured, weight=max(1, weight), reputation=reputation)
         return Verdict(None, measured, self._projection.compute_sketch(partial(self.gather_values, layers)))

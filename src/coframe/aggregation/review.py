@@ -58,7 +58,7 @@ def review_round(
 
 def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Sequence[Measurements]) -> GateHistory:
     gain = max(0, statistics.median_high(measured.gain or 0 for measured in measurements))
-    history = replace(history, typical_gain=(history.typical_gain + gain) // 2 if history.typical_gain else gain)
+    history = replace(history, typical_gain=gain)
     if not policy.clips_to_median:
         return replace(history, median_norm=MAX_INTEGER)
     return replace(history, median_norm=max(1, statistics.median_high(measured.norm for measured in measurements)))

@@ -166,7 +166,8 @@ class GateHistory(Message, frozen=True):
     reverts_to_best: bool = False  # The round starts from the best revision, because the head is worse.
     rate_halving_count: Annotated[int, msgspec.Meta(ge=0, le=8)] = 0  # Of the outer rate, after regressions.
     median_norm: PositiveCount = MAX_INTEGER  # Q24, of the latest reviewed round. Longer deltas are clipped to it.
-    typical_gain: Count = 0  # Q16. A moving average of the rounds' median gains.
+    # Q16. The median gain of that round, or 0 if most deltas had none. Then no delta loses weight for lack of gain.
+    typical_gain: Count = 1
 
 
 class Comparison(Message, frozen=True):
