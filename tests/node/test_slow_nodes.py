@@ -52,8 +52,8 @@ def test_returning_node_keeps_its_deltas_so_that_the_others_share_the_subtractio
     assert plan == [["a", "b"], ["c"], ["d"]]
 
 
-async def fill_queue(waiter_count):
-    queue = PermitQueue()
+async def fill_queue(waiter_count, earlier_stage=None):
+    queue = PermitQueue(earlier_stage)
     for index in range(MIN_PERMIT_COUNT):
         await queue.acquire_permit(f"holder-{index}", IN_FLIGHT_BYTES)
     waiters = [
@@ -70,6 +70,18 @@ async def test_slow_sender_and_unused_reservation_pass_their_permit_on():
     queue.check_sender("holder-0", received_size=1000, waited_s=1)
     assert queue.waiter_count == 1
     await asyncio.gather(*waiters)
+
+
+async def test_waiting_answers_hold_back_new_uploads():
+    uploads = PermitQueue()
+    answers, waiters = await fill_queue(1, uploads)
+    await uploads.acquire_permit("first", 1)
+    second = asyncio.create_task(uploads.acquire_permit("second", 1))
+    await asyncio.sleep(0)
+    assert uploads.waiter_count == 1
+    answers.release_permit("holder-0")
+    assert uploads.waiter_count == 0
+    await asyncio.gather(second, *waiters)
 
 
 async def test_backlogged_node_sheds_its_last_waiters(monkeypatch):

@@ -56,7 +56,7 @@ class Admission:
         self._view = view
         self._records = records
         self.upload_permits = PermitQueue()
-        self._answer_permits = PermitQueue()  # Separate, so that no audit waits behind a burst of uploads.
+        self._answer_permits = PermitQueue(self.upload_permits)  # No audit waits behind a burst of uploads.
         self._sites_round = 0
         self._sites: dict[str, _SiteState] = {}
 

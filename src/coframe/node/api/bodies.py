@@ -23,8 +23,12 @@ class InterruptedTransferError(UnavailableError):
 async def close_bypassed_connection(request: web.Request, response: web.StreamResponse) -> None:
     """aiohttp's parser has missed part of the body, so it cannot find the start of another request."""
     if request.get(IS_PARSER_BYPASSED):
-        response.force_close()
-        response.headers["Connection"] = "close"
+        close_after_reply(response)
+
+
+def close_after_reply(response: web.StreamResponse) -> None:
+    response.force_close()
+    response.headers["Connection"] = "close"
 
 
 class RequestBody(asyncio.BufferedProtocol):

@@ -24,7 +24,10 @@ SHED_DIVISOR = 8  # Each call of ``shed_waiters`` refuses this part of the queue
 class PermitQueue:
     """First come, first served, with at most one permit for each site."""
 
-    def __init__(self) -> None:
+    def __init__(self, earlier_stage: "PermitQueue | None" = None) -> None:
+        """While sites wait in this queue, ``earlier_stage`` has one permit. A body that waits here holds buffers."""
+        self._earlier_stage = earlier_stage
+        self._is_throttled = False
         self._holders: dict[str, asyncio.TimerHandle | None] = {}  # With the expiry of a permit that is not in use.
         self._waiters: OrderedDict[asyncio.Future[None], tuple[str, float]] = OrderedDict()
         self._permit_count = MIN_PERMIT_COUNT
@@ -53,6 +56,10 @@ class PermitQueue:
         if participant in self._holders and waited_s > SENDER_GRACE_S + received_size / FAST_SENDER_BYTES_PER_S:
             self.release_permit(participant)
 
+    def set_throttled(self, is_throttled: bool) -> None:
+        self._is_throttled = is_throttled
+        self._grant_permits()
+
     def shed_waiters(self) -> None:
         """Send the last waiters to other nodes."""
         for waiter in list(islice(reversed(self._waiters), 1 + len(self._waiters) // SHED_DIVISOR)):
@@ -73,12 +80,15 @@ class PermitQueue:
             await waiter
         finally:
             self._waiters.pop(waiter, None)
+            self._grant_permits()
 
     def _grant_permits(self) -> None:
-        while self._waiters and len(self._holders) < self._permit_count:
+        while self._waiters and len(self._holders) < (1 if self._is_throttled else self._permit_count):
             waiter, (participant, _) = self._waiters.popitem(last=False)
             if not waiter.done():
                 waiter.set_result(None)
                 if participant not in self._holders:
                     expiry = asyncio.get_running_loop().call_later(SENDER_GRACE_S, self.release_permit, participant)
                     self._holders[participant] = expiry
+        if self._earlier_stage is not None:
+            self._earlier_stage.set_throttled(bool(self._waiters))

@@ -44,7 +44,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)
-        application.on_response_prepare.append(router.add_header)
+        application.on_response_prepare.extend((router.add_header, guard.close_after_large_body))
         runner = web.AppRunner(
             application,
             access_log=None,
