@@ -12,11 +12,12 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
-from coframe.node.settings import NodeAddress, NodeOptions
+from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.rounds import RoundReport
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.storage.blobs import get_submission_directory

@@ -15,8 +15,8 @@ import structlog
 
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
 from coframe.model.layout import get_parameter_count
-from coframe.node.settings import format_url
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.nodes import format_url
 from coframe.protocol.rounds import RoundReport
 from coframe.replay.bundle import export_bundle
 from coframe.replay.verification import replay_bundle, replay_pool
