@@ -10,7 +10,7 @@ from typing import Any, BinaryIO, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.model.data import Episodes
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.blobs import BlobRef
@@ -230,7 +230,5 @@ class Simulation:
             assets = await self._cache.get_assets(self.client, config.assets)
             self._held_out_episodes = await asyncio.to_thread(generate_held_out_episodes, assets.stem)
         weights = np.frombuffer(await self.client.download_blob(weights_blob), "<i4")
-        one_step, five_step = await asyncio.to_thread(
-            compute_held_out_ratios, config.model, weights, self._held_out_episodes
-        )
-        return round(one_step, 5), round(five_step, 5)
+        ratios = await asyncio.to_thread(measure_held_out_ratios, config.model, weights, self._held_out_episodes)
+        return round(ratios.one_step, 5), round(ratios.five_step, 5)
