@@ -29,7 +29,7 @@ from coframe.simulation.calibration import create_open_gates
 BLOCK_SIZE = 4 << 20
 BUFFER_SIZE = 80 << 20
 DISK_THREAD_COUNT = 8
-NODE_COUNT = 3
+REVISION_COPY_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -142,8 +142,8 @@ def compute_burst_floor(limits: Limits, site_count: int, uploaded_bytes: int, st
     revision_s = weight_bytes * (1 / limits.memory_copy + 1 / limits.hashing)
     revision_s += (PROBE_COUNT * encoder + gates.result_sample_factor * validation) / limits.multiply_accumulate
     return {
-        "disk_s": (site_count * stored_bytes + NODE_COUNT * weight_bytes) / limits.disk_write,
-        "cores_s": site_count * delta_s + NODE_COUNT * revision_s,
+        "disk_s": (site_count * stored_bytes + REVISION_COPY_COUNT * weight_bytes) / limits.disk_write,
+        "cores_s": site_count * delta_s + REVISION_COPY_COUNT * revision_s,
     }
 
 

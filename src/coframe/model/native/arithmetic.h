@@ -37,9 +37,11 @@ static inline int32_t apply_leaky_mask(int32_t value, int32_t gate) {
     return clamp_value((gate > 0 ? value : value >> LEAK_SHIFT) >> WEIGHT_BITS, -INT16_LIMIT, INT16_LIMIT) | 1;
 }
 
-static inline int16_t quantize_weight(int32_t weight) {
-    return (int16_t)((clamp_value(weight, -MASTER_LIMIT, MASTER_LIMIT) + (1 << (FORWARD_SHIFT - 1))) >> FORWARD_SHIFT);
+static inline int32_t round_weight(int32_t weight) {
+    return (clamp_value(weight, -MASTER_LIMIT, MASTER_LIMIT) + (1 << (FORWARD_SHIFT - 1))) >> FORWARD_SHIFT;
 }
+
+static inline int16_t quantize_weight(int32_t weight) { return (int16_t)round_weight(weight); }
 
 /* |momentum| <= 2^25, so the sum is at most 2^28. Rounding toward zero lets the momentum decay to 0. */
 static inline int32_t advance_momentum(int32_t momentum, int32_t gradient) {

@@ -23,36 +23,41 @@ TARGET static void copy_input_block(const struct matrix *output, ptrdiff_t block
 #endif
 }
 
-TARGET static inline void quantize_scaled_row(int16_t *restrict target, const int32_t *restrict weights,
-                                              const int32_t *restrict delta, int32_t scale) {
-    for (int column = 0; column < PANEL_WIDTH; column++)
-        target[column] = quantize_weight(add_scaled_delta(weights[column], delta[column], scale));
-}
-
 static inline const int8_t *get_delta_address(const struct matrix *delta, ptrdiff_t row, ptrdiff_t panel) {
     return (const int8_t *)delta->data + (row * delta->stride + panel * PANEL_WIDTH) * delta->item_size;
 }
 
-TARGET static inline void quantize_coded_row(int16_t *restrict target, const int32_t *restrict weights,
-                                             const int8_t *restrict codes, int32_t step, int32_t scale) {
-    for (int column = 0; column < PANEL_WIDTH; column++)
-        target[column] = quantize_weight(add_scaled_delta(weights[column], codes[column] * step, scale));
+/* Writes one row of a panel: the weights plus the scaled delta. */
+TARGET static inline __attribute__((always_inline)) void add_delta_row(int32_t *restrict target, const struct instruction *instruction,
+                                                                       ptrdiff_t row, ptrdiff_t panel) {
+    const struct matrix *delta = &instruction->operands[4];
+    const int32_t *weights = get_row32(&instruction->operands[3], row) + panel * PANEL_WIDTH;
+    int32_t scale = instruction->parameters[1];
+    if (!delta->data) memcpy(target, weights, PANEL_WIDTH * sizeof *target);
+    else if (delta->item_size == 4) {
+        const int32_t *values = get_row32(delta, row) + panel * PANEL_WIDTH;
+        for (int column = 0; column < PANEL_WIDTH; column++) target[column] = add_scaled_delta(weights[column], values[column], scale);
+    } else {
+        /* Equal to add_scaled_delta of code * step. Splitting step * scale keeps both products within 32 bits. */
+        const int8_t *codes = get_delta_address(delta, row, panel);
+        int64_t factor = (int64_t)instruction->parameters[3] * scale;
+        int32_t high = factor >> DELTA_SCALE_BITS, low = factor - ((int64_t)high << DELTA_SCALE_BITS);
+        for (int column = 0; column < PANEL_WIDTH; column++)
+            target[column] = weights[column] + codes[column] * high + ((codes[column] * low + (1 << (DELTA_SCALE_BITS - 1))) >> DELTA_SCALE_BITS);
+    }
 }
 
 /* Writes row_count weight rows of a panel, from first_row on, in the packed order. */
 TARGET static void quantize_pairs(int16_t *target, const struct instruction *instruction, ptrdiff_t first_row,
                                   ptrdiff_t row_count, ptrdiff_t panel) {
-    const struct matrix *weights = &instruction->operands[3], *delta = weights + 1;
-    int16_t values[2][PANEL_WIDTH] ALIGNED;
-    int32_t scale = instruction->parameters[1];
-    for (ptrdiff_t index = 0, row = first_row; index < row_count; index++, row++) {
-        const int32_t *source = get_row32(weights, row) + panel * PANEL_WIDTH;
-        if (!delta->data) quantize_row(values[index % 2], source);
-        else if (delta->item_size == 1)
-            quantize_coded_row(values[index % 2], source, get_delta_address(delta, row, panel), instruction->parameters[3], scale);
-        else quantize_scaled_row(values[index % 2], source, get_row32(delta, row) + panel * PANEL_WIDTH, scale);
-        if (index % 2 || index + 1 == row_count)
-            interleave_rows(target + index / 2 * PAIR_ROW_LENGTH, values[0], index % 2 ? values[1] : ZERO_ROW, PANEL_WIDTH);
+    for (ptrdiff_t index = 0; index < row_count; index += 2, target += PAIR_ROW_LENGTH) {
+        int32_t even[PANEL_WIDTH] ALIGNED, odd[PANEL_WIDTH] ALIGNED;
+        add_delta_row(even, instruction, first_row + index, panel);
+        if (index + 1 < row_count) add_delta_row(odd, instruction, first_row + index + 1, panel);
+        else memset(odd, 0, sizeof odd);
+        /* Building each pair in an int32 lane needs no shuffle. */
+        for (int column = 0; column < PANEL_WIDTH; column++)
+            ((pair *)target)[column] = (round_weight(even[column]) & 0xffff) | (uint32_t)round_weight(odd[column]) << 16;
     }
 }
 
