@@ -34,7 +34,12 @@ from coframe.site.transport import PoolClient
 
 T = TypeVar("T")
 
-OPEN_GATES = ["--set=gates.residual_limit=inf", "--set=gates.regression_limit=inf"] + [
+OPEN_GATES = [
+    "--set=gates.residual_limit=inf",
+    "--set=gates.regression_limit=inf",
+    "--set=gates.no_gain_weight=1",
+    "--set=gates.max_penalty=0",
+] + [
     f"--set=gates.{name}_limit=inf"
     for gate in ("one_step", "five_step", "growth")
     for name in (gate, f"{gate}_full_weight")

@@ -13,7 +13,6 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
@@ -23,21 +22,11 @@ from coframe.site.credentials import load_credentials
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.settings import load_settings
-from coframe.site.transport import PoolClient
 from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool
 from tests.node.api_pool import expect_refusal
 
 pytestmark = pytest.mark.xdist_group("delta_access")
-
-
-def set_delta_access(pool: LivePool, delta_access: str) -> None:
-    async def put_config(client: PoolClient) -> None:
-        settings = await client.get_settings()
-        config = replace(await client.download_message(settings.config, PoolConfig), delta_access=delta_access)
-        await client.put_settings(replace(settings, config=await client.put_config(config)))
-
-    pool.call_api(put_config)
 
 
 @pytest.fixture(scope="module")
@@ -50,7 +39,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
         pool.run_command("configure", *OPEN_GATES)
         pool.run_round()
         for delta_access in ("open", "restricted"):
-            set_delta_access(pool, delta_access)
+            pool.run_command("configure", f"--set=delta_access={delta_access}")
             pool.run_round()
         pool.run_command("export", pool.directory / "bundle")
         yield pool

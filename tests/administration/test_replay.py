@@ -16,6 +16,7 @@ from coframe.alignment import generate_frame
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
@@ -249,6 +250,16 @@ REPORT_FORGERIES: dict[str, tuple[int, Callable[[Forgery], RoundReport]]] = {
         2,
         lambda forgery: replace(forgery.report, metrics=replace(forgery.report.metrics, total_weight=7)),
     ),
+    "the history of the gates: rate_halving_count is 1": (
+        2,
+        lambda forgery: forgery.change_record(history=GateHistory(rate_halving_count=1)),
+    ),
+    "the review: history: penalties is": (
+        2,
+        lambda forgery: replace(
+            forgery.report, review=replace(forgery.report.review, history=GateHistory({"honest": 1}))
+        ),
+    ),
     "the next best revision is 9": (2, lambda forgery: replace(forgery.report, best_revision=9)),
 }
 
@@ -264,6 +275,12 @@ def test_signed_but_wrong_report_is_named(pool: LivePool, expected: str) -> None
 def test_report_that_is_signed_again_unchanged_replays(pool: LivePool) -> None:
     forgery = Forgery(pool, 2)
     assert forgery.replay_report(forgery.report).head_hash == forgery.result.head_hash
+
+
+def test_signed_but_wrong_accepted_count_is_named(pool: LivePool) -> None:
+    forgery = Forgery(pool, 2)
+    with pytest.raises(IntegrityError, match="the result: summary: accepted_count is 9, expected 2"):
+        forgery.replay_report(forgery.report, summary=replace(forgery.result.summary, accepted_count=9))
 
 
 def test_signed_but_wrong_weights_are_named(pool: LivePool) -> None:

@@ -38,7 +38,15 @@ def pool_assets():
 def pool(pool_assets):
     assets = encode_assets(pool_assets)
     assets_blob = describe_blob(BlobKind.RECORD, 0, assets)
-    config = PoolConfig(MODEL, Recipe(local_steps=4), QUICK_AUDIT, GateConfig(), RoundPolicy(1), assets_blob, version=2)
+    config = PoolConfig(
+        MODEL,
+        Recipe(local_steps=4, delta_encoding="compact"),
+        QUICK_AUDIT,
+        GateConfig(),
+        RoundPolicy(1),
+        assets_blob,
+        version=2,
+    )
     return MockPool(config, assets, initialize_weights(MODEL, 1), Roster({SITE_NAME: SITE_KEY.public_key}))
 
 
