@@ -186,6 +186,21 @@ def test_site_detects_a_signed_but_wrong_round(pool: LivePool, expected: str) ->
         pool.run_coroutine(SiteReplay(site.pool, site.store.directory).replay_history(recomputer, history, True, None))
 
 
+def test_deleted_delta_is_named_with_a_remedy(pool: LivePool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
+    (path,) = (pool.directory / "pool").rglob(f"submission/1/{list_submitted_blobs(pool, 1, 0)[0].digest}*")
+    moved_path = path.rename(tmp_path / "payload")
+    try:
+        assert (
+            "1 of the site's deltas, which the pool has deleted"
+            in run_replay(pool.sites["a"].store.directory)["unchecked"][1]
+        )
+        with pytest.raises(IntegrityError, match=r"round 1: site 'a': not_found: .* pass a later --first-round"):
+            run_replay(pool.admin_directory)
+    finally:
+        moved_path.rename(path)
+
+
 def test_token_from_a_machine_with_a_slow_clock_is_valid(pool: LivePool, monkeypatch: pytest.MonkeyPatch) -> None:
     with monkeypatch.context() as patches:
         patches.setattr("time.time", lambda: 1e9)

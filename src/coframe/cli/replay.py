@@ -11,10 +11,11 @@ from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.signatures import Signed
 from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
+from coframe.replay.history_checks import is_blob_missing
 from coframe.replay.member_replay import Expectations, MemberReplay, describe_lost_rounds, record_cosignatures
 from coframe.replay.verification import ReplaySummary, create_pool_recomputer, replay_bundle
 from coframe.site.network_settings import load_network_settings
@@ -78,10 +79,16 @@ def replay_history(
 
     if bundle_directory is not None:
         asyncio.run(replay_offline())
-    elif is_following:
-        run_with_client(directory, follow_pool)
-    else:
-        run_with_client(directory, replay_live)
+        return
+    try:
+        if is_following:
+            run_with_client(directory, follow_pool)
+        else:
+            run_with_client(directory, replay_live)
+    except IntegrityError as error:
+        if not is_blob_missing(error):
+            raise
+        raise IntegrityError(f"{error}; if retention has deleted this round, pass a later --first-round") from error
 
 
 def _print_summary(summary: ReplaySummary, as_json: bool) -> None:

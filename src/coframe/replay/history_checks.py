@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from coframe.aggregation.base_weights import needs_conversion
 from coframe.protocol.encoding import Message, hash_message
-from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
@@ -33,6 +33,13 @@ def locate_errors(location: str) -> Iterator[None]:
         raise
     except (IntegrityError, RefusalError) as error:
         raise IntegrityError(f"{location}: {error}") from error
+
+
+def is_blob_missing(error: BaseException | None) -> bool:
+    """Return whether ``error`` comes from a blob that the pool does not have."""
+    if isinstance(error, RefusalError):
+        return error.reason == Reason.NOT_FOUND
+    return error is not None and is_blob_missing(error.__cause__)
 
 
 def require_equal(subject: str, actual: object, expected: object) -> None:

@@ -5,10 +5,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Receipt, RoundReport, Submission
-from coframe.replay.history_checks import require_equal
+from coframe.replay.history_checks import is_blob_missing, require_equal
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_round_aborted
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.round_replay import recompute_header, recompute_verdicts
@@ -67,6 +67,6 @@ class SiteReplay:
         try:
             await recompute_verdicts(recomputer, computation, [submission])
         except IntegrityError as error:
-            if not isinstance(error.__cause__, RefusalError) or error.__cause__.reason != Reason.NOT_FOUND:
+            if not is_blob_missing(error):
                 raise
             self._deleted_count += 1

@@ -23,9 +23,9 @@ from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.processes import build_module_command
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, Message, decode_message, encode_message
-from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import RoundRecord, Submission, Verdict
-from coframe.replay.history_checks import locate_errors
+from coframe.replay.history_checks import is_blob_missing, locate_errors
 from coframe.replay.sources import BlobSource, open_source
 
 SIZE_BYTES = 8
@@ -60,7 +60,7 @@ class _Evaluation(Message, frozen=True):
     participant: str
     verdict: Verdict | None  # None if a blob could not be read.
     error: str = ""
-    is_unavailable: bool = False
+    reason: Reason | None = None  # UNAVAILABLE or NOT_FOUND, if the error is either.
 
 
 _REQUEST_TYPE: Any = _StartRound | _Evaluate | _ExportSum
@@ -116,8 +116,10 @@ class ReplayWorker:
 
     def _read_verdict(self) -> dict[str, Verdict]:
         reply = decode_message(_read_frame(self._replies), _Evaluation)
+        if reply.reason == Reason.UNAVAILABLE:
+            raise UnavailableError(reply.error)
         if reply.verdict is None:
-            raise UnavailableError(reply.error) if reply.is_unavailable else IntegrityError(reply.error)
+            raise IntegrityError(reply.error) from (RefusalError(reply.reason, reply.error) if reply.reason else None)
         return {reply.participant: reply.verdict}
 
     def kill(self) -> None:
@@ -169,9 +171,11 @@ class _Evaluator:
             verdict = await self._run_in_thread(self._context.evaluate_submission, *arguments, self._partial_sum)
             reply = _Evaluation(submission.participant, verdict)
         except UnavailableError as error:
-            reply = _Evaluation(submission.participant, None, error.message, is_unavailable=True)
+            reply = _Evaluation(submission.participant, None, error.message, Reason.UNAVAILABLE)
         except (IntegrityError, OSError) as error:
-            reply = _Evaluation(submission.participant, None, str(error))
+            reply = _Evaluation(
+                submission.participant, None, str(error), Reason.NOT_FOUND if is_blob_missing(error) else None
+            )
         _write_frames(self._replies, [encode_message(reply)])
 
     def send_sum(self) -> None:
