@@ -20,8 +20,8 @@ For 500 steps. The first three rows are calculated from the layout, for the 8-la
 
 | Change | Saved, MB |
 |---|---|
-| Only the tensors and leaves of the large layers | 1,940 |
-| One leaf for an accumulator column and its strip | 260 |
+| Only the tensors and leaves of the large layers | 1,570 |
+| One leaf for an accumulator column and its strip | 123 |
 | The roots of 16-leaf subtrees, stored so that only opened subtrees are hashed again | −33 |
 | Bit planes relative to each column's minimum: 8.5 bits a cell | 550 |
 | No plane for the gradients' lowest bit, which is always set | 37 |

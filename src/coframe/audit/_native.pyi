@@ -69,6 +69,9 @@ def pack_rows(rows: _Array, /) -> bytes:
 def unpack_rows(data: memoryview, rows: _Array, /) -> int:
     """Fill `rows`. Return the number of bytes consumed, or -1 if `data` is truncated or not canonical."""
 
+def multiply_strips(operand: _Array, strips: _Array, columns: _Array, /) -> None:
+    """Set `columns` to `strips @ operand.T`. For a few strips this is faster than packing them for a matmul."""
+
 def sum_shares(key: bytes, seeds: _Array, labels: _Array, sums: _Array, weighted_sums: _Array, /) -> None:
     """Sum share k, and k times share k, of each mask. The outputs are [mask // 16, word, mask % 16]."""
 

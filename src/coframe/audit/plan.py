@@ -159,30 +159,51 @@ class CheckPlan:
         steps = self._draw_weighted_steps("block steps", block_weights, blocks)
         return [*requests, *zip(block_cells.tolist(), steps.tolist(), strict=True)]
 
+    def _locate_factors(self) -> Int64Array:
+        """Return [(leaf, unit, first tree, tree count, stride), (left, right), cell] for each cell's two columns.
+
+        A bias has the leaf BIAS_KEY on the left, with the tree of the right column.
+        """
+        layout, cells = self.layout, self.challenge.cells
+        factors = np.empty((5, 2, len(cells.layers)), np.int64)
+
+        def set_factors(side: int, selection: BoolArray, tensor: TensorLayout, units: Int64Array) -> None:
+            trees = self.challenge.tree_ranges[tensor.group]
+            factors[:2, side, selection] = units[selection] + [[tensor.leaf_offset], [0]]
+            factors[2:, side, selection] = [[trees.start], [trees.count], [trees.stride]]
+
+        for layer in range(self.challenge.layer_count):
+            is_in_layer = cells.layers == layer
+            for side in range(2):
+                set_factors(side, is_in_layer, layout.tensors[f"gradient{layer}"], cells.columns)
+            factors[0, 0, is_in_layer] = BIAS_KEY
+            for tensor, offset in layout.matmuls[f"forward{layer}"].operands:
+                units = cells.rows - offset
+                set_factors(0, is_in_layer & (units >= 0) & (units < tensor.width), tensor, units)
+        return factors
+
     def _draw_gradient_checks(self) -> tuple[Int64Array, Int64Array, ProductChecks]:
-        layout, ranges = self.layout, self.challenge.tree_ranges
-        factors: list[list[tuple[TensorLayout, int]]] = []  # The tensor and unit of each cell's right and left column.
-        for layer, row, column in zip(*(part.tolist() for part in self.challenge.cells), strict=True):
-            operands = layout.matmuls[f"forward{layer}"].operands
-            left = [(tensor, row - offset) for tensor, offset in operands if 0 <= row - offset < tensor.width]
-            factors.append([(layout.tensors[f"gradient{layer}"], column), *left])
+        factors = self._locate_factors()
+        cell_trees = [{tuple(left), tuple(right)} for left, right in factors[1:].T.tolist()]
         tree_steps: dict[int, int] = {}  # Within one step, a tree belongs to one unit, and checks may share it.
-        entries: dict[tuple[int, int], None] = {}
+        checks: dict[tuple[int, int], list[int]] = {}  # The cells of each check, by its last cell and its step.
         for cells, steps in self._list_gradient_requests():
-            units = {(tensor.group, unit) for cell in cells for tensor, unit in factors[cell]}
+            units = set().union(*map(cell_trees.__getitem__, cells))
             for step in steps:
-                trees = [ranges[group].locate_trees(step, unit) for group, unit in units]
-                if (cells[-1], step) not in entries and all(tree_steps.get(tree, step) == step for tree in trees):
+                trees = [start + (step * stride + unit) % count for unit, start, count, stride in units]
+                if (cells[-1], step) not in checks and all(tree_steps.get(tree, step) == step for tree in trees):
                     tree_steps.update(dict.fromkeys(trees, step))
-                    entries.update(dict.fromkeys((cell, step) for cell in cells))
+                    checks[cells[-1], step] = cells
                     break
         self._is_tree_used[list(tree_steps)] = True
-        keys = [
-            [*(step << 32 | tensor.leaf_offset + unit for tensor, unit in factors[cell]), BIAS_KEY][:2]
-            for cell, step in entries
-        ]
-        (history_cells, history_steps), (right_keys, left_keys) = np.array(list(entries)).T, np.array(keys).T
-        return history_cells, history_steps, ProductChecks(left_keys, right_keys)
+        entries = dict.fromkeys((cell, step) for (_, step), cells in checks.items() for cell in cells)
+        history_cells, history_steps = np.array(list(entries)).T
+        leaves = factors[0][:, history_cells]
+        return (
+            history_cells,
+            history_steps,
+            ProductChecks(*(history_steps << 32 | leaves)),
+        )  # BIAS_KEY has all bits set.
 
     def _draw_free_units(self, label: str, tensor: TensorLayout, steps: Int64Array) -> tuple[Int64Array, Int64Array]:
         """Reserve a unit with an unused tree in each of `steps`. Return the indices that got one, and their units."""

@@ -10,8 +10,8 @@ from coframe.audit import _native
 from coframe.audit.layout import LeafRange, MatmulLayout, get_steps
 from coframe.audit.openings import Openings
 from coframe.model.formats import Int16Array, Int32Array, Int64Array
-from coframe.model.kernels import allocate_left_operand, multiply_matrices
-from coframe.model.optimizer import update_block
+from coframe.model.kernels import PANEL_WIDTH, PackedMatrix, allocate_left_operand
+from coframe.model.program import Instruction, Opcode, Program
 
 StepRecord = dict[str, NDArray[Any]]
 
@@ -49,7 +49,9 @@ class StripReplayer:
         self._active_counts = np.searchsorted(-last_steps[self._units], -np.arange(step_sizes.shape[1])).tolist()
         self._weights = self._pad_strips(matmul.select_strips(start_layers[matmul.layer], self._units, np.int32))
         self._momentum = np.zeros(self._weights.shape, np.int32)
-        self._step_sizes = step_sizes[matmul.layer].tolist()
+        self._step_sizes = step_sizes[matmul.layer, None]
+        self._column_panels = PackedMatrix(matmul.row_count, len(self._units)).panels
+        self._operand_panels = PackedMatrix(*self._operand.shape).panels
         openings.start_strips[matmul.name] = self._get_strips({}, self._strips.units)[:, : matmul.strip_length]
 
     def _pad_strips(self, strips: NDArray[Any]) -> NDArray[Any]:
@@ -80,10 +82,19 @@ class StripReplayer:
         operand = self._gather_operand(record)
         if part:
             strips = self._get_strips(record, self._columns.units[part])
-            openings.columns[matmul.name][part, : matmul.row_count] = multiply_matrices(operand, strips.T).T
+            columns = np.empty((len(strips), matmul.row_count), np.int32)
+            _native.multiply_strips(operand, np.ascontiguousarray(strips), columns)
+            openings.columns[matmul.name][part, : matmul.row_count] = columns
         if count:
-            # A strip's gradient is the column of its own unit times the whole tensor on the layer's other side.
-            forward = openings.layout.matmuls[f"forward{matmul.layer}"]
-            own_side = record[f"gradient{matmul.layer}" if matmul.has_bias else forward.operands[0][0].name]
-            columns = own_side[: matmul.row_count].take(self._units[:count], axis=1)
-            update_block(self._weights[:count], self._momentum[:count], columns, operand, self._step_sizes[step])
+            self._update_strips(step, record, operand)
+
+    def _update_strips(self, step: int, record: StepRecord, operand: Int16Array) -> None:
+        """A strip's gradient is the column of its own unit times the whole tensor on the layer's other side."""
+        matmul, count = self._matmul, self._active_counts[step]
+        forward = self._openings.layout.matmuls[f"forward{matmul.layer}"]
+        own_side = record[f"gradient{matmul.layer}" if matmul.has_bias else forward.operands[0][0].name]
+        factors = own_side[: matmul.row_count].take(self._units[:count], axis=1), operand
+        panels = self._column_panels[: -(-count // PANEL_WIDTH)], self._operand_panels
+        update = (self._weights[:count], self._momentum[:count], *panels, self._step_sizes)
+        packs = [Instruction(Opcode.PACK, pair) for pair in zip(panels, factors, strict=True)]
+        Program([*packs, Instruction(Opcode.UPDATE, update)]).run(step)

@@ -114,6 +114,7 @@ void build_tree(const uint32_t *context, uint32_t *nodes, size_t leaf_count);
 void mix_rows(const tensor_t *tensor, size_t row_count, const uint32_t *coefficients, uint32_t *mixture);
 uint32_t multiply_columns(const tensor_t *tensors, const product_job_t *job, uint32_t bias_input);
 
+void multiply_strips(const tensor_t *operand, const tensor_t *strips, int32_t *columns);
 void copy_items(const void *source, const copy_job_t *job, int32_t *output);
 /* Copy the rows `units` of a matrix, or its columns, to the rows of `output`: int32, or quantized to int16. */
 void gather_strips(const tensor_t *matrix, bool are_columns, const int64_t *units, size_t unit_count, void *output,

@@ -316,6 +316,19 @@ static PyObject *bind_unpack_rows(PyObject *module, PyObject *arguments) {
     return finish_call(&call, PyLong_FromSsize_t(size));
 }
 
+static PyObject *bind_multiply_strips(PyObject *module, PyObject *arguments) {
+    PyObject *operand_object, *strips_object, *columns_object;
+    BEGIN_CALL("OOO", &operand_object, &strips_object, &columns_object)
+    READ(operand, 2, ANY, ANY)
+    REQUIRE(operand->ndim == 2)
+    READ(strips, 2, ANY, operand->shape[1]) WRITE(columns, 4, strips->shape[0], operand->shape[0])
+    tensor_t left = {operand->buf, operand->shape[0], operand->shape[1], 2};
+    Py_BEGIN_ALLOW_THREADS
+    multiply_strips(&left, &(tensor_t){strips->buf, strips->shape[0], left.width, 2}, columns->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
 static PyObject *bind_sum_shares(PyObject *module, PyObject *arguments) {
     PyObject *key_object, *seeds_object, *labels_object, *sums_object, *weighted_sums_object;
     BEGIN_CALL("OOOOO", &key_object, &seeds_object, &labels_object, &sums_object, &weighted_sums_object)
@@ -421,7 +434,7 @@ static PyMethodDef methods[] = {
     METHOD(hash_rows),       METHOD(commit_step), METHOD(build_tree),  METHOD(summarize_step),   METHOD(transpose_bits),
     METHOD(propagate_wires), METHOD(pack_rows),   METHOD(unpack_rows), METHOD(limit_simd_level), METHOD(gather_strips),
     METHOD(copy_items),      METHOD(sum_shares),  METHOD(pack_tensor), METHOD(compute_parities), METHOD(unpack_tensor),
-    METHOD(advance_momenta), METHOD(encode_rice_rows), METHOD(decode_rice_rows), {NULL},
+    METHOD(advance_momenta), METHOD(encode_rice_rows), METHOD(decode_rice_rows), METHOD(multiply_strips), {NULL},
 };
 static PyModuleDef module_definition = {PyModuleDef_HEAD_INIT, "coframe.audit._native", NULL, -1, methods};
 

@@ -180,6 +180,21 @@ uint32_t multiply_columns(const tensor_t *tensors, const product_job_t *job, uin
     return sum;
 }
 
+ALWAYS_INLINE void multiply_strips_body(const tensor_t *operand, const tensor_t *strips, int32_t *columns) {
+    size_t width = operand->width;
+    for (size_t row = 0; row < operand->row_count; row++)
+        for (size_t index = 0; index < strips->row_count; index++) {
+            const int16_t *cells = (const int16_t *)operand->data + row * width;
+            const int16_t *strip = (const int16_t *)strips->data + index * width;
+            int32_t sum = 0;
+            for (size_t position = 0; position < width; position++) sum += cells[position] * strip[position];
+            columns[index * operand->row_count + row] = sum;
+        }
+}
+
+DEFINE_KERNEL(multiply_strips, (const tensor_t *operand, const tensor_t *strips, int32_t *columns),
+              (operand, strips, columns))
+
 void copy_items(const void *source, const copy_job_t *job, int32_t *output) {
     size_t offset = job->source_offset;
     for (int32_t index = 0; index < job->count; index++, offset += job->stride)
