@@ -40,7 +40,7 @@ Three observations made it work.
   trees for each group serve all steps, and the plan draws again on a collision. The masks of a whole `small` run take
   50 ms.
 - **Whoever has all seeds knows the mask, and nothing about the data.** The site can therefore supply the mask's bits for
-  the boolean circuit, and prove that by disclosing all seeds in half of the draws. Such a draw costs 76 bytes a group.
+  the boolean circuit, and prove that by disclosing all seeds in half of the draws. Such a draw costs 16 bytes a group.
 - **With hashed corrections a constraint is free, and only wires cost bytes.** When the sum of an adder is known, its
   carries are XORs, so tying a value to its commitment needs one AND gate instead of 31.
 
@@ -55,8 +55,9 @@ Three observations made it work.
 | The leaky gradient without a rounding adder (a change of the model) | 2,355 |
 | 54 draws, and no salt for strips | 2,320, calculated |
 | 3 input columns instead of 2 where a matmul halves the width | 2,420 |
+| One salt for each unit, and one circuit commitment for each draw | 2,385 |
 
-The last row buys detection back. With 2 columns, a fitted mixture in 2% of the steps was refused 108 times in 300, against
+The third input column buys detection back. With 2 columns, a fitted mixture in 2% of the steps was refused 108 times in 300, against
 120 in version 1, and in 25% of the steps 296 times against 299.
 
 Rice codes of the momentum's increments take 13.2 bits for a history entry, where version 1 sent 32.

@@ -61,19 +61,20 @@ def list_refused_units(
         1 << 30,
     ]  # Long carries.
     proof = circuit_proof.CircuitProof(circuit, CONTEXT, TREES.seeds, TREES.digests, salts, cells, masks)
-    public = circuit, CONTEXT, circuit_proof.derive_parity_matrix(CONTEXT, circuit, proof.commitments[:, 0])
+    expected = proof.compute_commitments(proof.wire_digests)
+    public = circuit, CONTEXT, circuit_proof.derive_parity_matrix(CONTEXT, circuit, proof.wire_digests)
     for other_masks, is_valid in ((masks, True), (masks ^ 1, False), (masks ^ 1 << 31, False)):
         digests = circuit_proof.compute_setup_digests(*public, TREES.seeds, TREES.digests, other_masks)
-        assert ((digests == proof.commitments[:, circuit_proof.SETUP_DIGEST]).all(axis=1) == is_valid).all()
+        assert ((digests == expected[:, circuit_proof.SETUP_DIGEST]).all(axis=1) == is_valid).all()
 
-    view = proof.salts, proof.corrections, proof.padded_wires
+    view = salts, proof.corrections, proof.padded_wires
     if flipped_field is not None:
         view[flipped_field][5, -1] ^= 1
     trees = SeedTrees.from_openings(CONTEXT, TREES.open_trees(np.arange(SHARE_COUNT), HIDDEN_SHARES), HIDDEN_SHARES)
     commitments = circuit_proof.compute_opened_commitments(
         *public, trees.seeds, trees.digests, HIDDEN_SHARES, cells - masks, view
     )
-    return np.flatnonzero((commitments != proof.commitments).any(axis=(1, 2))).tolist()
+    return np.flatnonzero((commitments != expected).any(axis=(1, 2))).tolist()
 
 
 @pytest.mark.parametrize("bit_count", [MIN_ACCUMULATOR_BITS, 24, 27, 28, ACCUMULATOR_BITS])

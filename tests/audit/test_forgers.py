@@ -28,7 +28,7 @@ from coframe.testbed.forgers.trainer import Forgery, solve_wrapped
 from tests.audit.runs import MODEL, VERSION_1_MODEL, Run, derive_seeds
 
 LAYOUT = build_trace_layout(MODEL)
-CHALLENGE_COUNT = 2
+CHALLENGE_COUNT = 3
 
 
 def list_failed_checks(forgery: Forgery, model: ModelConfig = MODEL) -> list[str]:
@@ -74,6 +74,11 @@ def test_forgery_fails_its_check(forgery: Forgery, check: str) -> None:
 @pytest.mark.parametrize("term", ["variance", "covariance", "mean"])
 def test_a_false_moment_of_the_whitening_loss_fails_its_check(term: str) -> None:
     assert list_failed_checks(OmittedLossTerm(term=term), VERSION_1_MODEL) == ["moment"] * CHALLENGE_COUNT
+
+
+def test_a_fitted_mixture_of_the_covariance_fails_the_input_check() -> None:
+    forgery = ScaledTensor(name="covariance", solved_fraction=1.0)
+    assert list_failed_checks(forgery, VERSION_1_MODEL) == ["input"] * CHALLENGE_COUNT
 
 
 @pytest.mark.parametrize("step_count", [2, 20])

@@ -122,16 +122,21 @@ class CircuitProof:
         plain_wires[:, circuit.get_section(MASK)] = slice_bits(masks)
         plain_wires[:, circuit.get_section(VALUE)] = slice_bits(cells + circuit.addends)
         _propagate_wires(circuit, plain_wires, 0, has_constants=True, is_evaluating=True)
-        self.salts, self.padded_wires = salts, plain_wires.take(circuit.secret_wires, axis=1) ^ tapes.pads
-        wire_digests = hash_rows(context, salts, self.padded_wires)
-
-        matrix = derive_parity_matrix(context, circuit, wire_digests)
-        padded_masks, self.corrections = tapes.compute_setup(masks, matrix)
+        self.padded_wires = plain_wires.take(circuit.secret_wires, axis=1) ^ tapes.pads
+        self.wire_digests = hash_rows(context, salts, self.padded_wires)
         wires[:, circuit.secret_wires] = self.padded_wires
-        operands = _propagate_wires(circuit, wires, 2, has_constants=True)
-        messages = [tapes.compute_message(half, matrix, operands) for half in tapes.halves]
-        setup_digests = hash_rows(context, tree_digests, padded_masks, self.corrections)
-        self.commitments: Words = np.stack([wire_digests, setup_digests, hash_rows(context, salts, *messages)], axis=1)
+        self._operands = _propagate_wires(circuit, wires, 2, has_constants=True)
+        self._circuit, self._context, self._tapes = circuit, context, tapes
+        self._tree_digests, self._salts, self._masks = tree_digests, salts, masks
+
+    def compute_commitments(self, all_wire_digests: Words) -> Words:
+        """Return [unit, digest, word], and set `corrections`. `all_wire_digests` must depend on `wire_digests`."""
+        context, tapes = self._context, self._tapes
+        matrix = derive_parity_matrix(context, self._circuit, all_wire_digests)
+        padded_masks, self.corrections = tapes.compute_setup(self._masks, matrix)
+        messages = [tapes.compute_message(half, matrix, self._operands) for half in tapes.halves]
+        setup_digests = hash_rows(context, self._tree_digests, padded_masks, self.corrections)
+        return np.stack([self.wire_digests, setup_digests, hash_rows(context, self._salts, *messages)], axis=1)
 
 
 def compute_setup_digests(

@@ -40,6 +40,14 @@ class ColumnSet:
     def iterate_tensors(self) -> Iterator[tuple[TensorLayout, slice]]:
         return zip(self.layout.tensors.values(), self.slices.values(), strict=True)
 
+    def list_unit_keys(self) -> Int64Array:
+        """Return for each column the key of its unit in the first tensor of its group, which supplies the salt."""
+        groups = self.layout.groups
+        offsets = [
+            (part, groups[tensor.group].leaf_offset - tensor.leaf_offset) for tensor, part in self.iterate_tensors()
+        ]
+        return np.concatenate([self.keys[part] + offset for part, offset in offsets])
+
     def locate_keys(self, keys: Int64Array) -> Int64Array:
         """Return the row of each key, or an arbitrary row for a key that the set lacks."""
         return np.minimum(self._sort_keys.searchsorted(_swap_halves(keys)), len(self.keys) - 1)
@@ -83,11 +91,9 @@ class ColumnSet:
         masks, offsets = sum_shares(context, trees.seeds[self.tree_rows[self.locate_keys(keys)]], labels, 1)
         return masks[:, 0] * (keys >= 0), offsets[:, 0] * (keys >= 0)
 
-    def hash_columns(self, context: bytes, trees: SeedTrees, salts: Words, masked_parts: list[Words]) -> Words:
+    def hash_columns(self, context: bytes, salts: Words, masked_parts: list[Words], tree_digests: Words) -> Words:
         parts = zip(self.slices.values(), masked_parts, strict=True)
-        return np.concatenate(
-            [hash_rows(context, salts[part], masked, trees.digests[self.tree_rows[part]]) for part, masked in parts]
-        )
+        return np.concatenate([hash_rows(context, salts[part], masked, tree_digests[part]) for part, masked in parts])
 
     def gather_units(self, rows: Words, group: str, steps: Int64Array, units: Int64Array) -> Words:
         """Return for each unit the cells of all tensors of `group`, side by side."""

@@ -8,6 +8,7 @@ import numpy as np
 from coframe.audit.challenge import BLOCK_CELL_COUNT, OUTLIER_ENTRY_RATIO, UNIT_RATIO, Challenge, StepSample
 from coframe.audit.columns import COLUMN_WORDS, ColumnSet
 from coframe.audit.hashing import (
+    DIGEST_WORDS,
     BoolArray,
     Words,
     draw_evenly,
@@ -113,6 +114,14 @@ class CheckPlan:
             keys = matmul.build_keys(checks.steps, checks.units)[is_draw_selected[checks.draws]]
             strip_keys[name] = sort_distinct(np.concatenate([keys, self.tie_keys[name]]))
         return strip_keys
+
+    def hash_draws(self, context: bytes, digests: list[Words]) -> Words:
+        """Combine each group's digests [unit check, kind, word] into digests [draw, kind, word]."""
+        shape = (len(self.sample.drawn_steps), digests[0].shape[1])
+        parts = np.zeros((*shape, len(digests), DIGEST_WORDS), np.uint32)
+        for index, checks in enumerate(self.unit_checks.values()):
+            parts[checks.draws, :, index] = digests[index]
+        return hash_rows(context, parts.reshape(-1, len(digests) * DIGEST_WORDS)).reshape(*shape, DIGEST_WORDS)
 
     def _draw_attempts(self, label: str, count: int, limit: int | Int64Array) -> Int64Array:
         """Return [check, attempt] integers, each below its check's `limit`."""

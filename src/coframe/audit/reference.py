@@ -70,5 +70,5 @@ class ReferenceCommitter:
         tree_digest = self._hash_bytes(b"".join(self._expand_seed(seed, Label.DIGEST, _DIGEST_SIZE) for seed in seeds))
         for seed in seeds:
             column = column - np.frombuffer(self._expand_seed(seed, tensor.leaf_offset, column.nbytes), np.uint32)
-        salt, _ = self._derive_secrets(step, tensor.leaf_offset + unit)
+        salt, _ = self._derive_secrets(step, self._layout.groups[tensor.group].leaf_offset + unit)
         return self._hash_bytes(salt + column.tobytes() + tree_digest)

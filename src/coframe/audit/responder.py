@@ -23,9 +23,8 @@ from coframe.audit.short_calls import serialize_short_calls
 from coframe.audit.summaries import StepSummaries
 from coframe.audit.trace import Trace
 from coframe.audit.transcript import encode_answer, encode_rows
-from coframe.model.formats import BIAS_INPUT
+from coframe.model.formats import BIAS_INPUT, Int64Array
 from coframe.model.trainer import Trainer
-from coframe.protocol.encoding import derive_bytes
 
 Fields = dict[str, list[NDArray[Any] | bytes]]  # The names serve only the size breakdown of the benchmarks.
 
@@ -88,13 +87,13 @@ class Responder(ExchangeCache):
                 for name, part in columns.slices.items()
             ]
         )
-        secrets = derive_leaf_secrets(run.secret, columns.keys)
-        self._salts, self._values[:, MAX_ROW_COUNT + 1 :] = secrets.salts, secrets.blinding_rows[:, 1:]
+        self._salts = derive_leaf_secrets(run.secret, columns.list_unit_keys()).salts
+        self._values[:, MAX_ROW_COUNT + 1 :] = derive_leaf_secrets(run.secret, columns.keys).blinding_rows[:, 1:]
         self._trees = SeedTrees.from_roots(run.context, derive_tree_roots(run.secret, columns.trees))
         self._masks, self._offsets = columns.expand_masks(run.context, self._trees)
 
     def _prove_circuits(self) -> None:
-        columns, salt_key = self._columns, derive_bytes("audit circuit salts", self.run.secret)
+        columns, context = self._columns, self.run.context
         self.accumulator_bits, self._proofs = {}, {}
         for name in self.layout.matmuls:
             tensor = self.layout.tensors[name]
@@ -106,13 +105,16 @@ class Responder(ExchangeCache):
             tree_rows = columns.trees.searchsorted(checks.trees)
             self._proofs[group] = CircuitProof(
                 circuit,
-                self.run.context,
+                context,
                 self._trees.seeds[tree_rows],
                 self._trees.digests[tree_rows],
-                hash_rows(salt_key, checks.trees[:, None], word_count=SEED_WORDS),
+                self._salts[columns.locate_keys(self.layout.groups[group].build_keys(checks.steps, checks.units))],
                 columns.gather_units(self._values, group, checks.steps, checks.units),
                 columns.gather_units(self._masks, group, checks.steps, checks.units),
             )
+        wire_digests = self.plan.hash_draws(context, [proof.wire_digests[:, None] for proof in self._proofs.values()])
+        digests = [proof.compute_commitments(wire_digests[:, 0]) for proof in self._proofs.values()]
+        self._commitments = self.plan.hash_draws(context, digests)
 
     def _announce_terms(self) -> Fields:
         checks = self.plan.mixture_checks
@@ -120,7 +122,7 @@ class Responder(ExchangeCache):
         return {
             "accumulator bits": [np.array(list(self.accumulator_bits.values()), np.uint32)],
             "terms": [multiply_rows(offsets, checks.build_coefficients(self.challenge)), *self._list_product_terms()],
-            "circuit commitments": [proof.commitments for proof in self._proofs.values()],
+            "circuit commitments": [self._commitments],
         }
 
     def _list_product_terms(self) -> list[Words]:
@@ -141,28 +143,38 @@ class Responder(ExchangeCache):
             multiply_rows(left_offsets, right_offsets) + left_offset + right_offset,
         ]
 
+    def _hash_columns(self, keys: Int64Array) -> Words:
+        subset = ColumnSet(self.layout, self.challenge.tree_ranges, keys)
+        rows = self._columns.locate_keys(subset.keys)
+        parts, tree_digests = (
+            subset.split_tensors(self._values[rows] - self._masks[rows]),
+            self._trees.digests[self._columns.tree_rows[rows]],
+        )
+        return subset.hash_columns(self.run.context, self._salts[rows], parts, tree_digests)[subset.locate_keys(keys)]
+
     def _open_draws(self, choice: OpeningChoice) -> Fields:
         columns, openings, run, layout = self._columns, self.openings, self.run, self.layout
         rows, trees = columns.locate_keys(choice.columns.keys), choice.columns.trees
-        masked = self._values - self._masks
-        digests = columns.hash_columns(run.context, self._trees, self._salts, columns.split_tensors(masked))
+        closed_keys = choice.strip_column_keys[~choice.is_strip_column_opened]
+        salts = np.empty((len(trees), SEED_WORDS), np.uint32)
+        salts[choice.columns.tree_rows] = self._salts[rows]
         fields: Fields = {
             "step roots": [run.step_roots],
             "mixtures": [self.mixtures[self.sample.distinct_steps.searchsorted(choice.steps)]],
             "seeds and salts": [
                 self._trees.open_trees(columns.trees.searchsorted(trees), choice.get_hidden_shares(trees)),
-                self._salts[rows],
+                salts,
             ],
-            "columns": [*choice.columns.split_tensors(masked.take(rows, axis=0))],
+            "columns": [
+                *choice.columns.split_tensors(self._values.take(rows, axis=0) - self._masks.take(rows, axis=0))
+            ],
             "circuit views": [],
-            "strips": [digests[columns.locate_keys(choice.strip_column_keys[~choice.is_strip_column_opened])]],
+            "strips": [self._hash_columns(closed_keys)],
         }
         for group, proof in self._proofs.items():
             checks = self.plan.unit_checks[group]
             is_opened = choice.is_draw_opened[checks.draws]
-            fields["circuit views"] += [
-                part[is_opened] for part in (proof.salts, proof.corrections, proof.padded_wires)
-            ]
+            fields["circuit views"] += [part[is_opened] for part in (proof.corrections, proof.padded_wires)]
             fields["circuit views"].append(derive_tree_roots(run.secret, checks.trees[~is_opened]))
         for name, matmul in layout.matmuls.items():
             strips = openings.subtract_start_strips(matmul, run.start_layers)

@@ -42,7 +42,9 @@ class StepCommitter:
                 strip_fields = [self._matmul_names.index(matmul.name), matmul.leaf_offset, matmul.strip_word_count]
                 strip_fields += [matmul.mixture_offset, matmul.operand_width, matmul.blinding_index]
             stride = masks.ranges[tensor.group].stride if masks else 0
-            jobs.append([index, tensor.leaf_offset, layout.tensors[tensor.source].leaf_offset, *strip_fields, stride])
+            salt_source = layout.groups[tensor.group] if masks else tensor
+            offsets = [item.leaf_offset for item in (tensor, salt_source, layout.tensors[tensor.source])]
+            jobs.append([index, *offsets, *strip_fields, stride])
         self._tables = (np.array(jobs, np.int32), layout.list_operand_leaves(), layout.tree_positions)
 
     def list_leaf_tasks(self, trainer: Trainer) -> list[Callable[[], None]]:

@@ -65,8 +65,8 @@ def select_stored_layers(model: ModelConfig, recipe: Recipe) -> tuple[int, ...]:
     return tuple(layer for layer, size in enumerate(sizes) if size >= minimum)
 
 
-def _has_stored_masks(manifest: TraceManifest) -> bool:
-    """With every layer stored, expanding the masks again would be a sixth of the answers' time."""
+def _is_complete(manifest: TraceManifest) -> bool:
+    """A trace of every layer trades disk space for quick answers: it has the masks, and unpacked tensors."""
     return len(manifest.get_stored_layers()) == len(get_layer_shapes(manifest.model))
 
 
@@ -79,7 +79,7 @@ def create_committer(manifest: TraceManifest, runner: TaskRunner, files: TraceDi
     )
     ranges = assign_tree_ranges(manifest.model, manifest.recipe.local_steps, manifest.policy)
     tensors = list_rehashed_tensors(layout, frozenset() if files is None else manifest.get_stored_layers())
-    if files is not None and _has_stored_masks(manifest):
+    if files is not None and _is_complete(manifest):
         masks = MaskTables(ranges, tensors, files.map_array("masks", np.uint32, (count_mask_words(ranges, tensors),)))
     else:
         masks = expand_masks(layout, ranges, tensors, secret, context, runner)
@@ -96,13 +96,14 @@ class _TraceWriter:
         self.committer = create_committer(manifest, TaskRunner(thread_count))
         self._tensor_names = list_given_tensors(manifest.model, manifest.get_stored_layers())
         self._leaves = _list_stored_leaves(self.committer.layout, manifest.get_stored_layers())
+        self._encode_tensor = np.ndarray.tobytes if _is_complete(manifest) else _native.pack_tensor
         self._pending: Future[None] | None = None
         self.step_roots = np.empty((manifest.recipe.local_steps, DIGEST_WORDS), np.uint32)
 
     def commit_step(self, trainer: Trainer) -> None:
         committer = self.committer
         tasks: list[Callable[[], bytes | None]] = [*committer.list_leaf_tasks(trainer)]
-        tasks += [partial(_native.pack_tensor, trainer.tensors[name]) for name in self._tensor_names]
+        tasks += [partial(self._encode_tensor, trainer.tensors[name]) for name in self._tensor_names]
         tensors = [result for result in committer.runner.run_tasks(tasks) if result]
         if committer.runner.thread_count == 1:
             self._finish_step(trainer.step, committer.nodes, committer.blinding[self._leaves], tensors)
@@ -138,7 +139,7 @@ def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer
         trainer.run(transitions, writer.commit_step)
         writer.wait_for_writes()
     files.save_transitions(transitions)
-    if _has_stored_masks(manifest):
+    if _is_complete(manifest):
         with files.create_file(files.get_array_path("masks")) as file:
             tensors = list_rehashed_tensors(writer.committer.layout, manifest.get_stored_layers())
             file.writelines(writer.committer.mask_tables[tensor.name].data for tensor in tensors)
@@ -174,15 +175,27 @@ class DirectoryTrace:
         if not self._stored_layers:
             self._create_trainer(*arguments).run(transitions, observer)
             return
-        data, names = (
-            self._files.map_array("tensors", np.uint8, (-1,)),
-            list_given_tensors(run.model, self._stored_layers),
-        )
+        data = self._files.map_array("tensors", np.uint8, (-1,))
+        names, is_complete = list_given_tensors(run.model, self._stored_layers), _is_complete(self._manifest)
+
+        def load_tensor(trainer: Trainer, name: str) -> int:
+            """Return the bytes consumed, or 0 if they are invalid."""
+            tensor = trainer.tensors[name]
+            if not is_complete:
+                return _native.unpack_tensor(data, tensor)
+            if len(data) < tensor.nbytes:
+                return 0
+            cells = data[: tensor.nbytes].view(np.int16).reshape(tensor.shape)
+            if trainer.table.operations:  # They are bound to the trainer's own buffers.
+                tensor[:] = cells
+            else:
+                trainer.tensors[name] = cells
+            return tensor.nbytes
 
         def load_tensors(trainer: Trainer) -> None:
             nonlocal data
             for name in names:
-                if not (size := _native.unpack_tensor(data, trainer.tensors[name])):
+                if not (size := load_tensor(trainer, name)):
                     raise IntegrityError(
                         f"tensors.bin in {self._files.path} has no valid {name} of step {trainer.step}"
                     )

@@ -98,10 +98,7 @@ class _Verifier:
         )
         self.mixture_terms = reader.read_words(len(plan.mixture_checks.keys))
         self.product_terms = reader.read_words(4, len(plan.product_checks.right_keys))
-        self.commitments = {
-            group: reader.read_words(len(checks.draws), *circuit_proof.COMMITMENT_SHAPE)
-            for group, checks in plan.unit_checks.items()
-        }
+        self.commitments = reader.read_words(len(plan.sample.drawn_steps), *circuit_proof.COMMITMENT_SHAPE)
         reader.require_end()
         self.choice = OpeningChoice(plan, third_seed)
 
@@ -117,11 +114,13 @@ class _Verifier:
         self.hidden_shares = self.choice.get_hidden_shares(columns.trees)
         openings = reader.read_words(len(columns.trees), OPENING_WORDS)
         self.trees = SeedTrees.from_openings(self.context, openings, self.hidden_shares)
-        salts = reader.read_words(len(columns.keys), SEED_WORDS)
+        self.salts = reader.read_words(len(columns.trees), SEED_WORDS)
         parts = [
             reader.read_words(part.stop - part.start, item.column_length) for item, part in columns.iterate_tensors()
         ]
-        self.leaves = columns.hash_columns(self.context, self.trees, salts, parts)
+        self.leaves = columns.hash_columns(
+            self.context, self.salts[columns.tree_rows], parts, self.trees.digests[columns.tree_rows]
+        )
         self.masked = columns.join_tensors(parts)
         self.column_shares = self.hidden_shares[columns.tree_rows].astype(np.uint32)
         self.tags, offsets = columns.expand_masks(self.context, self.trees)
@@ -130,21 +129,22 @@ class _Verifier:
         self.tags += offsets
 
     def read_circuit_views(self, reader: AnswerReader) -> None:
-        for group, circuit in self.circuits.items():
-            checks = self.plan.unit_checks[group]
-            is_false = (self._recompute_commitments(reader, group, circuit) != self.commitments[group]).any(axis=(1, 2))
-            for index in np.flatnonzero(is_false)[:1]:
-                unit = f"{group} unit {checks.units[index]} in step {checks.steps[index]}"
-                self.deferred_errors.append(AuditError("circuit", f"the view of {unit} contradicts its commitment"))
+        digests = [self._recompute_commitments(reader, *item) for item in self.circuits.items()]
+        is_false = (self.plan.hash_draws(self.context, digests) != self.commitments).any(axis=2)
+        is_refused = np.where(self.choice.is_draw_opened, is_false.any(axis=1), is_false[:, circuit_proof.SETUP_DIGEST])
+        for step in self.plan.sample.drawn_steps[is_refused][:1]:
+            self.deferred_errors.append(AuditError("circuit", f"the views of step {step} contradict their commitment"))
 
     def _recompute_commitments(self, reader: AnswerReader, group: str, circuit: Circuit) -> Words:
-        columns, context, commitments = self.choice.columns, self.context, self.commitments[group].copy()
-        matrix = circuit_proof.derive_parity_matrix(context, circuit, commitments[:, circuit_proof.WIRES_DIGEST])
+        """A draw that is not opened gives only its setup digest."""
+        columns, context = self.choice.columns, self.context
+        matrix = circuit_proof.derive_parity_matrix(context, circuit, self.commitments[:, circuit_proof.WIRES_DIGEST])
         is_opened = self.choice.is_draw_opened[self.plan.unit_checks[group].draws]
+        commitments = np.zeros((len(is_opened), *circuit_proof.COMMITMENT_SHAPE), np.uint32)
         checks = self.plan.unit_checks[group].select_checks(is_opened)
         rows, count = columns.trees.searchsorted(checks.trees), len(checks.trees)
         view = (
-            reader.read_words(count, SEED_WORDS),
+            self.salts[rows],
             reader.read_words(count, circuit_proof.PARITY_WORDS),
             reader.read_wires(count, len(circuit.secret_wires)),
         )

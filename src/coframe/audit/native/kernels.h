@@ -64,7 +64,7 @@ typedef struct {
 
 /* One committed tensor. An accumulator also commits the strips that produced it; otherwise strip_index is -1. */
 typedef struct {
-    int32_t tensor_index, leaf_offset, blinding_leaf_offset;
+    int32_t tensor_index, leaf_offset, salt_leaf_offset, blinding_leaf_offset;
     int32_t strip_index, strip_leaf_offset, strip_word_count;
     int32_t mixture_offset, operand_width, blinding_index;
     int32_t mask_stride; /* Unit u of step t uses mask (t * mask_stride + u) modulo the mask count. */

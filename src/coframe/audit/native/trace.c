@@ -66,7 +66,8 @@ ALWAYS_INLINE void mask_columns(const commit_state_t *state, const commit_job_t 
             FOR_EACH_LANE second[lane] = (uint32_t)((const int16_t *)tensor->data)[cell + lane] - first[lane];
         }
     }
-    if (job->blinding_leaf_offset != job->leaf_offset) derive_secrets(state, job->blinding_leaf_offset + unit, secrets);
+    if (job->blinding_leaf_offset != job->salt_leaf_offset)
+        derive_secrets(state, job->blinding_leaf_offset + unit, secrets);
     if (first_blinding) secrets[BLINDING_OFFSET] = *first_blinding;
     *(lanes_t *)(state->blinding + job->leaf_offset + unit) = secrets[BLINDING_OFFSET];
     for (size_t index = 0; index < BLINDING_ROW_COUNT; index++)
@@ -78,7 +79,7 @@ ALWAYS_INLINE void hash_columns(const commit_state_t *state, const commit_job_t 
                                 const tensor_t *masks, size_t unit, const lanes_t *first_blinding, lanes_t *digests) {
     lanes_t secrets[SECRET_WORDS], message[SEED_WORDS + MAX_COLUMN_WORDS + DIGEST_WORDS] __attribute__((aligned(64)));
     size_t word_count = tensor->row_count + BLINDING_ROW_COUNT;
-    derive_secrets(state, job->leaf_offset + unit, secrets);
+    derive_secrets(state, job->salt_leaf_offset + unit, secrets);
     if (masks) {
         size_t row = ((size_t)state->step * job->mask_stride + unit) / LANE_COUNT % masks->row_count;
         const lanes_t *tree_digests = (const lanes_t *)masks->data + row * (DIGEST_WORDS + word_count);
