@@ -1,8 +1,10 @@
 """python -m benchmarks.promise_check --help"""
 
 import json
+import signal
 import sys
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
 
@@ -12,14 +14,17 @@ import typer
 from coframe.testbed.population import draw_population
 from coframe.testbed.workload import Workload
 
-from .checks import CHECKS
+from .campaigns import CAMPAIGNS, run_campaign
+from .checks import CHECKS, check_schedule
 from .mutations import MUTATIONS
 from .pieces import list_intact_pieces
+from .processes import LocalPool
 from .record import Record
+from .scenarios import check_members, check_upgrade
 
 MAX_PRINTED_VIOLATIONS = 4
 
-app = typer.Typer()
+app = typer.Typer(pretty_exceptions_enable=False)
 
 
 def load_record(directory: Path, inventory_paths: list[Path]) -> Record:
@@ -44,7 +49,9 @@ def print_inventory(node_directory: Path, node_index: int) -> None:
 
 @app.command("check")
 def check_run(
-    directory: Path, inventory: Annotated[list[Path] | None, typer.Option(help="One file for each node.")] = None
+    directory: Path,
+    inventory: Annotated[list[Path] | None, typer.Option(help="One file for each node.")] = None,
+    outages: Annotated[bool, typer.Option(help="A majority was down at times, so rounds may open late.")] = False,
 ) -> None:
     """Check the output directory of `coframe simulate`. A local run needs --keep-pool for the redundancy check."""
     record = load_record(directory, inventory or [])
@@ -53,12 +60,16 @@ def check_run(
     print(f"{len(record.reports)} rounds, {len(record.revisions) - 1} revisions, verdicts {dict(verdicts)}")
     print(f"{len(requests)} requests, statuses {dict(Counter(event.get('status') for event in requests))}")
     print(f"{sum(map(len, record.piece_inventories))} intact pieces on {len(record.piece_inventories)} disks")
+    print(f"seconds between openings: {list(record.measure_opening_gaps().values())}")
     violation_count = 0
     for check in CHECKS:
+        if outages and check is check_schedule:
+            continue
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)}", *violations[:MAX_PRINTED_VIOLATIONS], sep="\n    ")
-    sys.exit(violation_count > 0)
+    if violation_count:
+        sys.exit(1)
 
 
 @app.command("mutate")
@@ -75,4 +86,49 @@ def check_mutations(directory: Path) -> None:
     sys.exit(missed_count > 0)
 
 
+@app.command("campaign")
+def check_campaign(
+    name: Annotated[str, typer.Argument(help=" or ".join(CAMPAIGNS))],
+    directory: Path,
+    node_count: int = 3,
+    round_count: int = 10,
+    seed: int = 43,
+    first_port: int = 17400,
+    workload: Path = Path(__file__).parent / "workloads/external-schedule.toml",
+) -> None:
+    """Lose disks during restarts or changes of the nodes, under load, and check the record."""
+    overrides = {"node_count": node_count, "round_count": round_count, "seed": seed}
+    with LocalPool(directory) as pool:
+        exit_code = run_campaign(pool, CAMPAIGNS[name], workload, overrides, first_port)
+    print(f"simulate exited with {exit_code}")
+    check_run(directory / "run", outages=True)
+    sys.exit(exit_code)
+
+
+def report_violations(violations: Iterator[str]) -> None:
+    violation_count = 0
+    for violation in violations:
+        violation_count += 1
+        print("VIOLATION:", violation, flush=True)
+    print(f"{violation_count} violations")
+    sys.exit(violation_count > 0)
+
+
+@app.command("members")
+def run_members_scenario(directory: Path, logs: Path) -> None:
+    """Check who reads a delta, key rotation, revocation, backup and restore. LOGS is the data set of docs/site.md."""
+    with LocalPool(directory) as pool:
+        report_violations(check_members(pool, logs.absolute()))
+
+
+@app.command("upgrade")
+def run_upgrade_scenario(directory: Path, logs: Path, old_program: Path) -> None:
+    """Write a pool with OLD_PROGRAM, the `coframe` of release 0.1.0, and upgrade it during an open round."""
+    with LocalPool(directory) as pool:
+        report_violations(
+            check_upgrade(pool, logs.absolute(), ("env", "-u", "PYTHONPATH", str(old_program.absolute())))
+        )
+
+
+signal.signal(signal.SIGTERM, signal.default_int_handler)  # LocalPool then kills its processes.
 app()

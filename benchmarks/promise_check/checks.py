@@ -11,11 +11,13 @@ from blake3 import blake3
 
 from .formats import apply_update, derive_digest, hash_accepted, hash_message, is_signed_by
 from .pieces import is_recoverable_after_minority_loss
-from .record import Record, list_accepted, list_submission_blobs
+from .record import Record, list_accepted, list_accepted_hashes, list_submission_blobs, summarize_report
 
-HONEST_BEHAVIORS = {"honest", "rotated_frame", "straggler", "duplicate", "retry_storm"}
-UNAUDITABLE_BEHAVIORS = {"poisoned_data"}  # The computation is correct, so either verdict is allowed.
+HONEST_BEHAVIORS = {"honest", "rotated_frame", "straggler", "duplicate", "retry_storm", "slow_answers"}
+UNAUDITABLE_BEHAVIORS = {"poisoned_data", "steered_inputs", "constant_data", "shuffled_actions"}
+"""The computation is correct, so either verdict is allowed."""
 EXCHANGE_COUNT = 3
+MAX_OPENING_GAP_INTERVALS = 1.1
 
 
 def check_signatures(record: Record) -> Iterator[str]:
@@ -155,13 +157,27 @@ def check_revisions(record: Record) -> Iterator[str]:
             if (commitment["round_number"], commitment["round_record_hash"], commitment["parent_revision"]) != expected:
                 yield f"round {number}: the commitment of {commitment['participant']} is stale"
         if (revision := report["revision"]) is not None:
-            hashes = sorted(hash_message("Commitment", item["commitment"]["message"]) for item in list_accepted(report))
-            if hash_accepted(hashes, revision["version"]) != revision["accepted_hash"]:
+            if hash_accepted(list_accepted_hashes(report), revision["version"]) != revision["accepted_hash"]:
                 yield f"round {number}: accepted_hash does not cover exactly the accepted commitments"
             base, update = record.read_blob(report["record"]["base_weights"]), record.read_blob(revision["update"])
             bit_count = record.read_json(report["record"]["config"])["gates"]["update_bits"]
             if blake3(apply_update(base, update, bit_count)).hexdigest() != revision["weights"]["digest"]:
                 yield f"round {number}: the weights are not the base plus the update"
+
+
+def check_summaries(record: Record) -> Iterator[str]:
+    """A version 2 result commits to its report's entries, and a record pins the previous round's gate history."""
+    for number, report in record.reports.items():
+        result, config = record.results[number]["message"], record.read_json(report["record"]["config"])
+        if any(item["version"] != config["version"] for item in (report, report["record"], result)):
+            yield f"round {number}: a record has another version than the configuration"
+        if config["version"] == 1:
+            continue
+        if result["summary"] != (expected := summarize_report(report)):
+            yield f"round {number}: the summary is {result['summary']}, expected {expected}"
+        previous_review = record.reports.get(number - 1, {}).get("review")
+        if previous_review is not None and report["record"]["history"] != previous_review["history"]:
+            yield f"round {number}: the record's history is not that of the previous report"
 
 
 def check_refusals(record: Record) -> Iterator[str]:
@@ -249,6 +265,14 @@ def check_inclusion(record: Record) -> Iterator[str]:
                 yield f"round {number}: {site} ({behavior}) was refused: {refusal}"
 
 
+def check_schedule(record: Record) -> Iterator[str]:
+    """No two openings are more than 1.1 intervals apart. This is promised only while a majority of the nodes works."""
+    for number, gap_s in record.measure_opening_gaps().items():
+        interval_s = record.read_json(record.reports[number]["record"]["config"])["rounds"]["interval_ms"] / 1000
+        if 0 < MAX_OPENING_GAP_INTERVALS * interval_s < gap_s:
+            yield f"round {number} opened {gap_s} s after round {number - 1}, but the interval is {interval_s} s"
+
+
 Check = Callable[[Record], Iterator[str]]
 CHECKS: tuple[Check, ...] = (
     check_signatures,
@@ -258,9 +282,11 @@ CHECKS: tuple[Check, ...] = (
     check_chain,
     check_order,
     check_revisions,
+    check_summaries,
     check_refusals,
     check_challenges,
     check_quorum,
     check_privacy,
     check_inclusion,
+    check_schedule,
 )

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 Json = dict[str, Any]
 
@@ -21,23 +21,35 @@ def derive_digest(domain: str, *parts: bytes) -> str:
     return hasher.hexdigest()
 
 
+def encode_message(message: Json) -> bytes:
+    return json.dumps(message, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()
+
+
 def hash_message(type_name: str, message: Json) -> str:
-    return derive_digest(
-        type_name, json.dumps(message, sort_keys=True, separators=(",", ":"), ensure_ascii=False).encode()
-    )
+    return derive_digest(type_name, encode_message(message))
 
 
-def hash_accepted(commitment_hashes: list[str], version: int) -> str:
-    def derive_from_digests(domain: str, *digests: str) -> str:
-        return derive_digest(domain, *map(bytes.fromhex, digests))
+def sign_message(type_name: str, message: Json, seed: str) -> Json:
+    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(seed))
+    return {"message": message, "signature": key.sign(bytes.fromhex(hash_message(type_name, message))).hex()}
 
-    if version == 1:
-        return derive_from_digests("accepted commitments", *commitment_hashes)
-    level = [derive_from_digests("tree leaf", digest) for digest in commitment_hashes]
+
+def derive_from_digests(domain: str, *digests: str) -> str:
+    return derive_digest(domain, *map(bytes.fromhex, digests))
+
+
+def compute_tree_root(digests: list[str]) -> str:
+    level = [derive_from_digests("tree leaf", digest) for digest in digests]
     while len(level) > 1:
         pairs = (level[index : index + 2] for index in range(0, len(level), 2))
         level = [derive_from_digests("tree node", *pair) if len(pair) == 2 else pair[0] for pair in pairs]
-    return derive_from_digests("tree root", len(commitment_hashes).to_bytes(8, "little").hex(), "".join(level))
+    return derive_from_digests("tree root", len(digests).to_bytes(8, "little").hex(), "".join(level))
+
+
+def hash_accepted(commitment_hashes: list[str], version: int) -> str:
+    if version == 1:
+        return derive_from_digests("accepted commitments", *commitment_hashes)
+    return compute_tree_root(commitment_hashes)
 
 
 def is_signed_by(type_name: str, signed: Json, public_key: str) -> bool:

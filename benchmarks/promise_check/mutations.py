@@ -134,3 +134,19 @@ def leak_canary(record: Record) -> None:
 @register_mutation(checks.check_inclusion)
 def time_out_honest_site(record: Record) -> None:
     get_submission(record)["verdict"]["refusal"] = {"reason": "audit_timeout", "message": "mutation"}
+
+
+@register_mutation(checks.check_summaries)
+def reweight_delta(record: Record) -> None:
+    get_submission(record)["verdict"]["measurements"]["weight"] += 1
+
+
+@register_mutation(checks.check_summaries)
+def change_gate_history(record: Record) -> None:
+    record.reports[max(record.reports)]["record"]["history"]["rate_halving_count"] += 1
+
+
+@register_mutation(checks.check_schedule)
+def double_opening_gaps(record: Record) -> None:
+    for event in record.events:
+        event["time_s"] *= 2

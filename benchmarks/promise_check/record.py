@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
-from .formats import Json
+from .formats import Json, compute_tree_root, hash_message
 
 SIGNED_TYPES = {
     "commitment_hash": "Receipt",
@@ -73,6 +73,18 @@ class Record:
                 for status in find_objects(event["reply"], "upload_offset"):
                     yield event, int(match[1]), status
 
+    def measure_opening_gaps(self) -> dict[int, float]:
+        """Return, by round, the seconds between the first replies that held its record and the previous round's."""
+        opened_s: dict[int, float] = {}
+        for event, name, signed in self.iterate_signed_messages():
+            if name == "RoundRecord" and signed["message"]["round_number"] in self.reports:
+                opened_s.setdefault(signed["message"]["round_number"], event["time_s"])
+        return {
+            number: round(time_s - opened_s[number - 1], 1)
+            for number, time_s in opened_s.items()
+            if number - 1 in opened_s
+        }
+
     def list_round_blobs(self, number: int) -> list[Json]:
         report = self.reports[number]
         blobs = [
@@ -113,3 +125,15 @@ def list_submission_blobs(submission: Json) -> list[Json]:
 
 def list_accepted(report: Json) -> list[Json]:
     return [submission for submission in report["submissions"] if submission["verdict"]["refusal"] is None]
+
+
+def list_accepted_hashes(report: Json) -> list[str]:
+    return sorted(hash_message("Commitment", item["commitment"]["message"]) for item in list_accepted(report))
+
+
+def summarize_report(report: Json) -> Json:
+    return {
+        "submission_count": len(report["submissions"]),
+        "accepted_count": len(list_accepted(report)),
+        "submissions_root": compute_tree_root([hash_message("Submission", item) for item in report["submissions"]]),
+    }

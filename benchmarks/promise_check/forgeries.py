@@ -1,0 +1,101 @@
+"""A mock node that serves a changed last report, signed with the pool's key. A site's replay must refuse it."""
+
+import json
+import shutil
+import threading
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+from blake3 import blake3
+
+from .access import format_blob_target, list_reports
+from .client import MemberClient
+from .formats import Json, encode_message, hash_accepted, hash_message, sign_message
+from .processes import LocalPool, print_step
+from .record import list_accepted_hashes, summarize_report
+
+Forgery = Callable[[Json, Json], object]
+"""Changes a report, given it and the site's submission in it."""
+
+FORGERIES: dict[str, Forgery] = {
+    "unchanged": lambda report, submission: None,
+    "omitted": lambda report, submission: report["submissions"].remove(submission),
+    "reweighted": lambda report, submission: submission["verdict"]["measurements"].update(
+        weight=submission["verdict"]["measurements"]["weight"] % 256 + 1
+    ),
+    "penalized": lambda report, submission: report["review"]["history"]["penalties"].update(
+        {submission["commitment"]["message"]["participant"]: 4 << 16}
+    ),
+}
+
+
+def build_forged_replies(client: MemberClient, forgery: Forgery, pool_seed: str) -> Callable[[str], tuple[int, bytes]]:
+    """Return a function from a request's target to the reply. The forged records are consistent with each other."""
+    report, result = list_reports(client)[-1], client.get_json("/v1/results?start=1&limit=1000")[-1]
+    original_revision = sign_message("Revision", dict(report["revision"]), pool_seed)
+    submissions = {item["commitment"]["message"]["participant"]: item for item in report["submissions"]}
+    forgery(report, submissions[client.name])
+    if submissions[client.name] not in report["submissions"]:
+        del report["review"]["comparisons"][client.name]
+    report["metrics"]["total_weight"] = sum(item["verdict"]["measurements"]["weight"] for item in report["submissions"])
+    report["revision"]["accepted_hash"] = hash_accepted(list_accepted_hashes(report), report["version"])
+    data = encode_message(report)
+    blob = result["message"]["report"] | {"digest": blake3(data).hexdigest(), "size": len(data)}
+    changes = {
+        "report": blob,
+        "summary": summarize_report(report),
+        "head_hash": hash_message("Revision", report["revision"]),
+    }
+    replacements = (
+        (result, sign_message("RoundResult", result["message"] | changes, pool_seed)),
+        (original_revision, sign_message("Revision", report["revision"], pool_seed)),
+    )
+
+    def get_reply(target: str) -> tuple[int, bytes]:
+        if target in (format_blob_target(blob), "/v1/cosignatures"):
+            return 200, b"[]" if target == "/v1/cosignatures" else data
+        status, body = client.send_request(target)
+        for original, forged in replacements:
+            body = body.replace(encode_message(original), encode_message(forged))
+        return status, body
+
+    return get_reply
+
+
+def replay_against_mock(
+    pool: LocalPool, site_name: str, get_reply: Callable[[str], tuple[int, bytes]]
+) -> tuple[int, str]:
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            status, body = get_reply(self.path)
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_: Any) -> None:
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        directory = shutil.copytree(pool.directory / site_name, pool.directory / "mock-site", dirs_exist_ok=True)
+        credentials = json.loads((directory / "credentials.json").read_bytes())
+        credentials["identity"].update(node_urls=[f"http://127.0.0.1:{server.server_port}"], ca_certificate=None)
+        (directory / "credentials.json").write_bytes(encode_message(credentials))
+        # Without its head, the site cannot refuse the forgery merely as a fork.
+        state = json.loads((directory / "state.json").read_bytes())
+        (directory / "state.json").write_bytes(encode_message(state | {"head": None}))
+        outcome = pool.run_command("replay", "-c", directory, check=False)
+        server.shutdown()
+    return outcome
+
+
+def check_site_replay(pool: LocalPool, site_name: str) -> Iterator[str]:
+    pool_seed = json.loads((pool.pool_directory / "node-0/keys/secrets.json").read_bytes())["signing_key"]
+    for name, forgery in FORGERIES.items():
+        get_reply = build_forged_replies(MemberClient(pool.directory / site_name), forgery, pool_seed)
+        exit_code, output = replay_against_mock(pool, site_name, get_reply)
+        print_step(f"replay of the {name} delta: {output.splitlines()[-1]}")
+        if (exit_code == 0) != (name == "unchanged"):
+            yield f"the replay of the {name} delta exited with {exit_code}"

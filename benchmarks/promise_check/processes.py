@@ -1,0 +1,146 @@
+"""Runs the nodes and the commands of a pool on this machine, through the ``coframe`` program only."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+from .client import MemberClient
+
+TIMEOUT_S = 180
+NEW_PROGRAM = ("coframe",)
+
+Program = tuple[str, ...]
+
+
+def print_step(message: str) -> None:
+    print(time.strftime("%H:%M:%S"), message, flush=True)
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_s: float = TIMEOUT_S) -> None:
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with suppress(ConnectionError, FileNotFoundError, json.JSONDecodeError):
+            if condition():
+                return
+        time.sleep(0.2)
+    raise TimeoutError(f"waited {timeout_s} s for {description}")
+
+
+class LocalPool:
+    """Commands run in ``directory``. Leaving the context kills every process that the instance started."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True)
+        self.directory = directory.absolute()
+        self.pool_directory = self.directory / "pool"
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill_processes(*self.processes)
+
+    def create_administrator(self) -> MemberClient:
+        return MemberClient(self.pool_directory / "admin")
+
+    def start_process(self, name: str, *arguments: object, program: Program = NEW_PROGRAM) -> None:
+        environment = os.environ | {
+            "COFRAME_CREDENTIALS": str(self.pool_directory / "admin"),
+            "COFRAME_CRASH_POINT_DIRECTORY": str(self.directory / f"{name}.crash-points"),
+        }
+        with (self.directory / f"{name}.log").open("ab") as log:
+            self.processes[name] = subprocess.Popen(
+                [*program, *map(str, arguments)],
+                cwd=self.directory,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+
+    def run_command(self, *arguments: object, program: Program = NEW_PROGRAM, check: bool = True) -> tuple[int, str]:
+        """Return the exit code and the output, which ``commands.log`` also receives."""
+        log_path = self.directory / "command.log"
+        log_path.unlink(missing_ok=True)
+        self.start_process("command", *arguments, program=program)
+        exit_code, output = self.processes["command"].wait(5 * TIMEOUT_S), log_path.read_text()
+        del self.processes["command"]
+        with (self.directory / "commands.log").open("a") as log:
+            print("$", *arguments, f"\n{output}exit code {exit_code}", file=log)
+        if check and exit_code:
+            raise RuntimeError(f"{arguments} exited with {exit_code}, expected 0: {output}")
+        return exit_code, output
+
+    def send_signal(self, name: str, signal_number: int) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self.processes[name].pid, signal_number)
+
+    def kill_processes(self, *names: str) -> None:
+        running_names = self.processes.keys() & names
+        for name in running_names:
+            self.send_signal(name, signal.SIGKILL)
+        for name in running_names:
+            self.processes.pop(name).wait()
+        time.sleep(1)  # The other processes of each group release their ports and locks.
+
+    def start_nodes(self, indexes: Iterable[int], step: str | None = None, program: Program = NEW_PROGRAM) -> None:
+        """Start those that do not run. With ``step``, each stops at that crash point."""
+        for index in indexes:
+            if (name := f"node-{index}") not in self.processes:
+                self.arm_crash_point(index, step)
+                self.start_process(name, "node", "run", self.pool_directory / name, program=program)
+
+    def arm_crash_point(self, index: int, step: str | None) -> None:
+        directory = self.directory / f"node-{index}.crash-points"
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir()
+        if step is not None:
+            (directory / step).touch()
+
+    def list_stopped_nodes(self) -> list[int]:
+        paths = self.directory.glob("node-*.crash-points/*.reached.*")
+        return sorted(int(path.parent.stem.removeprefix("node-")) for path in paths)
+
+    def kill_nodes(self, indexes: Iterable[int]) -> None:
+        self.kill_processes(*(f"node-{index}" for index in indexes))
+
+    def save_disk(self, index: int) -> None:
+        snapshot = self.directory / f"node-{index}.snapshot"
+        shutil.rmtree(snapshot, ignore_errors=True)
+        self.send_signal(f"node-{index}", signal.SIGSTOP)
+        time.sleep(0.2)
+        subprocess.run(["cp", "-a", self.pool_directory / f"node-{index}/data", snapshot], check=True)
+        self.send_signal(f"node-{index}", signal.SIGCONT)
+
+    def lose_disks(self, indexes: list[int]) -> None:
+        """Kill the nodes. Each gets its snapshot from ``save_disk``, or else an empty disk."""
+        self.kill_nodes(indexes)
+        for index in indexes:
+            data_directory = self.pool_directory / f"node-{index}/data"
+            shutil.rmtree(data_directory)
+            with suppress(FileNotFoundError):
+                (self.directory / f"node-{index}.snapshot").rename(data_directory)
+
+    def wait_until_ready(self, indexes: Iterable[int]) -> None:
+        client, expected = self.create_administrator(), list(indexes)
+        wait_until(
+            lambda: all(client.send_request("/ready", index)[0] == 200 for index in expected), f"nodes {expected}"
+        )
+
+    def wait_until_repaired(self, node_count: int) -> None:
+        started_ms = time.time() * 1000
+
+        def is_repaired(index: int) -> bool:
+            status = json.loads((self.pool_directory / f"node-{index}/data/blobs/status.json").read_bytes())
+            return bool(status["is_repair_complete"] and status["checked_at_ms"] > started_ms)
+
+        wait_until(lambda: all(map(is_repaired, range(node_count))), "the repair of all blobs")
