@@ -91,10 +91,10 @@ def check_campaign(
     name: Annotated[str, typer.Argument(help=" or ".join(CAMPAIGNS))],
     directory: Path,
     node_count: int = 3,
-    round_count: int = 10,
+    round_count: int = 12,
     seed: int = 43,
     first_port: int = 17400,
-    workload: Path = Path(__file__).parent / "workloads/external-schedule.toml",
+    workload: Path = Path(__file__).parent / "workloads/external-uploads.toml",
 ) -> None:
     """Lose disks during restarts or changes of the nodes, under load, and check the record."""
     overrides = {"node_count": node_count, "round_count": round_count, "seed": seed}

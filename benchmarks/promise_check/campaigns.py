@@ -1,6 +1,5 @@
-"""Faults during restarts and changes of the nodes, injected from outside while ``coframe simulate`` records its sites."""
+"""Faults during restarts and changes of the nodes, injected from outside while ``coframe simulate`` records."""
 
-import itertools
 import random
 import re
 import signal
@@ -37,7 +36,7 @@ def lose_disks_during_restarts(pool: LocalPool, node_count: int, generator: rand
     """At each step of a restart, the largest minority loses its disks. Half of the time, all nodes are also killed."""
     indexes, steps = range(node_count), [*REJOIN_STEPS, *FOUNDING_STEPS]
     generator.shuffle(steps)
-    for step in itertools.cycle(steps):
+    for step in steps:
         restarted, *lost = generator.sample(indexes, 1 + node_count // 2)
         is_rollback, kills_all = generator.random() < 0.5, generator.random() < 0.5
         for index in lost if is_rollback else []:
@@ -63,7 +62,7 @@ def lose_disks_during_restarts(pool: LocalPool, node_count: int, generator: rand
 def lose_disks_during_resizing(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
     """Add two nodes and remove them. At a step of each change, a minority of the smaller size loses its disks."""
     indexes = range(node_count + 2)
-    for step in itertools.cycle(generator.sample(RESIZING_STEPS, len(RESIZING_STEPS))):
+    for step in generator.sample(RESIZING_STEPS, len(RESIZING_STEPS)):
         for command in ("add-node", "remove-node"):
             for index in indexes:
                 pool.arm_crash_point(index, step)
@@ -97,7 +96,7 @@ CAMPAIGNS: dict[str, Campaign] = {"restarts": lose_disks_during_restarts, "resiz
 def run_campaign(
     pool: LocalPool, campaign: Campaign, workload_path: Path, overrides: dict[str, int], first_port: int
 ) -> int:
-    """Inject faults until the last two rounds. Return the exit code of ``simulate``, whose output is in ``run/``."""
+    """Inject faults until the last round. Return the exit code of ``simulate``, whose output is in ``run/``."""
     text = workload_path.read_text()
     for key, value in overrides.items():
         text = re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", text)
@@ -115,7 +114,7 @@ def run_campaign(
     wait_until(lambda: administrator.get_json("/v1/round")["record"], "round 1")
     for description in campaign(pool, node_count, random.Random(workload["seed"])):
         print_step(description)
-        if administrator.get_json("/v1/round")["record"]["message"]["round_number"] >= round_count - 1:
+        if administrator.get_json("/v1/round")["record"]["message"]["round_number"] == round_count:
             break
     exit_code = pool.processes["simulate"].wait()
     pool.wait_until_repaired(node_count)

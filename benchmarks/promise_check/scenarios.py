@@ -60,7 +60,7 @@ def run_round(pool: LocalPool, program: Program = NEW_PROGRAM) -> Iterator[str]:
     print_step(f"round {report['record']['round_number']}, version {report['version']}: skip {report['skip']}")
     exit_codes = [pool.processes.pop(name).returncode for name in SITE_EPISODES]
     if any(exit_codes) or report["revision"] is None or len(list_accepted(report)) < len(SITE_EPISODES):
-        yield f"a site failed or the round was skipped: {[item['verdict']['refusal'] for item in report['submissions']]}"
+        yield f"a site or the round failed: {[item['verdict']['refusal'] for item in report['submissions']]}"
 
 
 def check_command(pool: LocalPool, command: str, succeeds: bool = True) -> Iterator[str]:
