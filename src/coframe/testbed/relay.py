@@ -12,7 +12,7 @@ from functools import partial
 import psutil
 
 from coframe.admin.local_cluster import list_group_processes
-from coframe.node.settings import NodeAddress
+from coframe.protocol.nodes import NodeAddress
 from coframe.site.link import RateLimiter
 
 CHUNK_BYTES = 1 << 20
