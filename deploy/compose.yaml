@@ -1,4 +1,4 @@
-# Three nodes on one host, for a trial. docs/deployment.md has the commands.
+# Three nodes on one host, for a trial. docs/containers.md has the commands.
 name: coframe
 
 x-image: &image
