@@ -21,7 +21,7 @@ from coframe.protocol.api import (
 )
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.encoding import Bytes, decode_message
+from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message
 from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
@@ -69,7 +69,8 @@ class PoolClient:
 
     async def get_round(self, after: int = 0, wait_ms: int = 0) -> RoundStatus:
         """Return the newest round, after waiting up to ``wait_ms`` for one whose number exceeds ``after``."""
-        status = await self.request("GET", f"/v1/round?after={after}&wait_ms={wait_ms}", RoundStatus)
+        target = f"/v1/round?after={after}&wait_ms={wait_ms}&version={FORMAT_VERSION}"
+        status = await self.request("GET", target, RoundStatus)
         self._verify_signatures(status.record)
         return status
 
