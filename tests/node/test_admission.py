@@ -154,11 +154,11 @@ async def test_late_and_silent_sites_get_their_own_reasons(tmp_path, node_count)
         assert (await late.get_outcome(1)).submission is None
 
 
-async def test_third_abandoned_audit_suspends_the_site(tmp_path):
+async def test_second_abandoned_audit_suspends_the_site(tmp_path):
     async with start_api_pool(tmp_path, challenge_timeout_ms=100) as pool:
         (site,) = await pool.enroll_members("site")
-        for round_number in (1, 2, 3):
+        for round_number in (1, 2):
             await site.submit_payload(build_commitment(site, await pool.open_round(), PAYLOAD), PAYLOAD)
             await pool.wait_for_outcome(site, round_number)
-        with expect_refusal(Reason.SUSPENDED, "through round 7"):
+        with expect_refusal(Reason.SUSPENDED, "through round 6"):
             await site.send_commitment(build_commitment(site, await pool.open_round(), PAYLOAD))

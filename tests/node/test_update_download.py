@@ -19,7 +19,9 @@ async def test_reader_that_never_reads_the_update_is_disconnected(monkeypatch):
     data = memoryview(bytes(40 << 20))
     blob, is_released = describe_blob(BlobKind.REVISION, 1, data), asyncio.Event()
     context = SimpleNamespace(
-        view=SimpleNamespace(state=SimpleNamespace(ended_round_number=1, head=SimpleNamespace(update=blob))),
+        view=SimpleNamespace(
+            state=SimpleNamespace(ended_round_number=1, head=SimpleNamespace(update=blob, weights=None))
+        ),
         runtime=SimpleNamespace(blobs=SimpleNamespace(get=lambda _: asyncio.sleep(0, data))),
         head_update=TaskCache(1),
     )

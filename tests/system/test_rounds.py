@@ -9,8 +9,8 @@ from tests.system.workloads import build_workload, run_workload
 
 def test_rotated_sites_improve_the_model(tmp_path: Path) -> None:
     groups = (Group(behavior=Behavior.ROTATED_FRAME, count=2),)
-    summary = run_workload(build_workload(4, 2, groups, burst=False, node_count=1, local_steps=500), tmp_path)
-    assert [item.accepted_count for item in summary.rounds] == [4, 4]
+    summary = run_workload(build_workload(4, 3, groups, burst=False, node_count=1, local_steps=500), tmp_path)
+    assert [item.accepted_count for item in summary.rounds] == [4, 4, 4]
     assert summary.rounds[-1].held_out_ratio < summary.genesis_held_out_ratio - 0.02
 
 

@@ -283,7 +283,8 @@ class Admission:
             )
         config = await self._records.get_config(record.config)
         if commitment.payload_size > (limit := get_payload_size(config.model, config.recipe)):
-            raise RefusalError(Reason.REQUEST_TOO_LARGE, f"payload_size is {commitment.payload_size}, limit {limit}")
+            message = f"payload_size is {commitment.payload_size}, expected {limit} at most"
+            raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
         check_payload_size(config.model, config.recipe, commitment.payload_size)
 
     def _check_upload(self, commitment: Commitment, body: RequestBody, byte_count: int) -> None:
