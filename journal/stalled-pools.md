@@ -24,8 +24,9 @@ bad the result was.
 | Three quarters, 100 steps | 0.76, 0.70, 0.51 | 0.49, 0.55, 0.47 |
 | Three quarters, 500 steps | 0.80, 0.72, 0.35 | 0.73, 0.45, 0.46 |
 
-The genesis now trains for at most 8 epochs on three quarters, about 190 steps here. Calibration still starts from a model that has seen only the
-first quarter, so that its simulated sites bring new data.
+The genesis now trains for at most 24 epochs on a quarter, about 190 steps here. We first chose 190 steps on three quarters, expecting more data to
+help. On the running cluster that pool kept reverting to its genesis: the third quarter is the first half of the validation episode, so no honest
+revision could match it there.
 
 **3. Subtract the sampling error.** The feature ratio's divisor does not depend on the weights, so two revisions' errors can be paired row by row.
 Only the increase beyond two standard errors counts. This matters for `full`, whose result is checked on 96 rollouts. Its gain was not measured

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets
-from coframe.aggregation.validation import compute_held_out_ratios
+from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.model.data import EpisodeSource
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, RefusalError
@@ -55,7 +55,7 @@ def test_explain_finds_harmful_sites_and_revert_recovers(tmp_path: Path) -> None
 
         def measure_error(report: RoundReport) -> float:
             data = pool.call_api(lambda client: client.download_blob(report.revision.weights))
-            return compute_held_out_ratios(pool.definition.config.model, np.frombuffer(data, "<i4"), held_out)[0]
+            return measure_held_out_ratios(pool.definition.config.model, np.frombuffer(data, "<i4"), held_out)[0]
 
         names = [f"site {index}" for index in range(10)]
         harmful = names[1::3]

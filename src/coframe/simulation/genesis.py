@@ -36,7 +36,6 @@ from coframe.simulation.calibration import (
 from coframe.simulation.public_data import (
     MAX_VALIDATION_EPISODE_COUNT,
     PublicData,
-    PublicSplit,
     generate_public_split,
     split_public_data,
 )
@@ -45,7 +44,7 @@ from coframe.storage.files import write_file_atomically
 # Budgets count parameters times training steps.
 _PRETRAINING_BUDGET = 4 * 10**9
 _MAX_PRETRAINING_STEPS = 2000
-_MAX_PRETRAINING_EPOCHS = 8  # With 250 epochs of a few real episodes, the genesis was five times worse than no change.
+_MAX_PRETRAINING_EPOCHS = 24  # With 250 epochs of a few real episodes, the genesis was five times worse than no change.
 _MIN_IMPROVEMENT = 0.002  # Rounding alone changes the ratio by less.
 _CONVERGED_RATIO = 0.1  # Public data that the model predicts this well has little left to teach it.
 _SUFFICIENT_WINDOW_COUNT = 1024  # With fewer public windows, a failed calibration says nothing about the recipe.
@@ -114,23 +113,16 @@ def build_assets(model: ModelConfig, stem: Stem, validation: Episodes, genesis: 
     return PoolAssets(stem, probes, embed_probes(model, probes, split_layers(model, genesis)), validation)
 
 
-def _pretrain_definition(request: _Request, split: PublicSplit, episodes: Episodes) -> PoolDefinition:
-    genesis = pretrain_genesis(request.model, episodes, request.seed, request.thread_count, request.progress)
-    assets_bytes = encode_assets(build_assets(request.model, split.stem, split.validation, genesis))
-    config = create_open_config(request.model, request.recipe, assets_bytes)
-    return PoolDefinition(config, assets_bytes, genesis)
-
-
 def _compute_tensors(request: _Request) -> Tensors:
     model, recipe, seed, public, progress, thread_count = request
     site_count, round_count = choose_calibration_size(create_open_config(model, recipe))
     progress("Preparing public episodes", 0, 1)
     split = split_public_data(public, site_count) if public else generate_public_split(model, site_count)
     progress("Preparing public episodes", 1, 1)
-    definition = _pretrain_definition(request, split, split.pretraining)
+    genesis = pretrain_genesis(model, split.pretraining, seed, thread_count, progress)
+    assets_bytes = encode_assets(build_assets(model, split.stem, split.validation, genesis))
+    definition = PoolDefinition(create_open_config(model, recipe, assets_bytes), assets_bytes, genesis)
     gates, *ratios = calibrate_gates(definition, split.sites, round_count, seed, thread_count, progress)
-    if split.training is not None:
-        definition = _pretrain_definition(request, split, split.training)
     return {
         "genesis": definition.genesis_weights,
         "assets": np.frombuffer(definition.assets_bytes, np.uint8),

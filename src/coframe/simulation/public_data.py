@@ -34,7 +34,6 @@ class PublicSplit(NamedTuple):
     pretraining: Episodes
     validation: Episodes
     sites: list[Episodes]
-    training: Episodes | None = None  # For the genesis, if it is more than the calibration's ``pretraining``.
 
 
 def _list_site_sizes(smallest: int, largest: int, site_count: int) -> list[int]:
@@ -73,7 +72,7 @@ def generate_public_split(model: ModelConfig, site_count: int) -> PublicSplit:
 def split_public_data(public: PublicData, site_count: int) -> PublicSplit:
     """Give the first quarter to pre-training, the last to validation, and ranges of the rest to simulated sites.
 
-    The genesis itself trains on everything but the validation set.
+    A genesis that had seen the recordings next to the validation set would score better than any honest revision.
     """
     episodes = public.episodes
     count, transition_count = episodes.action_features.shape[:2]
@@ -89,5 +88,4 @@ def split_public_data(public: PublicData, site_count: int) -> PublicSplit:
         episodes.select(slice(start)),
         episodes.select(validation_indices),
         split_sites(episodes.select(slice(start, end)), site_count),
-        episodes.select(slice(end)),
     )
