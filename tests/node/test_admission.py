@@ -28,7 +28,7 @@ async def test_invalid_commitments_are_refused_and_change_nothing(tmp_path):
             ({"round_number": 2}, Reason.WRONG_ROUND, "the newest round is 1"),
             ({"participant": "other"}, Reason.FORBIDDEN, "the caller is 'site'"),
             ({"payload_size": 1 << 40}, Reason.REQUEST_TOO_LARGE, f"expected {PAYLOAD_SIZE}"),
-            ({"payload_size": 5}, Reason.MALFORMED_REQUEST, f"is 5, expected {PAYLOAD_SIZE}"),
+            ({"payload_size": 5}, Reason.MALFORMED_REQUEST, f"has 5 bytes, expected [0-9]+ to {PAYLOAD_SIZE}"),
             ({"trace_root": "root"}, Reason.MALFORMED_REQUEST, "trace_root"),
         ]:
             with expect_refusal(reason, pattern):

@@ -7,12 +7,12 @@ from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call
 from coframe.node.rounds.ending import abort_round
 from coframe.protocol.api import RoundOutcome, RoundStatus, SubmissionStatus
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
 from coframe.protocol.rounds import Commitment, RoundResult
 from coframe.protocol.signatures import Signed
 
 
-async def get_round(call: Call, _: Member) -> RoundStatus:
+async def get_round(call: Call, member: Member) -> RoundStatus:
     view, after = call.context.view, call.get_count("after", 0)
     if call.get_count("wait_ms", 0) == 0:
         await view.refresh()
@@ -20,6 +20,14 @@ async def get_round(call: Call, _: Member) -> RoundStatus:
     record = view.state.record
     if record is None:
         return RoundStatus(None, view.state.phase, 0)
+    # Release 0.1.0 always sends ``wait_ms`` and no ``version``. It logs a record that it cannot decode as an outage.
+    version = call.get_count("version", 1 if "wait_ms" in call.request.query else record.version)
+    if member.role == Role.SITE and version < record.version:
+        raise RefusalError(
+            Reason.CONFLICT,
+            f"round {record.round_number} has format version {record.version}, but this site reads version {version}; "
+            "upgrade Coframe on the site to 0.2.0",
+        )
     remaining_ms = record.deadline_ms - round(1000 * view.round_age_s)
     signed_record = call.context.runtime.signing_key.sign_message(record)
     return RoundStatus(signed_record, view.state.phase, max(0, remaining_ms) if view.state.phase == "open" else 0)
