@@ -4,7 +4,6 @@ import subprocess
 import sys
 import time
 
-import psutil
 import pytest
 
 from coframe.admin.ports import allocate_loopback_address
@@ -40,7 +39,7 @@ async def test_partition_holds_back_only_the_traffic_of_the_isolated_node(
 ):
     relays, reader, writer = connection
     if is_scan_empty:
-        monkeypatch.setattr(psutil, "net_connections", lambda _: [])
+        monkeypatch.setattr("coframe.testbed.relay._map_connections_to_nodes", lambda _: {})
     relays.isolate_node(isolated_node)
     writer.write(data)
     if not data:

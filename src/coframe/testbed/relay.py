@@ -6,10 +6,11 @@ A partition holds bytes back, as a real one does while TCP retransmits: it close
 
 import asyncio
 import contextlib
+import os
+import re
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
-
-import psutil
+from pathlib import Path
 
 from coframe.admin.local_cluster import list_group_processes
 from coframe.protocol.nodes import NodeAddress
@@ -17,7 +18,10 @@ from coframe.site.link import RateLimiter
 
 CHUNK_BYTES = 1 << 20
 LIMITED_CHUNK_BYTES = 16 << 10  # Connections share a slow link as TCP flows do.
-RESCAN_DELAY_S = 0.2
+SCAN_DELAY_S = 0.2  # Connections that arrive within this time share a scan, which blocks the relays briefly.
+RESCAN_DELAY_S = 1.0
+# A line of /proc/net/tcp: the local port, the remote port and the inode, which is 0 once the owner has closed it.
+_SOCKET_PATTERN = re.compile(r"^ *\d+: \w+:(\w+) \w+:(\w+)(?: +\S+){6} +([1-9]\d*)", re.MULTILINE)
 
 Ports = tuple[int, int]  # The local and the remote port of a connection.
 
@@ -128,19 +132,29 @@ class NodeRelays:
             await asyncio.gather(copy_bytes(reader, node_writer), copy_bytes(node_reader, writer))
 
     async def _scan_connections(self) -> dict[Ports, int | None]:
-        """Concurrent callers share one scan."""
+        """Return a scan that starts after this call."""
+
+        async def scan_after_delay() -> dict[Ports, int | None]:
+            await asyncio.sleep(SCAN_DELAY_S)
+            # Not in a thread, which would wait for the GIL after each of its system calls, for seconds in all.
+            return _map_connections_to_nodes(self._list_group_ids())
+
         if self._scan is None or self._scan.done():
-            self._scan = asyncio.ensure_future(asyncio.to_thread(_map_connections_to_nodes, self._list_group_ids()))
+            self._scan = asyncio.create_task(scan_after_delay())
         return await asyncio.shield(self._scan)
 
 
 def _map_connections_to_nodes(group_ids: list[int | None]) -> dict[Ports, int | None]:
     """Return the node that owns each open connection, or None where another process owns it."""
-    connections = psutil.net_connections("tcp4")  # First, so that the owner of each is in the list of processes.
-    groups = list_group_processes(group_ids)
-    node_by_process = {process.pid: index for index, processes in enumerate(groups) for process in processes}
+    node_by_target: dict[str, int] = {}
+    for node_index, processes in enumerate(list_group_processes(group_ids)):
+        for process in processes:
+            with contextlib.suppress(OSError), os.scandir(f"/proc/{process.pid}/fd") as descriptors:
+                for descriptor in descriptors:
+                    with contextlib.suppress(OSError):
+                        node_by_target[str(Path(descriptor).readlink())] = node_index
+    # Second, so that a socket that is still open was open while the descriptors were read.
     return {
-        (connection.laddr.port, connection.raddr.port): node_by_process.get(connection.pid)
-        for connection in connections
-        if connection.pid and connection.laddr and connection.raddr
+        (int(local_port, 16), int(remote_port, 16)): node_by_target.get(f"socket:[{inode}]")
+        for local_port, remote_port, inode in _SOCKET_PATTERN.findall(Path("/proc/net/tcp").read_text())
     }
