@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from coframe.admin.ports import is_local as is_local
+from coframe.admin.ports import is_local
 from coframe.node.settings import ALL_INTERFACES, PORTS_PER_NODE, NodeOptions, build_address
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.nodes import NodeAddress

@@ -11,10 +11,7 @@ from msgspec.structs import replace
 from coframe.concurrency.processes import count_available_cores
 from coframe.protocol.config_files import load_config
 from coframe.protocol.encoding import Count, Message, encode_message
-from coframe.protocol.nodes import NODE_COUNTS as NODE_COUNTS
-from coframe.protocol.nodes import NodeAddress as NodeAddress
-from coframe.protocol.nodes import NodeSet
-from coframe.protocol.nodes import format_url as format_url
+from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 

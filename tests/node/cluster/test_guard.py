@@ -64,6 +64,8 @@ def test_a_fresh_copy_of_a_node_never_founds_a_second_cluster():
     assert list_actions([*fresh[:2], None]) == [Action.WAIT] * 2
     founder = MemberStatus("joining", "run-2", founder_run_ids=("run-0", "earlier run", "run-2"))
     assert list_actions([*fresh[:2], founder]) == [Action.COFOUND, Action.WAIT]
+    founder = replace(founder, state="running", has_quorum=True)
+    assert list_actions([*fresh[:2], founder]) == [Action.COFOUND, Action.REJOIN]
 
 
 def test_a_new_node_joins_only_once_a_majority_has_stored_its_address():

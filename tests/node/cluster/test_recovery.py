@@ -1,6 +1,7 @@
 """Real supervisors and etcd members that lose, or roll back, their disks."""
 
 import asyncio
+import socket
 
 import pytest
 
@@ -134,6 +135,19 @@ async def test_the_log_position_matches_etcd_and_the_override_recovers_without_t
         assert await cluster.read_record((leader + 1) % 3, "record") == b"value"
         cluster.start_node(leader)
         assert await read_everywhere(cluster, "record") == {b"value"}
+
+
+async def test_a_node_that_cannot_start_etcd_does_not_block_a_recovery(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await wait_for_log(cluster, A, "node_serving")
+        cluster.kill_node(C)
+        await cluster.create_record(A, "early", b"value")
+        await cluster.stop()
+        address = cluster.settings.nodes[C]
+        with socket.create_server((address.host, address.etcd_peer_port)):
+            cluster.start()
+            await cluster.create_record(A, "late", b"value")
+        assert await read_everywhere(cluster, "early") == await read_everywhere(cluster, "late") == {b"value"}
 
 
 async def test_a_member_of_a_replaced_cluster_joins_the_new_one(pool_path):

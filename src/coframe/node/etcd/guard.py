@@ -30,6 +30,7 @@ class MemberStatus(Message, frozen=True):
     log_epoch: Count | UnsetType = UNSET  # Of ``log_position``.
     last_epoch: Count | UnsetType = UNSET  # Of the cluster being founded, or else the highest that the node has seen.
     trusts_disk: bool | UnsetType = UNSET
+    has_failed: bool | UnsetType = UNSET  # Its last start failed for a local cause, such as a full disk.
     node_set: NodeSet | UnsetType = UNSET  # Durable on the node.
     repaired_generation: Count | UnsetType = UNSET  # The worker generation in which its blob repair is complete.
     version: Literal[1] = 1
@@ -95,12 +96,27 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
     if (log_count := sum(status.log_position is not None for status in serving)) < majority:
         return Decision(Action.WAIT, f"{log_count} nodes have a log, but {majority} are needed; restore a backup")
     # Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry.
-    ranks = [(item.log_epoch or 0, item.log_position, -index) for index, item in reachable.items() if item.log_position]
+    ranks = [
+        (item.log_epoch or 0, item.log_position, not item.has_failed, -index)
+        for index, item in reachable.items()
+        if item.log_position
+    ]
     # A single node that grows has the only current copy, whatever logs earlier attempts have left on the others.
     is_leaving_sqlite = node_set.serving_count == 1 < node_set.voter_count and serving[0].log_position == EMPTY_POSITION
-    best_index = 0 if is_leaving_sqlite else -max(ranks)[2]
+    best_index = 0 if is_leaving_sqlite else -max(ranks)[-1]
     reason = f"all members are stopped, and node {best_index} has the most recent log"
     return Decision(Action.FOUND if node_index == best_index else Action.WAIT, reason)
+
+
+def select_founders(node_index: int, node_set: NodeSet, statuses: Statuses) -> tuple[str, ...]:
+    """Return the run IDs with which ``node_index`` founds a cluster. A failing minority is left to rejoin later."""
+    run_ids = tuple(status.run_id if status else "" for status in statuses)
+    healthy_run_ids = tuple(
+        status.run_id if status and (index == node_index or not status.has_failed) else ""
+        for index, status in enumerate(statuses)
+    )
+    is_majority = sum(map(bool, healthy_run_ids)) > len(statuses) // 2
+    return healthy_run_ids if is_majority and node_set.serving_count == len(statuses) else run_ids
 
 
 def find_reason_to_stop(epoch: int, statuses: Statuses) -> str | None:

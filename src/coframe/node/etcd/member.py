@@ -20,6 +20,7 @@ from coframe.node.etcd.guard import (
     choose_action,
     find_reason_to_stop,
     is_first_start,
+    select_founders,
 )
 from coframe.node.etcd.log_store import EpochFile, LogStore, StoredLog, fetch_epoch
 from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etcd
@@ -67,6 +68,7 @@ class EtcdMember:
         self._logs = LogStore(state.directory, state.settings)
         self._best_log: StoredLog | None = None
         self._epoch = 0
+        self._has_failed = False
         self._retry_delay_s = MIN_RETRY_DELAY_S
 
     async def run(self) -> None:
@@ -76,6 +78,7 @@ class EtcdMember:
                 await self._run_once()
             except (CoframeError, OSError) as error:
                 log.warning("etcd_stopped", error=str(error) or repr(error))
+                self._has_failed = not isinstance(error, UnavailableError | TimeoutError)
             finally:
                 self._state.member = MemberStatus("joining", "")
             await self._start_waiting()
@@ -94,6 +97,7 @@ class EtcdMember:
             log_epoch=log_epoch,
             last_epoch=max(log_epoch, self._logs.read_last_epoch()),
             trusts_disk=self._trust_disk,
+            has_failed=self._has_failed,
         )
 
     def _start_log(self, content: EpochFile) -> None:
@@ -151,7 +155,7 @@ class EtcdMember:
         if identify_runs(await self._state.poll_nodes()) != identify_runs(statuses):
             raise UnavailableError("a node changed its state while this one prepared a new cluster")
         epoch = 1 + max(status.last_epoch or 0 for status in statuses if status)
-        return Founding(epoch, tuple(status.run_id if status else "" for status in statuses), records)
+        return Founding(epoch, select_founders(self._settings.node_index, self._state.node_set, statuses), records)
 
     async def _found_cluster(self, stack: AsyncExitStack, founding: Founding) -> EtcdProcess:
         state = self._state
