@@ -53,6 +53,7 @@ async def test_node_and_site_finish_the_open_round(stored_state):
         assert hash_message(site.get_head()) == expected_hashes[2]
 
 
+@pytest.mark.parametrize("stored_state", ["v1"], indirect=True)
 @pytest.mark.parametrize("user_file_names", [(), USER_FILE_NAMES])
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_only_the_files_of_the_release_move_to_the_work_directory(stored_state, user_file_names, is_interrupted):

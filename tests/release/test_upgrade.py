@@ -2,12 +2,14 @@
 
 import asyncio
 import json
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.protocol.api import RoundStatus
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member
 from coframe.protocol.rounds import RoundReport
@@ -81,9 +83,13 @@ async def test_upgrade_continues_the_chain_through_an_abort_and_a_revert(pool):
         assert "already has format version 2" in await pool.run_command("upgrade")
         with expect_refusal(Reason.CONFLICT, "version is 1, but it is fixed at 2"):
             await pool.administrator.put_settings(old_settings)
+        poll_as_release = partial(pool.site.pool.request, "GET", "/v1/round?after=0&wait_ms=0", RoundStatus)
+        assert (await poll_as_release()).record.message.version == 1
         await pool.site.run_round()
         old_head = pool.site.get_head()
         await pool.open_round(3)
+        with expect_refusal(Reason.CONFLICT, "upgrade Coframe on the site"):
+            await poll_as_release()
         await pool.run_command("abort")
         heads = [await pool.publish_round(4), await pool.publish_round(5)]
         await pool.run_command("revert", 1)

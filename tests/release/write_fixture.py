@@ -1,9 +1,10 @@
 """Write the stored state that every later release must open. Run it once for each new format version:
 
-    python -m tests.release.write_fixture tests/release/v1.tar.xz
+    python -m tests.release.write_fixture tests/release/v2.tar.xz
 
 The archive holds a stopped single-node pool, a site directory and a bundle. Round 1 is published. Round 2 is open, with
-the site's delta saved and its first challenge answered. The keys in it protect nothing.
+the site's delta saved and its first challenge answered. The keys in it protect nothing. Add the printed
+hashes to ``stored_pool.REVISION_HASHES``.
 """
 
 import asyncio
@@ -18,8 +19,9 @@ from coframe.alignment import generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.model.stem import Stem
 from coframe.node.settings import NodeOptions
+from coframe.protocol.encoding import hash_message
 from coframe.protocol.members import Member
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import export_bundle
@@ -28,10 +30,10 @@ from coframe.simulation.public_data import PublicData
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
-from coframe.site.credentials import Credentials, save_credentials
+from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.transport import PoolClient
 
-MODEL = ModelConfig(16, 16, 64)
+MODEL = ModelConfig(64, 16, 64, Architecture())
 
 
 def create_contributor(stem: Stem | None = None) -> Contributor:
@@ -60,6 +62,17 @@ async def write_state(directory: Path) -> None:
     (directory / "pool" / "node-0.log").unlink()
 
 
+async def finish_open_round(directory: Path) -> tuple[str, ...]:
+    """Return the hashes of all revisions, including that of the open round."""
+    site_directory = directory / "site"
+    async with (
+        LocalCluster(directory / "pool"),
+        SiteClient(site_directory, load_credentials(site_directory), create_contributor()) as site,
+    ):
+        await site.run_round()
+        return tuple(hash_message(signed.message) for signed in await site.pool.list_revisions())
+
+
 def write_archive(directory: Path, path: Path) -> None:
     def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
         return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
@@ -73,3 +86,4 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         asyncio.run(write_state(Path(scratch)))
         write_archive(Path(scratch), Path(sys.argv[1]))
+        print(asyncio.run(finish_open_round(Path(scratch))))
