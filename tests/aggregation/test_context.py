@@ -115,13 +115,13 @@ def test_accumulate_repeats_and_removes_an_addition(context, submissions, accept
     expected, _ = combine_sums(context, [sum_submissions(context, submissions)], accepted)
     partial_sum = context.create_partial_sum(sum_submissions(context, submissions))
     for index, sign in [(3, 1), (2, 1), (2, 1), (1, 1), (0, 1), (2, -1)]:
-        context.accumulate(*submissions[index][:2], accepted[index].verdict.measurements, partial_sum, sign=sign)
+        context.add_delta(*submissions[index][:2], accepted[index].verdict.measurements, partial_sum, sign=sign)
     assert combine_sums(context, [partial_sum], accepted)[0] == expected
 
 
 def test_accumulate_detects_the_measurements_of_another_delta(context, submissions, accepted):
     with pytest.raises(IntegrityError, match="its verdict records"):
-        context.accumulate(*submissions[0][:2], accepted[1].verdict.measurements, context.create_partial_sum())
+        context.add_delta(*submissions[0][:2], accepted[1].verdict.measurements, context.create_partial_sum())
 
 
 @pytest.mark.parametrize("indices", [[0, 1, 2], [0, 1, 2, 3, 3]])
@@ -175,7 +175,7 @@ def test_harmful_update_is_halved_until_it_does_no_harm(context, submissions):
     accepted = [SiteResult(decaying.evaluate_submission(*submissions[0], partial_sum))]
     update, harmful = combine_sums(decaying, [partial_sum], accepted)
     harmful_weights = harmful.weights.copy()
-    halved, finished = decaying.shorten_revision(update, harmful, accepted)
+    halved, finished = decaying.halve_update(update, harmful, accepted)
     assert finished.skip is None and 1 <= finished.metrics.halving_count < 8
     assert finished.metrics.update_norm == pytest.approx(
         harmful.metrics.update_norm >> finished.metrics.halving_count, rel=0.01
@@ -186,7 +186,7 @@ def test_harmful_update_is_halved_until_it_does_no_harm(context, submissions):
 
 def test_harmless_update_is_not_halved(context, submissions, accepted):
     update, finished = combine_sums(context, [sum_submissions(context, submissions)], accepted)
-    final_update, final = context.shorten_revision(update, finished, accepted)
+    final_update, final = context.halve_update(update, finished, accepted)
     assert final_update is update and final is finished
 
 

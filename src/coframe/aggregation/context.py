@@ -133,7 +133,7 @@ class RoundContext:
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
 
-    def accumulate(
+    def add_delta(
         self,
         commitment: Commitment,
         payload: Bytes,
@@ -215,7 +215,7 @@ class RoundContext:
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
         return self._result_check.validate_revision(applied, _sum_weights(accepted), thread_count)
 
-    def shorten_revision(
+    def halve_update(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
     ) -> tuple[Bytes, FinishedRevision]:
         """Return the round's final update and result. This never writes to ``finished.weights``."""

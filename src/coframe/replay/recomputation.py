@@ -138,6 +138,6 @@ class Recomputer:
             update, checksum = context.combine_stripe(
                 stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted
             )
-            return context.shorten_revision(update, context.finish_revision(update, [checksum], accepted), accepted)
+            return context.halve_update(update, context.finish_revision(update, [checksum], accepted), accepted)
 
         return await self.run_in_thread(compute_revision)

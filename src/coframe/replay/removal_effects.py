@@ -24,7 +24,7 @@ async def measure_removal_effects(
         if (measurements := submission.verdict.measurements) is not None:
             context, partial_sum = computation
             await recomputer.run_in_thread(
-                lambda: context.accumulate(submission.commitment.message, payload, measurements, partial_sum, sign)
+                lambda: context.add_delta(submission.commitment.message, payload, measurements, partial_sum, sign)
             )
 
     async def add_submission(submission: Submission) -> None:

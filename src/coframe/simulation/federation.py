@@ -171,7 +171,7 @@ class Federation:
             message = f"{len(accepted)} deltas were accepted, below the quorum of {context.record.quorum}"
             return FederatedRound(verdicts, None, Refusal(Reason.BELOW_QUORUM, message))
         update, checksum = self.combine_sums(context, partial_sums, verdicts)
-        _, finished = context.shorten_revision(update, context.finish_revision(update, [checksum], accepted), accepted)
+        _, finished = context.halve_update(update, context.finish_revision(update, [checksum], accepted), accepted)
         if finished.skip is None:
             self._head = _store_revision(self._head.number + 1, finished.weights)
         if finished.is_new_best:

@@ -142,5 +142,5 @@ class Accumulator:
                 del self._contributions[commitment.participant]
 
         payload = await self._blobs.get(commitment.payload)
-        add = partial(self.context.accumulate, commitment, payload, measurements, self.partial_sum, sign=sign)
+        add = partial(self.context.add_delta, commitment, payload, measurements, self.partial_sum, sign=sign)
         await self._run_in_thread(add, record_change, commitment.participant)

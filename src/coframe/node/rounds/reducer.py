@@ -176,7 +176,7 @@ class Reducer:
             asyncio.to_thread(context.validate_revision, applied, accepted), self._store_revision(plan, update, output)
         )
         final_update, (weights, metrics, skip, is_new_best) = await asyncio.to_thread(
-            context.shorten_revision, update, finished, accepted
+            context.halve_update, update, finished, accepted
         )
         if final_update is not update:
             blobs = await self._store_revision(plan, final_update, weights)
