@@ -9,10 +9,13 @@ import aiohttp
 from aiohttp import web
 
 from coframe.node.runtime import NodeRuntime
+from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 
-CONNECT_TIMEOUT_S = 2.0
+# Change this with any control message. In a rolling upgrade, nodes of two releases then count each other as lost, and
+# those that are a majority run the rounds.
+PATH_PREFIX = "/v2"
 READ_BUFFER_SIZE = 1 << 20
 MAX_REQUEST_SIZE = 16 << 20
 INTEGRITY_STATUS = 422
@@ -28,7 +31,7 @@ class ControlClient:
         self._settings = runtime.settings
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=runtime.peer_client_ssl_context or False),
-            timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_TIMEOUT_S),
+            timeout=aiohttp.ClientTimeout(total=None, sock_connect=FAILURE_TIMEOUT_S),
             headers={"Authorization": f"Bearer {runtime.peer_token}"},
             auto_decompress=False,
             read_bufsize=READ_BUFFER_SIZE,
@@ -44,7 +47,7 @@ class ControlClient:
     async def open_reply(
         self, node_index: int, path: str, message: Message | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        url = self._settings.get_control_url(node_index) + path
+        url = self._settings.get_control_url(node_index) + PATH_PREFIX + path
         try:
             async with self._session.post(url, data=encode_message(message)) as response:
                 if response.status != 200:
@@ -74,7 +77,7 @@ async def serve_control(runtime: NodeRuntime, routes: dict[str, Handler]) -> Asy
             return web.Response(status=INTEGRITY_STATUS if isinstance(error, IntegrityError) else 503, text=str(error))
 
     application = web.Application(middlewares=[guard_request], client_max_size=MAX_REQUEST_SIZE)
-    application.add_routes(web.post(path, handler) for path, handler in routes.items())
+    application.add_routes(web.post(PATH_PREFIX + path, handler) for path, handler in routes.items())
     runner = web.AppRunner(application, access_log=None, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
     try:
