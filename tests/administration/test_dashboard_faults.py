@@ -1,5 +1,6 @@
 """What the dashboard and the commands say when something has gone wrong."""
 
+import dataclasses
 import shutil
 from pathlib import Path
 
@@ -77,7 +78,9 @@ def test_round_below_the_quorum_names_absent_late_and_stale_sites(tmp_path: Path
 
 
 def test_round_skipped_for_a_regression_names_the_poisoners(tmp_path: Path, browser: Chrome) -> None:
-    with start_pool(tmp_path, create_definition(local_steps=500, quorum=4)) as pool:
+    definition = create_definition(local_steps=500, quorum=4)
+    config = replace(definition.config, gates=replace(definition.config.gates, max_halving_count=0))
+    with start_pool(tmp_path, dataclasses.replace(definition, config=config)) as pool:
         for index in range(5):
             source = pool.create_source(100 + index)
             pool.add_site(f"site {index}", Contributor(PoisonedSource(source) if index < 2 else source))

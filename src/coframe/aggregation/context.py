@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.delta_audit import DeltaAudit
 from coframe.aggregation.gates import GatedDelta, Gates, check_frame
-from coframe.aggregation.networks import DeltaLayers, Layers
+from coframe.aggregation.networks import DeltaLayers
 from coframe.aggregation.outer_step import FACTOR_BITS, compute_outer_step
 from coframe.aggregation.partial_sum import (
     CHECKSUM_MODULUS,
@@ -24,13 +25,11 @@ from coframe.aggregation.partial_sum import (
     split_export,
     split_stripes,
 )
-from coframe.aggregation.payload import Payload, parse_payload
+from coframe.aggregation.payload import parse_payload
 from coframe.aggregation.result_check import AppliedRevision, References, ResultCheck
 from coframe.aggregation.result_check import FinishedRevision as FinishedRevision
 from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.update import OuterStep, apply_and_measure_update, encode_update
-from coframe.audit.verifier import verify_transcript
-from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.gate_config import Measurements
@@ -40,7 +39,6 @@ from coframe.protocol.rounds import (
     Refusal,
     RoundRecord,
     Verdict,
-    derive_challenge_seed,
     derive_trace_context,
 )
 
@@ -99,18 +97,28 @@ class RoundContext:
         answers: Sequence[Bytes],
         partial_sum: PartialSum | None,
         thread_count: int = 1,
+        has_passed_audit: Callable[[DeltaAudit, Sequence[Bytes]], bool] = lambda *_: False,
     ) -> Verdict:
         """Audit, align and gate a delta, and add it to ``partial_sum`` if it is accepted.
 
         The caller has checked ``payload`` against the commitment's hash. No content of it or of ``answers`` raises.
         The verdict does not depend on ``thread_count``. Above 1, the audit runs on one more thread, beside the gates.
+        ``has_passed_audit`` may verify the audit elsewhere, from the payload and the answers.
         """
+
+        def audit_delta() -> None:
+            trace_context = derive_trace_context(self.record, commitment.participant)
+            audit = DeltaAudit(self.config, self.secret, commitment, trace_context)
+            # The gates refuse a sheared frame, with the more useful reason.
+            if check_frame(parsed.frame) is None and not has_passed_audit(audit, [payload, *answers]):
+                audit.verify_answers(start_layers, parsed, answers)
+
         thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:
             parsed = parse_payload(self.config.model, payload, self.config.recipe)
             start_layers = self._gates.compute_start_layers(parsed)
             steps: list[Callable[[], object]] = [
-                partial(self._audit_delta, commitment, start_layers, parsed, answers),
+                audit_delta,
                 partial(self._gates.check_delta, parsed, start_layers, delta_id, commitment.participant, thread_count),
             ]
             _, gated = map_in_threads(
@@ -229,27 +237,6 @@ class RoundContext:
 
     def _limit_thread_count(self, thread_count: int) -> int:
         return thread_count if len(self.base_weights) >= _MIN_THREADED_WEIGHTS else 1
-
-    def _audit_delta(
-        self, commitment: Commitment, start_layers: Layers, payload: Payload, answers: Sequence[Bytes]
-    ) -> None:
-        if check_frame(payload.frame) is not None:
-            return  # The gates refuse this frame, with the more useful reason.
-        config = self.config
-        blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers[:-1]]
-        seeds = [derive_challenge_seed(self.secret, commitment, blobs[:index]) for index in range(len(answers))]
-        context = derive_trace_context(self.record, commitment.participant)
-        verify_transcript(
-            config.model,
-            config.recipe,
-            config.audit,
-            start_layers,
-            payload.delta,
-            commitment.trace_root,
-            context,
-            seeds,
-            answers,
-        )
 
     def _add_gated_delta(self, gated: GatedDelta, partial_sum: PartialSum | None, thread_count: int = 1) -> Verdict:
         verdict, layers = gated

@@ -5,7 +5,7 @@ import statistics
 from collections.abc import Sequence
 
 MIN_COMPARISON_COUNT = 3
-MIN_EXCESS = 0.02
+MIN_EXCESS = 0.03
 DEVIATION_COUNT = 8.0
 REGRESSION_FACTOR = 0.4  # A regression has a cause, so less evidence suffices.
 

@@ -13,6 +13,7 @@ from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.processes import count_available_cores
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.rounds.accumulator import Accumulator
+from coframe.node.rounds.audit_processes import AuditProcesses
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.peers import NodeProgress, Peers
@@ -27,6 +28,8 @@ from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NO
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
+
+MIN_SITES_FOR_AUDIT_PROCESSES = 24  # With fewer, few audits overlap, and the processes would only cost memory.
 
 logger = structlog.get_logger()
 
@@ -60,6 +63,7 @@ class RoundFollower:
         self._thread_count = runtime.settings.evaluator_thread_count
         self._core_count = count_node_cores(runtime.settings, count_available_cores())
         self._executor = ThreadPoolExecutor(self._thread_count, "evaluator")
+        self._audit_processes = AuditProcesses(self._thread_count)
         self._loader = ContextLoader(runtime.blobs.get, asyncio.to_thread)
         self._spare_sum: PartialSum | None = None
         self._changes = Notifier()
@@ -150,4 +154,6 @@ class RoundFollower:
             self._notify,
         )
         accumulator = Accumulator(context, partial_sum, self._blobs, self._executor, self._thread_count)
+        if self._thread_count > 1 and len(roster.public_keys) >= MIN_SITES_FOR_AUDIT_PROCESSES:
+            await accumulator.use_audit_processes(self._audit_processes)
         return ActiveRound(record, context.config, clock, timer, table, accumulator)

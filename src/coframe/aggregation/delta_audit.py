@@ -1,0 +1,36 @@
+"""Runs the audit's verifier on one submission of a round."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from coframe.aggregation.networks import Layers
+from coframe.aggregation.payload import Payload
+from coframe.audit.verifier import verify_transcript
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import Bytes
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Commitment, derive_challenge_seed
+
+
+class DeltaAudit(NamedTuple):
+    config: PoolConfig
+    secret: str
+    commitment: Commitment
+    trace_context: bytes
+
+    def verify_answers(self, start_layers: Layers, payload: Payload, answers: Sequence[Bytes]) -> None:
+        """Raises ``RefusalError`` if the audit fails."""
+        config, commitment = self.config, self.commitment
+        blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers[:-1]]
+        seeds = [derive_challenge_seed(self.secret, commitment, blobs[:index]) for index in range(len(answers))]
+        verify_transcript(
+            config.model,
+            config.recipe,
+            config.audit,
+            start_layers,
+            payload.delta,
+            commitment.trace_root,
+            self.trace_context,
+            seeds,
+            answers,
+        )

@@ -1,0 +1,45 @@
+from pathlib import Path
+
+from coframe.aggregation.delta_audit import DeltaAudit
+from coframe.model.data import EpisodeSource
+from coframe.node.rounds.audit_processes import AuditProcesses
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment, derive_challenge_seed, derive_trace_context
+from coframe.simulation.federation import Federation
+from coframe.simulation.warehouse import generate_episodes
+from coframe.site.contributor import Contributor, TrainingJob
+from tests.administration.live_pool import create_definition
+
+
+def test_verdicts_do_not_depend_on_the_child_processes(tmp_path: Path) -> None:
+    context = Federation(create_definition(local_steps=20, quorum=2), seed=1).open_round()
+    trace_context = derive_trace_context(context.record, "north")
+    contributor = Contributor(EpisodeSource(generate_episodes(context.assets.stem, 1, 128)))
+    job = TrainingJob(
+        context.record, context.config, context.assets, context.base_weights, trace_context, bytes(32), tmp_path
+    )
+    contribution = contributor.build_contribution(job)
+    payload, answers, prover = contribution.payload, [], contributor.create_prover(tmp_path)
+    commitment = Commitment(1, ZERO_DIGEST, 0, "north", hash_bytes(payload), len(payload), contribution.trace_root)
+    for index in range(3):
+        blobs = [describe_blob(BlobKind.SUBMISSION, 1, answer) for answer in answers]
+        answers.append(bytes(prover.answer(index, derive_challenge_seed(context.secret, commitment, blobs))))
+    forged_answers = [*answers[:2], answers[2][:-1] + bytes([answers[2][-1] ^ 1])]
+    audit, processes = DeltaAudit(context.config, context.secret, commitment, trace_context), AuditProcesses(1)
+
+    def assert_verdicts_are_unchanged() -> None:
+        for transcript in (answers, forged_answers):
+            verdict = context.evaluate_submission(commitment, payload, transcript, None, 1, processes.has_passed)
+            assert verdict == context.evaluate_submission(commitment, payload, transcript, None)
+            assert (verdict.refusal is None) == (transcript is answers)
+
+    for _ in range(2):
+        processes.start_round(context.base_weights)
+        assert processes.has_passed(audit, [payload, *answers])
+        assert_verdicts_are_unchanged()
+        (process,) = (child._process for child in processes._children)
+        process.kill()
+        process.wait()
+        assert not processes.has_passed(audit, [payload, *answers])
+        assert_verdicts_are_unchanged()
