@@ -44,7 +44,7 @@ def review_round(
     if len(sketches) < MIN_COMPARED_COUNT:
         return RoundReview({}, history)
     multiplicities = dict(zip(sketches, _count_copies(limits.review, list(sketches.values())), strict=True))
-    penalties = _update_penalties(limits.review, history.penalties, multiplicities)
+    penalties = update_penalties(limits.review, history.penalties, multiplicities)
     unpenalized = [
         measured
         for site in sketches
@@ -78,7 +78,7 @@ def _count_copies(policy: ReviewPolicy, sketches: Sequence[bytes]) -> list[int]:
     return [max(Q16_ONE, total) for total in totals.tolist()]  # A zero delta has no cosine with itself.
 
 
-def _update_penalties(
+def update_penalties(
     policy: ReviewPolicy, penalties: Mapping[str, int], multiplicities: Mapping[str, int]
 ) -> dict[str, int]:
     """Give a group of copies the weight of one site, or of a twentieth of a large round. Only submitting recovers."""

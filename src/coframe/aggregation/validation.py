@@ -167,10 +167,3 @@ def measure_held_out_ratios(
     ratios = measure_weights(model, transitions, weights, measures_shuffled=True).ratios
     five_step = measure_weights(model, windows, weights).ratios.five_step
     return HeldOutRatios(ratios.one_step / Q16_ONE, five_step / Q16_ONE, (ratios.shuffled or 0) / Q16_ONE)
-
-
-def compute_held_out_ratios(
-    model: ModelConfig, weights: NDArray[np.int32], episodes: Episodes, sample_count: int = 4096
-) -> tuple[float, float]:
-    """Return the 1-step and 5-step ratios of ``measure_held_out_ratios``."""
-    return measure_held_out_ratios(model, weights, episodes, sample_count)[:2]
