@@ -6,10 +6,11 @@ and the Merkle leaves of their accumulators. The few strips that an audit opens 
 
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from functools import partial
+from functools import cached_property, partial
 from typing import BinaryIO, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coframe.audit import _native
 from coframe.audit.committed_run import CommittedRun, TrainerFactory
@@ -169,13 +170,18 @@ class DirectoryTrace:
         self._files, self._manifest, self._run, self._create_trainer = files, manifest, run, create_trainer
         self._runner, self._stored_layers = TaskRunner(thread_count), manifest.get_stored_layers()
 
+    @cached_property
+    def _tensor_data(self) -> NDArray[np.uint8]:
+        """Both passes share one mapping, so that each page faults once."""
+        return self._files.map_array("tensors", np.uint8, (-1,))
+
     def visit_steps(self, observer: Observer) -> None:
         run, transitions = self._run, self._files.load_transitions(self._run.model)
         arguments = run.model, run.recipe, run.start_weights, self._runner.thread_count
         if not self._stored_layers:
             self._create_trainer(*arguments).run(transitions, observer)
             return
-        data = self._files.map_array("tensors", np.uint8, (-1,))
+        data = self._tensor_data
         names, is_complete = list_given_tensors(run.model, self._stored_layers), _is_complete(self._manifest)
 
         def load_tensor(trainer: Trainer, name: str) -> int:
