@@ -76,14 +76,18 @@ def test_changed_transitions_raise_integrity_error_before_any_share_is_opened(tm
         prover.answer(1, SEEDS[1])
 
 
-@pytest.mark.parametrize("name", ["leaves.bin", "tensors.bin"])
-def test_changed_step_records_raise_integrity_error_before_any_column_is_opened(tmp_path: Path, name: str) -> None:
+@pytest.mark.parametrize(
+    ("name", "message"), [("leaves.bin", "step 0 of the trace has the root"), ("tensors.bin", "a column of hidden0")]
+)
+def test_changed_step_records_raise_integrity_error_before_any_column_is_opened(
+    tmp_path: Path, name: str, message: str
+) -> None:
     prover = Run(tmp_path, has_step_records=True).create_prover()
     data = np.fromfile(tmp_path / name, np.uint8)
     data[:256] ^= 1
     data.tofile(tmp_path / name)
     prover.answer(0, SEEDS[0])
-    with pytest.raises(IntegrityError, match="step 0 of the trace has the root"):
+    with pytest.raises(IntegrityError, match=message):
         prover.answer(1, SEEDS[1])
 
 

@@ -8,10 +8,8 @@ from msgspec.structs import replace
 from coframe.audit.committed_run import MAX_REPLAYED_PARAMETER_COUNT, TrainerFactory
 from coframe.audit.disclosure import DisclosureError
 from coframe.audit.hashing import DIGEST_WORDS
-from coframe.audit.layout import build_trace_layout
-from coframe.audit.masks import assign_tree_ranges, count_mask_words
 from coframe.audit.merkle import compute_trace_root
-from coframe.audit.trace import get_records_size, list_rehashed_tensors, select_stored_layers, write_trace
+from coframe.audit.trace import get_records_size, select_stored_layers, write_trace
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
 from coframe.audit.version1 import trace as version1
 from coframe.model.data import Transitions
@@ -40,10 +38,6 @@ def get_trace_size(model: ModelConfig, recipe: Recipe, policy: AuditPolicy) -> i
     else:
         stored_layers = select_stored_layers(model, recipe) if has_step_records else ()
         records_size = get_records_size(model, recipe, frozenset(stored_layers))
-        tensors = list_rehashed_tensors(build_trace_layout(model), frozenset(stored_layers))
-        records_size += (
-            has_step_records * 4 * count_mask_words(assign_tree_ranges(model, recipe.local_steps, policy), tensors)
-        )
     step_size = BATCH_SIZE * (4 * model.feature_width + 2 * model.action_feature_width + 16) + 4 * DIGEST_WORDS
     return _SMALL_FILES_SIZE + 4 * get_parameter_count(model) + recipe.local_steps * step_size + records_size
 

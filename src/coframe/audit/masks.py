@@ -22,7 +22,7 @@ import numpy as np
 
 from coframe.audit import _native
 from coframe.audit.hashing import DIGEST_WORDS, Words
-from coframe.audit.layout import MatmulLayout, TensorLayout, TraceLayout, build_trace_layout
+from coframe.audit.layout import MatmulLayout, TensorLayout, build_trace_layout
 from coframe.audit.seed_trees import SeedTrees, derive_tree_roots
 from coframe.audit.tasks import TaskRunner
 from coframe.model.formats import Int64Array
@@ -88,42 +88,33 @@ def sum_shares(context: bytes, seeds: Words, labels: Words | int, word_count: in
     return sums[0, : len(seeds)], -sums[1, : len(seeds)]
 
 
-def count_mask_words(ranges: dict[str, TreeRange], tensors: Sequence[TensorLayout]) -> int:
-    return sum(ranges[tensor.group].count * (DIGEST_WORDS + tensor.column_length) for tensor in tensors)
-
-
+@dataclass(frozen=True)
 class MaskTables:
-    """Every mask of `tensors`, as views of `words` in the layout of `commit_tensor` in `native/kernels.h`."""
+    """Every mask of some tensors, in the layout of `commit_tensor` in `native/kernels.h`."""
 
-    def __init__(self, ranges: dict[str, TreeRange], tensors: Sequence[TensorLayout], words: Words) -> None:
-        self.ranges = ranges
-        # [tree // LANE_COUNT, word of the tree's digest or of its mask, tree % LANE_COUNT]
-        self.tables: dict[str, Words] = {}
-        for tensor in tensors:
-            table, words = np.split(words, [count_mask_words(ranges, [tensor])])
-            self.tables[tensor.name] = table.reshape(-1, DIGEST_WORDS + tensor.column_length, LANE_COUNT)
+    ranges: dict[str, TreeRange]
+    tables: dict[str, Words]  # [tree // LANE_COUNT, word of the tree's digest or of its mask, tree % LANE_COUNT]
 
 
 def expand_masks(
-    layout: TraceLayout,
-    ranges: dict[str, TreeRange],
-    tensors: Sequence[TensorLayout],
-    secret: bytes,
-    context: bytes,
-    runner: TaskRunner,
+    ranges: dict[str, TreeRange], tensors: Sequence[TensorLayout], secret: bytes, context: bytes, runner: TaskRunner
 ) -> MaskTables:
-    result = MaskTables(ranges, tensors, np.empty(count_mask_words(ranges, tensors), np.uint32))
+    tables: dict[str, Words] = {}
+    for tensor in tensors:
+        shape = (ranges[tensor.group].count // LANE_COUNT, DIGEST_WORDS + tensor.column_length, LANE_COUNT)
+        tables[tensor.name] = np.empty(shape, np.uint32)
 
     def expand_batch(group: str, start: int) -> None:
         end = min(start + _EXPANSION_BATCH_SIZE, ranges[group].count)
         trees = SeedTrees.from_roots(context, derive_tree_roots(secret, ranges[group].start + np.arange(start, end)))
-        for tensor in layout.list_group_tensors(group):
-            if tensor.name in result.tables:
-                rows = result.tables[tensor.name][start // LANE_COUNT : end // LANE_COUNT]
+        for tensor in tensors:
+            if tensor.group == group:
+                rows = tables[tensor.name][start // LANE_COUNT : end // LANE_COUNT]
                 rows[:, :DIGEST_WORDS] = trees.digests.reshape(-1, LANE_COUNT, DIGEST_WORDS).transpose(0, 2, 1)
                 masks, _ = _sum_shares_by_lane(context, trees.seeds, tensor.leaf_offset, tensor.column_length)
                 rows[:, DIGEST_WORDS:] = masks
 
-    batches = [(name, start) for name, item in ranges.items() for start in range(0, item.count, _EXPANSION_BATCH_SIZE)]
+    groups = {tensor.group for tensor in tensors}
+    batches = [(group, start) for group in groups for start in range(0, ranges[group].count, _EXPANSION_BATCH_SIZE)]
     runner.run_tasks([partial(expand_batch, *batch) for batch in batches])
-    return result
+    return MaskTables(ranges, tables)

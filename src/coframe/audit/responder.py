@@ -11,7 +11,7 @@ from coframe.audit.circuit_proof import CircuitProof
 from coframe.audit.circuits import compile_circuits, count_accumulator_bits
 from coframe.audit.columns import ColumnSet
 from coframe.audit.committed_run import CommittedRun, ExchangeCache
-from coframe.audit.hashing import SEED_WORDS, Words, hash_rows, multiply_rows
+from coframe.audit.hashing import SEED_WORDS, Words, hash_rows, multiply_rows, sort_distinct
 from coframe.audit.histories import reduce_gradients
 from coframe.audit.layout import MAX_ROW_COUNT, build_trace_layout
 from coframe.audit.leaves import derive_leaf_secrets
@@ -23,8 +23,9 @@ from coframe.audit.short_calls import serialize_short_calls
 from coframe.audit.summaries import StepSummaries
 from coframe.audit.trace import Trace
 from coframe.audit.transcript import encode_answer, encode_rows
-from coframe.model.formats import BIAS_INPUT, Int64Array
+from coframe.model.formats import BIAS_INPUT
 from coframe.model.trainer import Trainer
+from coframe.protocol.errors import IntegrityError
 
 Fields = dict[str, list[NDArray[Any] | bytes]]  # The names serve only the size breakdown of the benchmarks.
 
@@ -71,12 +72,14 @@ class Responder(ExchangeCache):
             strip_keys = plan.select_strips(all_draws)
             keys = [plan.select_columns(all_draws).keys, *layout.get_strip_columns(strip_keys).values()]
             self._columns = columns = ColumnSet(layout, self.challenge.tree_ranges, np.concatenate(keys))
-            self._node_keys = list_sibling_nodes(np.sort(layout.locate_leaves(columns.keys)), layout.position_count)
+            positions = np.sort(layout.locate_leaves(columns.keys))
+            self._node_keys = sort_distinct(np.append(positions, list_sibling_nodes(positions, layout.position_count)))
             column_keys = {name: np.sort(columns.keys[part]) for name, part in columns.slices.items()}
             self.openings = Openings(layout, column_keys, strip_keys, self._node_keys, self.run.step_roots)
         self.trace.fill_openings(self.openings)
         with serialize_short_calls():
             self._mask_columns()
+            self._hash_columns()
             self._prove_circuits()
 
     def _mask_columns(self) -> None:
@@ -91,6 +94,16 @@ class Responder(ExchangeCache):
         self._values[:, MAX_ROW_COUNT + 1 :] = derive_leaf_secrets(run.secret, columns.keys).blinding_rows[:, 1:]
         self._trees = SeedTrees.from_roots(run.context, derive_tree_roots(run.secret, columns.trees))
         self._masks, self._offsets = columns.expand_masks(run.context, self._trees)
+
+    def _hash_columns(self) -> None:
+        """A damaged trace must raise an error, because its answers would count as a forgery."""
+        columns = self._columns
+        parts, tree_digests = columns.split_tensors(self._values - self._masks), self._trees.digests[columns.tree_rows]
+        self._digests = columns.hash_columns(self.run.context, self._salts, parts, tree_digests)
+        leaves = self.openings.nodes[self._node_keys.searchsorted(self.layout.locate_leaves(columns.keys))]
+        for name in self.layout.activation_names:
+            if not np.array_equal(self._digests[columns.slices[name]], leaves[columns.slices[name]]):
+                raise IntegrityError(f"a column of {name} in the trace does not match its Merkle leaf")
 
     def _prove_circuits(self) -> None:
         columns, context = self._columns, self.run.context
@@ -143,15 +156,6 @@ class Responder(ExchangeCache):
             multiply_rows(left_offsets, right_offsets) + left_offset + right_offset,
         ]
 
-    def _hash_columns(self, keys: Int64Array) -> Words:
-        subset = ColumnSet(self.layout, self.challenge.tree_ranges, keys)
-        rows = self._columns.locate_keys(subset.keys)
-        parts, tree_digests = (
-            subset.split_tensors(self._values[rows] - self._masks[rows]),
-            self._trees.digests[self._columns.tree_rows[rows]],
-        )
-        return subset.hash_columns(self.run.context, self._salts[rows], parts, tree_digests)[subset.locate_keys(keys)]
-
     def _open_draws(self, choice: OpeningChoice) -> Fields:
         columns, openings, run, layout = self._columns, self.openings, self.run, self.layout
         rows, trees = columns.locate_keys(choice.columns.keys), choice.columns.trees
@@ -169,7 +173,7 @@ class Responder(ExchangeCache):
                 *choice.columns.split_tensors(self._values.take(rows, axis=0) - self._masks.take(rows, axis=0))
             ],
             "circuit views": [],
-            "strips": [self._hash_columns(closed_keys)],
+            "strips": [self._digests[columns.locate_keys(closed_keys)]],
         }
         for group, proof in self._proofs.items():
             checks = self.plan.unit_checks[group]

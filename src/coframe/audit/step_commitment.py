@@ -49,6 +49,8 @@ class StepCommitter:
 
     def list_leaf_tasks(self, trainer: Trainer) -> list[Callable[[], None]]:
         """Return independent calls that together write the leaves."""
+        if not self._tensor_names:
+            return []
         tensors = tuple([trainer.tensors[name] for name in self._tensor_names])
         strips = tuple([trainer.strips[name].data for name in self._matmul_names])
         inputs = (self._secret, self.context, trainer.step, *self._tables, self._is_leaf_needed, tensors, strips)

@@ -4,7 +4,7 @@ A prover trains again, but without the *stored layers*. For those, each step sto
 and the Merkle leaves of their accumulators. The few strips that an audit opens are replayed from the tensors.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cached_property, partial
 from typing import BinaryIO, Protocol
@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 from coframe.audit import _native
 from coframe.audit.committed_run import CommittedRun, TrainerFactory
 from coframe.audit.hashing import DIGEST_TYPE, DIGEST_WORDS, Words
-from coframe.audit.layout import TensorLayout, TraceLayout, build_trace_layout
-from coframe.audit.masks import MaskTables, assign_tree_ranges, count_mask_words, expand_masks
+from coframe.audit.layout import TensorLayout, build_trace_layout
+from coframe.audit.masks import assign_tree_ranges, expand_masks
 from coframe.audit.merkle import count_subtrees
 from coframe.audit.openings import Openings
 from coframe.audit.step_commitment import StepCommitter
@@ -38,15 +38,22 @@ _LARGE_LAYER_DIVISOR = 8  # A layer is large if it has at least this fraction of
 _LEAF_RECORD_WORDS = DIGEST_WORDS + 1  # The leaf and the column's first blinding word.
 
 
-def _list_stored_leaves(layout: TraceLayout, stored_layers: frozenset[int]) -> Int64Array:
-    tensors = [layout.tensors[name] for name, matmul in layout.matmuls.items() if matmul.layer in stored_layers]
+def _is_complete(model: ModelConfig, stored_layers: frozenset[int]) -> bool:
+    """A trace of every layer trades disk space for quick answers: it has every leaf, and unpacked tensors."""
+    return len(stored_layers) == len(get_layer_shapes(model))
+
+
+def _list_stored_tensors(model: ModelConfig, stored_layers: frozenset[int]) -> list[TensorLayout]:
+    """Return the tensors whose leaves are stored."""
+    layout = build_trace_layout(model)
+    if _is_complete(model, stored_layers):
+        return list(layout.tensors.values())
+    return [layout.tensors[name] for name, matmul in layout.matmuls.items() if matmul.layer in stored_layers]
+
+
+def _list_stored_leaves(model: ModelConfig, stored_layers: frozenset[int]) -> Int64Array:
+    tensors = _list_stored_tensors(model, stored_layers)
     return np.concatenate([np.arange(0), *(tensor.leaf_offset + np.arange(tensor.width) for tensor in tensors)])
-
-
-def list_rehashed_tensors(layout: TraceLayout, stored_layers: frozenset[int]) -> list[TensorLayout]:
-    """Return the tensors whose leaves a prover computes again."""
-    stored_names = {name for name, matmul in layout.matmuls.items() if matmul.layer in stored_layers}
-    return [tensor for name, tensor in layout.tensors.items() if name not in stored_names]
 
 
 def get_records_size(model: ModelConfig, recipe: Recipe, stored_layers: frozenset[int]) -> int:
@@ -54,7 +61,7 @@ def get_records_size(model: ModelConfig, recipe: Recipe, stored_layers: frozense
     layout = build_trace_layout(model)
     tensors = [layout.tensors[name] for name in list_given_tensors(model, stored_layers)]
     tensor_size = sum(tensor.row_count * tensor.width // 64 * (2 * 64 + 3) for tensor in tensors)
-    word_count = _LEAF_RECORD_WORDS * len(_list_stored_leaves(layout, stored_layers))
+    word_count = _LEAF_RECORD_WORDS * len(_list_stored_leaves(model, stored_layers))
     return recipe.local_steps * (tensor_size + 4 * (word_count + DIGEST_WORDS * count_subtrees(layout.position_count)))
 
 
@@ -66,25 +73,14 @@ def select_stored_layers(model: ModelConfig, recipe: Recipe) -> tuple[int, ...]:
     return tuple(layer for layer, size in enumerate(sizes) if size >= minimum)
 
 
-def _is_complete(manifest: TraceManifest) -> bool:
-    """A trace of every layer trades disk space for quick answers: it has the masks, and unpacked tensors."""
-    return len(manifest.get_stored_layers()) == len(get_layer_shapes(manifest.model))
-
-
-def create_committer(manifest: TraceManifest, runner: TaskRunner, files: TraceDirectory | None = None) -> StepCommitter:
-    """Return a committer of every tensor or, given the trace's `files`, of those whose leaves they lack."""
-    layout, secret, context = (
-        build_trace_layout(manifest.model),
-        bytes.fromhex(manifest.secret),
-        bytes.fromhex(manifest.context),
-    )
+def create_committer(
+    manifest: TraceManifest, runner: TaskRunner, omitted_tensors: Sequence[TensorLayout] = ()
+) -> StepCommitter:
+    secret, context = bytes.fromhex(manifest.secret), bytes.fromhex(manifest.context)
+    layout = build_trace_layout(manifest.model)
     ranges = assign_tree_ranges(manifest.model, manifest.recipe.local_steps, manifest.policy)
-    tensors = list_rehashed_tensors(layout, frozenset() if files is None else manifest.get_stored_layers())
-    if files is not None and _is_complete(manifest):
-        masks = MaskTables(ranges, tensors, files.map_array("masks", np.uint32, (count_mask_words(ranges, tensors),)))
-    else:
-        masks = expand_masks(layout, ranges, tensors, secret, context, runner)
-    return StepCommitter(layout, secret, context, masks, runner)
+    tensors = [tensor for tensor in layout.tensors.values() if tensor not in omitted_tensors]
+    return StepCommitter(layout, secret, context, expand_masks(ranges, tensors, secret, context, runner), runner)
 
 
 class _TraceWriter:
@@ -96,8 +92,10 @@ class _TraceWriter:
         (self._subtree_file, self._tensor_file, self._leaf_file), self._executor = files, executor
         self.committer = create_committer(manifest, TaskRunner(thread_count))
         self._tensor_names = list_given_tensors(manifest.model, manifest.get_stored_layers())
-        self._leaves = _list_stored_leaves(self.committer.layout, manifest.get_stored_layers())
-        self._encode_tensor = np.ndarray.tobytes if _is_complete(manifest) else _native.pack_tensor
+        self._leaves = _list_stored_leaves(manifest.model, manifest.get_stored_layers())
+        self._encode_tensor = (
+            np.ndarray.tobytes if _is_complete(manifest.model, manifest.get_stored_layers()) else _native.pack_tensor
+        )
         self._pending: Future[None] | None = None
         self.step_roots = np.empty((manifest.recipe.local_steps, DIGEST_WORDS), np.uint32)
 
@@ -140,10 +138,6 @@ def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer
         trainer.run(transitions, writer.commit_step)
         writer.wait_for_writes()
     files.save_transitions(transitions)
-    if _is_complete(manifest):
-        with files.create_file(files.get_array_path("masks")) as file:
-            tensors = list_rehashed_tensors(writer.committer.layout, manifest.get_stored_layers())
-            file.writelines(writer.committer.mask_tables[tensor.name].data for tensor in tensors)
     return writer.step_roots
 
 
@@ -182,7 +176,10 @@ class DirectoryTrace:
             self._create_trainer(*arguments).run(transitions, observer)
             return
         data = self._tensor_data
-        names, is_complete = list_given_tensors(run.model, self._stored_layers), _is_complete(self._manifest)
+        names, is_complete = (
+            list_given_tensors(run.model, self._stored_layers),
+            _is_complete(run.model, self._stored_layers),
+        )
 
         def load_tensor(trainer: Trainer, name: str) -> int:
             """Return the bytes consumed, or 0 if they are invalid."""
@@ -211,8 +208,8 @@ class DirectoryTrace:
 
     def fill_openings(self, openings: Openings) -> None:
         run, layout = self._run, openings.layout
-        committer = create_committer(self._manifest, self._runner, self._files)
-        leaves, step_sizes = _list_stored_leaves(layout, self._stored_layers), get_step_sizes(run.model, run.recipe)
+        committer = create_committer(self._manifest, self._runner, _list_stored_tensors(run.model, self._stored_layers))
+        leaves, step_sizes = _list_stored_leaves(run.model, self._stored_layers), get_step_sizes(run.model, run.recipe)
         shape, positions = (run.recipe.local_steps, len(leaves), _LEAF_RECORD_WORDS), layout.tree_positions[leaves]
         records = self._files.map_array("leaves", np.uint32, shape) if len(leaves) else np.empty(shape, np.uint32)
         replayers = [
