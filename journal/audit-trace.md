@@ -11,7 +11,7 @@ was 1 GB, and a restarted site must still answer within the 60 s of a challenge.
 |---|---|---|
 | Keep the records in memory, and train again after a restart | 0.1 GB | Not built. A site may need most of the round's deadline to train, so it would miss the challenge. |
 | Checkpoints | 160 MB each | Not built. The histories need every step, so nothing is skipped. |
-| Pack every tensor | 1.8 GB, from 40 steps | Too large. Up to 181 steps we store every tensor, because the answers then need no matmuls. |
+| Pack every tensor | 1.8 GB, from 40 steps | Too large. Up to 122 steps we store every tensor, because the answers then need no matmuls. |
 | **Store only what the two 3,072 × 3,072 layers produce, and train the rest again** | 0.86 GB | The other layers are 8% of the weights. |
 
 ## What each change gains
@@ -38,7 +38,7 @@ these by a third.
 | Replaying the opened strips | 220 | Buffers allocated once, and plain dot products for the one or two columns of a step |
 | Hashing the int16 columns again, and the trees | 220 | Only the opened subtrees |
 | Unpacking, twice | 130 | Branch-free and vectorized: 0.24 to 0.14 ms for 128 × 3,072 cells. Then not packed at all if every layer is stored. |
-| Expanding the masks | 100 | Stored (20 MB) if every layer is |
+| Expanding the masks | 100 | First stored (20 MB). Then not needed, because a trace of every layer now has every leaf. |
 | Masks of the opened columns, circuits and plan | 100 | The plan's tables built with NumPy |
 
 The total fell from about 1.0 s to 0.7 s with the subtrees, and to 0.45 to 0.65 s, at a load of 150, with the rest. The load hid

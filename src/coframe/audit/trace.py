@@ -33,7 +33,7 @@ from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 # Storing every layer makes the answers several times faster. Above this bound on the records, disk wear matters more.
-MAX_COMPLETE_RECORDS_SIZE = 1 << 30
+MAX_COMPLETE_RECORDS_SIZE = 800_000_000
 _LARGE_LAYER_DIVISOR = 8  # A layer is large if it has at least this fraction of the parameters.
 _LEAF_RECORD_WORDS = DIGEST_WORDS + 1  # The leaf and the column's first blinding word.
 
