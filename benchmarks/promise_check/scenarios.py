@@ -39,12 +39,14 @@ def create_pool(pool: LocalPool, logs: Path, program: Program) -> None:
     pool.run_command("pool", "init", "pool", *options.split(), *log_options, program=program)
     pool.start_nodes(NODE_INDEXES, program=program)
     pool.wait_until_ready(NODE_INDEXES)
+    pool.run_command("pool", "pause", program=program)
     for name in ("auditor", *SITE_EPISODES):
         role = "auditor" if name == "auditor" else "site"
         pool.run_command("pool", "enroll", name, "--role", role, program=program)
         (invitation,) = pool.directory.glob(f"invitations/{name}-*.json")
         data_options = ("--data", logs, "--episodes", SITE_EPISODES[name]) if role == "site" else ()
         pool.run_command("site", "join", invitation, "-d", name, *data_options, program=program)
+    pool.run_command("pool", "resume", program=program)
 
 
 def start_sites(pool: LocalPool, *names: str, program: Program = NEW_PROGRAM) -> None:
