@@ -34,6 +34,8 @@ Campaign = Callable[[LocalPool, int, random.Random], Iterator[str]]
 
 def lose_disks_during_restarts(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
     """At each step of a restart, the largest minority loses its disks. Half of the time, all nodes are also killed."""
+    if node_count < 3:
+        raise ValueError(f"node_count is {node_count}, expected at least 3: a single node has no minority")
     indexes, steps = range(node_count), [*REJOIN_STEPS, *FOUNDING_STEPS]
     generator.shuffle(steps)
     for step in steps:

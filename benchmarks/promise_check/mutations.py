@@ -4,7 +4,7 @@ import base64
 from collections.abc import Callable
 
 from . import checks
-from .formats import Json
+from .formats import Json, encode_message
 from .record import Record, get_payload_reference, list_accepted
 
 OTHER_DIGEST = "ab" * 32
@@ -147,6 +147,8 @@ def change_gate_history(record: Record) -> None:
 
 
 @register_mutation(checks.check_schedule)
-def double_opening_gaps(record: Record) -> None:
-    for event in record.events:
-        event["time_s"] *= 2
+def shorten_interval(record: Record) -> None:
+    blob = get_report(record)["record"]["config"]
+    config = record.read_json(blob)
+    config["rounds"]["interval_ms"] = round(850 * max(record.measure_opening_gaps().values()))
+    record.replaced_blobs[blob["digest"]] = encode_message(config)

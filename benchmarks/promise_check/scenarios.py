@@ -187,7 +187,13 @@ def check_members(pool: LocalPool, logs: Path, race_count: int = 10) -> Iterator
     for client in replaced_keys:
         yield from check_key(client, 401)
     north = MemberClient(pool.directory / "north")
-    yield from check_readers(north, pool.create_administrator())
+    for name in SITE_EPISODES:
+        path = pool.directory / name / "site.toml"
+        path.write_text(path.read_text().replace("# allow_open_deltas = false", "allow_open_deltas = true"))
+    for access in ("open", "restricted"):  # Rounds 5 and 6 are open at these times, so only round 6 has open deltas.
+        pool.run_command("pool", "configure", "--set", f"delta_access={access}")
+        yield from run_round(pool)
+    yield from check_readers(north, pool.create_administrator(), open_rounds=(6,))
     yield from check_foreign_commitment(north)
 
     for _ in range(race_count):
