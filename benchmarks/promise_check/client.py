@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from .formats import sign_message
 
 REQUEST_TIMEOUT_S = 10
+ATTEMPTS_PER_NODE = 40
 
 
 class MemberClient:
@@ -55,8 +56,9 @@ class MemberClient:
 
     def get_json(self, target: str) -> Any:
         """Return the first successful reply of any node."""
-        for node_index in list(range(len(self.node_urls))) * 3:
+        for node_index in list(range(len(self.node_urls))) * ATTEMPTS_PER_NODE:
             status, body = self.send_request(target, node_index)
             if status == 200:
                 return json.loads(body)
+            time.sleep(0.2)
         raise ConnectionError(f"GET {target} returned {status} {body!r}, expected 200")

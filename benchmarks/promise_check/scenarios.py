@@ -104,6 +104,24 @@ def restore_pool(pool: LocalPool, backup_name: str) -> Iterator[str]:
         yield from check_command(pool, f"replay -c {member} --allow-lost-rounds")
 
 
+def check_aborts(pool: LocalPool, attempt_count: int) -> Iterator[str]:
+    """An open round that has its quorum publishes nothing if it is aborted."""
+    administrator, names = pool.create_administrator(), ("north", "east")
+    sites = [MemberClient(pool.directory / name) for name in names]
+
+    def has_verdicts() -> bool:
+        number = administrator.get_json("/v1/round")["record"]["message"]["round_number"]
+        return all(site.get_json(f"/v1/rounds/{number}/submission")["verdict"] for site in sites)
+
+    for _ in range(attempt_count):
+        start_sites(pool, *names)
+        wait_until(has_verdicts, "two verdicts")
+        yield from check_command(pool, "pool abort")
+        wait_until(lambda: all(pool.processes[name].poll() is not None for name in names), "the sites' exit")
+        if (report := list_reports(administrator)[-1])["revision"] or len(report["submissions"]) != len(names):
+            yield f"the aborted round {report['record']['round_number']} published a revision or lost a delta"
+
+
 def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator[str]:
     create_pool(pool, logs, old_program)
     for _ in range(3):
@@ -144,7 +162,8 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
     log_path = pool.directory / "old-site.log"
     wait_until(lambda: "error" in log_path.read_text() or "warning" in log_path.read_text(), "the old site's error")
     pool.kill_processes("old-site")
-    print_step(f"the old site program says: {log_path.read_text()}")
+    if "upgrade Coframe" not in log_path.read_text():
+        yield f"the old site program was not told to upgrade: {log_path.read_text()}"
     for _ in range(2):
         yield from run_round(pool)
     for command in ("pool export new-bundle", "replay new-bundle", "replay -c auditor", "replay -c north"):
@@ -158,7 +177,7 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
 
 
 def check_members(pool: LocalPool, logs: Path, race_count: int = 10) -> Iterator[str]:
-    """Access to deltas, key rotation, backup and restore, and revocation."""
+    """Access to deltas, key rotation, backup and restore, aborts and revocation."""
     create_pool(pool, logs, NEW_PROGRAM)
     for _ in range(2):
         yield from run_round(pool)
@@ -194,6 +213,8 @@ def check_members(pool: LocalPool, logs: Path, race_count: int = 10) -> Iterator
         pool.run_command("pool", "configure", "--set", f"delta_access={access}")
         yield from run_round(pool)
     yield from check_readers(north, pool.create_administrator(), open_rounds=(6,))
+    yield from check_aborts(pool, race_count // 2)
+    yield from check_command(pool, "replay -c auditor --allow-lost-rounds")
     yield from check_foreign_commitment(north)
 
     for _ in range(race_count):
