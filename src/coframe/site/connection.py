@@ -27,6 +27,7 @@ PROBE_INTERVAL_S = 0.5
 MAX_IDLE_S = 10.0
 MIN_IDLE_S = 2.0
 ATTEMPTS_PER_CHALLENGE = 4  # The idle timeout is at most the challenge timeout divided by this.
+PERMIT_WAIT_S = 20.0  # In a burst, the reply to a commitment waits for an upload permit.
 MAX_UPLOAD_EXTRA_TIMEOUT_S = 3.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
@@ -86,6 +87,14 @@ class Request:
     receive_chunk: Callable[[bytes], None] | None = None
 
 
+def _get_expected_wait(url: URL) -> float:
+    """Return for how many seconds a healthy node may hold back its reply."""
+    if url.name == "commitment":
+        return PERMIT_WAIT_S
+    wait_ms = url.query.get("wait_ms", "")
+    return int(wait_ms) / 1000 if wait_ms.isdecimal() else 0.0
+
+
 class Attempt:
     """One try of an operation, whose requests all go to the same node."""
 
@@ -97,7 +106,7 @@ class Attempt:
         self._active_at = time.monotonic()
         self._local_wait_count = 0
         self.upload_duration_s = 0.0  # What a failover would have to repeat.
-        self.long_poll_s = 0.0  # For how long the current request asks the node to wait.
+        self.expected_wait_s = 0.0
         self._hook_error: Exception | None = None
 
     def get_idle_duration(self) -> float:
@@ -139,8 +148,7 @@ class Attempt:
             data = bytes(body) or None
             exchange.sent_bytes, exchange.sent_at = len(body), time.monotonic()
         url = URL(self.node_url + request.target, encoded=True)
-        wait_ms = url.query.get("wait_ms", "")
-        self.long_poll_s, self._active_at = int(wait_ms) / 1000 if wait_ms.isdecimal() else 0.0, time.monotonic()
+        self.expected_wait_s, self._active_at = _get_expected_wait(url), time.monotonic()
         session, middlewares = self._connection.get_session(), self._connection.options.middlewares
         async with session.request(
             request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares
@@ -370,7 +378,7 @@ class Connection:
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)
             idle_s = attempt.get_idle_duration()
-            if idle_s >= attempt.long_poll_s + self.idle_timeout_s * timeout_factor:
+            if idle_s >= attempt.expected_wait_s + self.idle_timeout_s * timeout_factor:
                 return _IdleConnectionError(f"the connection carried no byte for {idle_s:.1f} s")
             # A transfer that advances is probed too: the reply says whether the node is slow.
             extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)

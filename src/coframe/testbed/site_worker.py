@@ -36,6 +36,8 @@ from coframe.testbed.population import SiteProfile, create_generator, derive_sit
 from coframe.testbed.worker_pool import UPLOAD_UNITS_PER_SITE, Stage, WorkerSpec
 from coframe.testbed.workload import Trigger, draw_quantity
 
+ANSWER_THREAD_COUNT = 4  # More threads would starve the event loop of the GIL, and stall every site of the process.
+
 
 def create_latency_middleware(round_trip_ms: float) -> aiohttp.ClientMiddlewareType:
     """Half of ``round_trip_ms`` delays each request, and half each reply."""
@@ -219,6 +221,7 @@ class SiteWorker:
 
 
 async def run_worker(spec: WorkerSpec) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(ANSWER_THREAD_COUNT))
     administrator = load_credentials(Path(spec.credentials_directory))
     token = derive_barrier_token(administrator.key, spec.workload)
     async with aiohttp.ClientSession() as session, asyncio.TaskGroup() as tasks:

@@ -6,7 +6,7 @@ from aiohttp import web
 
 from coframe.node.api.permits import PermitQueue
 from coframe.node.control import ControlClient
-from coframe.node.rounds.progress import fetch_routing
+from coframe.node.rounds.progress import Routing, fetch_routing
 from coframe.node.settings import NodeSettings
 from coframe.node.timing import HEARTBEAT_INTERVAL_S
 from coframe.protocol.routing import AVOID_NODES_HEADER, format_node_indices
@@ -24,8 +24,11 @@ class Router:
             response.headers[AVOID_NODES_HEADER] = self._header
 
     async def run(self) -> None:
+        routing = Routing()
         while self._settings.node_count > 1:
-            routing = await fetch_routing(self._control, self._settings.node_index)
+            routing = await fetch_routing(
+                self._control, self._settings.node_index, None if routing.is_backlogged else routing
+            )
             self._header = format_node_indices(routing.slow_nodes + routing.lost_nodes)
             if routing.is_backlogged:
                 self._upload_permits.shed_waiters()

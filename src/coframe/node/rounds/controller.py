@@ -120,8 +120,7 @@ class Controller:
             self._view.adopt_state(written)
 
     def _should_attempt(self, action: str, is_due: bool, extra_delay_s: float = 0) -> bool:
-        rank = self._peers.get_rank()
-        if not is_due or rank is None:
+        if not is_due or (rank := self._peers.get_rank()) is None:
             self._due_since.pop(action, None)
             return False
         now = time.monotonic()

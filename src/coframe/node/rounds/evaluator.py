@@ -84,6 +84,8 @@ class Evaluator:
 
     def _select_participant(self, concurrency: int) -> str | None:
         """Return this node's oldest waiting delta or, failing that, the newest that it may adopt."""
+        if not any(self._table.queues.values()):
+            return None
         working, node_index = list(self._peers.get_working_nodes()), self._peers.node_index
         if node_index not in working:
             return None
@@ -118,6 +120,7 @@ class Evaluator:
         while True:
             if (participant := self._select_participant(concurrency)) is None:
                 await self._table.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+                await self._table.changes.wait_until(lambda: any(self._table.queues.values()))
                 continue
             self._claimed.add(participant)
             slot, started_at = self._table.slots[participant], time.monotonic()

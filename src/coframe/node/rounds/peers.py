@@ -123,7 +123,7 @@ class Peers:
     def has_overdue_heartbeat(self) -> bool:
         """Return whether a node that sites still use may be about to be lost."""
         overdue_before = time.monotonic() - 3 * HEARTBEAT_INTERVAL_S
-        return any(self._replied_at.get(index, math.inf) < overdue_before for index in self.get_working_nodes())
+        return any(at < overdue_before and index in self.get_working_nodes() for index, at in self._replied_at.items())
 
     def select_connected_nodes(self) -> list[int]:
         """Return a largest set of nodes that all reach each other. It has slow nodes only if a majority needs them."""

@@ -1,6 +1,7 @@
 """What a node's core worker tells its API workers, on the control port."""
 
 import asyncio
+from collections.abc import Awaitable
 from contextlib import suppress
 from typing import TypeVar
 
@@ -11,6 +12,7 @@ from coframe.protocol.errors import UnavailableError
 
 ROUND_TIMES_PATH = "/round-times"
 ROUTING_PATH = "/routing"
+ROUTING_POLL_S = 2 * FAILURE_TIMEOUT_S
 
 T = TypeVar("T")
 
@@ -32,15 +34,17 @@ class Routing(Message, frozen=True):
 
 async def fetch_round_times(control: ControlClient, node_index: int) -> RoundTimes | None:
     """Return None if the node's core worker does not answer."""
-    return await _fetch_message(control, node_index, ROUND_TIMES_PATH, RoundTimes)
+    return await _wait_for_reply(control.call(node_index, ROUND_TIMES_PATH, RoundTimes))
 
 
-async def fetch_routing(control: ControlClient, node_index: int) -> Routing:
-    return await _fetch_message(control, node_index, ROUTING_PATH, Routing) or Routing()
+async def fetch_routing(control: ControlClient, node_index: int, known: Routing | None = None) -> Routing:
+    """With ``known``, the reply waits up to ``ROUTING_POLL_S`` for a different value."""
+    wait_s = 0 if known is None else ROUTING_POLL_S
+    return await _wait_for_reply(control.call(node_index, ROUTING_PATH, Routing, known), wait_s) or Routing()
 
 
-async def _fetch_message(control: ControlClient, node_index: int, path: str, reply_type: type[T]) -> T | None:
+async def _wait_for_reply(call: Awaitable[T], expected_wait_s: float = 0) -> T | None:
     with suppress(UnavailableError, TimeoutError):
-        async with asyncio.timeout(FAILURE_TIMEOUT_S):
-            return await control.call(node_index, path, reply_type)
+        async with asyncio.timeout(expected_wait_s + FAILURE_TIMEOUT_S):
+            return await call
     return None

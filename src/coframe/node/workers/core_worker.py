@@ -17,16 +17,17 @@ from coframe.node.rounds.controller import Controller
 from coframe.node.rounds.leadership import resign_while_slow
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import HEARTBEAT_PATH, Peers
-from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, Routing
+from coframe.node.rounds.progress import ROUND_TIMES_PATH, ROUTING_PATH, ROUTING_POLL_S, Routing
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
 from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
+from coframe.node.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.transfers import TRANSFER_PATH, TransferReport, UploadQueues
 from coframe.node.workers.worker import run_worker
-from coframe.protocol.encoding import decode_message
+from coframe.protocol.encoding import decode_message, encode_message
 
 GIL_SWITCH_INTERVAL_S = 0.0005  # The default of 5 ms would delay the event loop after each of its system calls.
 
@@ -59,10 +60,16 @@ async def run_core_worker(node_directory: Path) -> None:
         async def handle_round_times(_: web.Request) -> web.Response:
             return build_reply(await controller.estimate_round_times())
 
-        async def handle_routing(_: web.Request) -> web.Response:
+        def build_routing() -> Routing:
             slow, available = peers.get_slow_nodes(), peers.get_available_nodes().keys()
-            is_backlogged = queues.is_backlogged(settings.node_index, peers.get_working_nodes(), time.monotonic())
-            return build_reply(Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)), is_backlogged))
+            is_backlogged = queues.is_backlogged(settings.node_index, available - slow, time.monotonic())
+            return Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)), is_backlogged)
+
+        async def handle_routing(request: web.Request) -> web.Response:
+            known, deadline = await request.read(), time.monotonic() + ROUTING_POLL_S
+            while encode_message(routing := build_routing()) == known and time.monotonic() < deadline:
+                await peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            return build_reply(routing)
 
         async def handle_health(_: web.Request) -> web.Response:
             return build_reply(await asyncio.to_thread(measure_health, runtime, peers.build_heartbeat()))
