@@ -7,6 +7,7 @@ from coframe.node.state.ledger import Ledger
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.members import Member
+from coframe.protocol.rounds import Refusal, RoundResult
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.api_pool import expect_refusal
 from tests.release.vectors import ADMINISTRATOR, GENESIS
@@ -66,3 +67,12 @@ async def test_late_copy_does_not_reinstate_a_revoked_member(store):
     copy = store.last_transaction
     assert await ledger.swap_members([(active, revoked)])
     assert not await store._commit_transaction(copy)
+
+
+async def test_abort_fails_a_publication_in_progress(store):
+    ledger = Ledger(store)
+    closed = await ledger.close_round(await ledger.get_state())
+    aborted = await ledger.close_round(closed, Refusal(Reason.ROUND_ABORTED, "aborted"))
+    assert aborted.position > closed.position
+    result = RoundResult(1, GENESIS.config, 1, hash_message(GENESIS), None)
+    assert await ledger.end_round(closed, result, replace(GENESIS, number=1)) is None

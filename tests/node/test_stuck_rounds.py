@@ -91,3 +91,13 @@ async def test_reports_list_the_attempts_that_got_no_receipt(tmp_path):
             await late.send_commitment(build_commitment(late, record, PAYLOAD))
         await pool.open_round()
         assert await end_round(2) == [("late", 1, Reason.LATE)]
+
+
+async def test_controller_does_not_end_a_round_that_an_abort_has_closed(tmp_path):
+    async with start_api_pool(tmp_path) as pool:
+        (site,) = await pool.enroll_members("site")
+        for number in range(1, 11):
+            await pool.open_round()
+            await asyncio.sleep(0.3)  # The core worker has then loaded the round, and competes.
+            await pool.administrator.request("POST", f"/v1/admin/rounds/{number}/abort", object)
+            assert (await pool.wait_for_outcome(site, number)).result.message.skip.reason == Reason.ROUND_ABORTED

@@ -8,6 +8,7 @@ import asyncio
 import time
 
 import structlog
+from msgspec import UNSET
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
@@ -83,6 +84,9 @@ class Controller:
                 if state.phase == "ended":
                     if self._should_attempt("open", await self._opener.is_due()):
                         await self._adopt_state(await self._opener.open_round(state))
+                elif state.abort is not UNSET:
+                    if self._should_attempt("abort", True, FAILURE_TIMEOUT_S):
+                        await self._adopt_state(await self._publisher.finish_abort(state, state.abort))
                 elif (active := self._follower.active) is not None and active.record == state.record:
                     await self._advance_round(state, active)
             except (CoframeError, OSError) as error:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 import structlog
-from msgspec import UnsetType
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
@@ -73,23 +73,29 @@ async def abort_round(ledger: Ledger, records: Records, round_number: int, admin
     It needs no core worker, weights or payload, so it also ends a round whose evaluation crashes every node.
     """
     refusal = Refusal(Reason.ROUND_ABORTED, f"the administrator {administrator!r} aborted round {round_number}")
-
-    async def refuse_slot(slot: Slot) -> None:
-        await ledger.swap_slot(slot, replace(slot, verdict=Verdict(refusal), decided_at_ms=get_unix_time_ms()))
-
     while (state := await ledger.get_state()).ended_round_number < round_number:
         if state.round_number != round_number:
             message = f"round {round_number} does not exist; the newest round is {state.round_number}"
             raise RefusalError(Reason.WRONG_ROUND, message)
-        if state.phase == "open":
-            await ledger.close_round(state)
-            continue
-        slots = await ledger.list_slots(round_number)
-        if pending := [slot for slot in slots if slot.is_pending]:
-            await map_concurrently(refuse_slot, pending, ABORT_CONCURRENCY)
-            continue
-        submissions, attempts = list_submissions(slots), await ledger.list_attempts(round_number)
-        review = RoundReview({}, state.require_record().get_history())
-        if await commit_report(ledger, records, state, submissions, attempts, Combination(None, refusal), review):
-            logger.warning("round_aborted", round=round_number, administrator=administrator)
+        if state.abort is UNSET:
+            await ledger.close_round(state, refusal)
+        else:
+            await end_aborted_round(ledger, records, state, state.abort)
     return await ledger.get_result(round_number)
+
+
+async def end_aborted_round(ledger: Ledger, records: Records, state: RoundState, abort: Refusal) -> RoundState | None:
+    """Refuse the deltas that have no verdict, and commit the report. Return None if this attempt must be repeated."""
+
+    async def refuse_slot(slot: Slot) -> None:
+        await ledger.swap_slot(slot, replace(slot, verdict=Verdict(abort), decided_at_ms=get_unix_time_ms()))
+
+    slots = await ledger.list_slots(state.round_number)
+    if pending := [slot for slot in slots if slot.is_pending]:
+        await map_concurrently(refuse_slot, pending, ABORT_CONCURRENCY)
+        return None
+    submissions, attempts = list_submissions(slots), await ledger.list_attempts(state.round_number)
+    review = RoundReview({}, state.require_record().get_history())
+    if ended := await commit_report(ledger, records, state, submissions, attempts, Combination(None, abort), review):
+        logger.warning("round_aborted", round=state.round_number, message=abort.message)
+    return ended

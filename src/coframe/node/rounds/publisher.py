@@ -13,7 +13,7 @@ from coframe.aggregation.review import review_round
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.control import ControlClient
 from coframe.node.rounds.active_round import ActiveRound
-from coframe.node.rounds.ending import Combination, commit_report
+from coframe.node.rounds.ending import Combination, commit_report, end_aborted_round
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH, Plan, estimate_rebuild_time
 from coframe.node.state.ledger import Ledger, RoundState
@@ -72,6 +72,10 @@ class Publisher:
                 duration_s=round(time.monotonic() - started_at, 3),
             )
         return ended
+
+    async def finish_abort(self, state: RoundState, abort: Refusal) -> RoundState | None:
+        """The API worker that began the abort may have died."""
+        return await end_aborted_round(self._ledger, self._records, state, abort)
 
     async def restore_sums(self, active: ActiveRound, node_indices: list[int]) -> None:
         """Add the deltas of a lost or slow node's sum again while the round is open, so that publishing need not."""

@@ -8,7 +8,7 @@ rounds and slots only advance, and settings and members have a generation.
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Literal, TypeVar
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.api import Phase, PoolSettings
@@ -16,7 +16,16 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
-from coframe.protocol.rounds import Commitment, RefusedAttempt, Revision, RoundRecord, RoundResult, Submission, Verdict
+from coframe.protocol.rounds import (
+    Commitment,
+    Refusal,
+    RefusedAttempt,
+    Revision,
+    RoundRecord,
+    RoundResult,
+    Submission,
+    Verdict,
+)
 from coframe.protocol.signatures import Signed
 from coframe.storage.metadata import MetadataStore
 
@@ -52,6 +61,7 @@ class RoundState(Message, frozen=True):
     is_revert: bool = False
     result: RoundResult | None = None  # Of the newest round that has ended.
     version: Literal[1] = 1
+    abort: Refusal | UnsetType = UNSET  # Once it is set, the round can only end with this skip.
 
     @property
     def round_number(self) -> int:
@@ -67,9 +77,9 @@ class RoundState(Message, frozen=True):
         return self.result.round_number if self.result else 0
 
     @property
-    def position(self) -> tuple[int, int]:
+    def position(self) -> tuple[int, int, bool]:
         """Increases with every transition."""
-        return self.round_number, PHASES.index(self.phase)
+        return self.round_number, PHASES.index(self.phase), self.abort is not UNSET
 
 
 class Slot(Message, frozen=True):
@@ -187,8 +197,9 @@ class Ledger:
             {STATE_KEY: previous, SETTINGS_KEY: settings, READ_ONLY_KEY: None}, {STATE_KEY: opened}
         )
 
-    async def close_round(self, state: RoundState) -> RoundState | None:
-        closed = replace(state, phase="closed")
+    async def close_round(self, state: RoundState, abort: Refusal | UnsetType = UNSET) -> RoundState | None:
+        """``abort`` also applies to a closed round, and then fails the write of any publication in progress."""
+        closed = replace(state, phase="closed", abort=abort)
         return closed if await self._swap_message({STATE_KEY: state}, {STATE_KEY: closed}) else None
 
     async def end_round(self, state: RoundState, result: RoundResult, revision: Revision | None) -> RoundState | None:
