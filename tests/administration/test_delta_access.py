@@ -13,6 +13,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
@@ -166,6 +167,9 @@ FORGERIES: dict[str, Callable[[Forgery], RoundReport]] = {
     "site 'a': the verdict: measurements: weight is 7": lambda forgery: forgery.change_measurements(weight=7),
     "site 'a': the verdict is reported as residual_limit": lambda forgery: forgery.change_submission(
         0, verdict=Verdict(Refusal(Reason.RESIDUAL_LIMIT, "forged"))
+    ),
+    "the penalty of site 'a' is 262144, expected 0": lambda forgery: replace(
+        forgery.report, review=replace(forgery.report.review, history=GateHistory({"a": 4 << 16}))
     ),
     "the revision: accepted_hash": lambda forgery: change_revision(forgery, accepted_hash=hash_message(forgery.result)),
     "the revision: weights: digest": lambda forgery: change_revision(

@@ -254,10 +254,10 @@ REPORT_FORGERIES: dict[str, tuple[int, Callable[[Forgery], RoundReport]]] = {
         2,
         lambda forgery: forgery.change_record(history=GateHistory(rate_halving_count=1)),
     ),
-    "the review: history: penalties is": (
+    "the review: history: rate_halving_count is 2": (
         2,
         lambda forgery: replace(
-            forgery.report, review=replace(forgery.report.review, history=GateHistory({"honest": 1}))
+            forgery.report, review=replace(forgery.report.review, history=GateHistory(rate_halving_count=2))
         ),
     ),
     "the next best revision is 9": (2, lambda forgery: replace(forgery.report, best_revision=9)),

@@ -3,7 +3,10 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from msgspec import UNSET
+
 from coframe.aggregation.base_weights import needs_conversion
+from coframe.aggregation.review import update_penalties
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
@@ -105,7 +108,19 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
         raise IntegrityError("the report lists a site twice, or its sites are not sorted")
     require_equal("the record's version", record.version, config.version)
     require_equal("the report's version", report.version, config.version)
+    _check_penalties(report, config)
     require_equal("the result", result, build_round_result(report, result.report, published or parent))
+
+
+def _check_penalties(report: RoundReport, config: PoolConfig) -> None:
+    """The penalties follow from the report's multiplicities, so a site can check them without any delta."""
+    expected = report.record.get_history().penalties
+    if report.review is not UNSET and config.gates.review is not UNSET:
+        multiplicities = {name: comparison.multiplicity for name, comparison in report.review.comparisons.items()}
+        expected = update_penalties(config.gates.review, expected, multiplicities)
+    actual = report.get_next_history().penalties
+    for name in sorted(actual.keys() | expected.keys()):
+        require_equal(f"the penalty of site {name!r}", actual.get(name, 0), expected.get(name, 0))
 
 
 def check_succession(report: RoundReport, previous: RoundReport | None) -> None:

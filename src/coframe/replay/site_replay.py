@@ -41,8 +41,8 @@ class SiteReplay:
         unchecked = list(summary.unchecked)
         if self._unread_count:
             unchecked.append(
-                f"the verdicts on {self._unread_count} deltas of other sites, and that each update is the weighted "
-                "sum of the accepted deltas; only administrators and auditors read those"
+                f"the verdicts on {self._unread_count} deltas of other sites, the similarity between deltas, and that "
+                "each update is their weighted sum; only administrators and auditors read those deltas"
             )
         if self._deleted_count:
             unchecked.append(f"the verdicts on {self._deleted_count} of the site's deltas, which the pool has deleted")
@@ -52,7 +52,8 @@ class SiteReplay:
         receipt = self._receipts.get(report.record.round_number)
         if receipt is not None and find_submission(report, receipt) is None:
             raise IntegrityError(describe_dropped_delta(receipt))
-        if (await recomputer.read_message(report.record.config, PoolConfig)).has_open_deltas:
+        config = await recomputer.read_message(report.record.config, PoolConfig)
+        if config.has_open_deltas:
             await recompute_all_deltas(self._round_count, recomputer, report)
         elif not is_round_aborted(report):
             for submission in report.submissions:
