@@ -58,8 +58,8 @@ def measure_costs(name: str) -> CostRow:
     preset, step_count, _ = SETTINGS[name]
     pool, context = (MODEL_PRESETS[preset], Recipe(step_count, delta_encoding="compact"), AuditPolicy()), bytes(32)
     start_weights, transitions = get_start_weights(preset), get_transitions(preset, step_count)
-    with tempfile.TemporaryDirectory(prefix="coframe-audit-") as name:
-        directory = Path(name)
+    with tempfile.TemporaryDirectory(prefix="coframe-audit-") as directory_name:
+        directory = Path(directory_name)
         trained, duration = time_call(
             train_and_commit, *pool, start_weights, transitions, b"secret", context, directory
         )
