@@ -50,7 +50,8 @@ replay after the removed nodes are deleted.
 
 | Fault | Pools | Kills | Rounds | Lost, skipped or stuck |
 |---|---|---|---|---|
-| Wipe | 18 | 48 | 438 | 0 |
+| Wipe, etcd 3.4.23 | 18 | 48 | 438 | 0 |
+| Rollback and a kill of all nodes, etcd 3.4.16: one crash point, from 3 to 5 nodes | 1 | 1 | 6 | 0 |
 
 One run used the commands, `benchmarks/machine_faults.sh` and `benchmarks/workloads/node-changes.toml`: 12 sites, a round every 20 s, from 1 to 3, 5 and 3
 nodes with a kill and a wipe, and then a new host name. Each change took 11 to 15 s. All 108 deltas were accepted, and no gap between openings exceeded 20.1 s.

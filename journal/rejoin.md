@@ -94,6 +94,10 @@ site has a receipt from before the fault and sends nothing afterward; its delta 
 |---|---|---|---|---|
 | 3 | 48 | 3,579 | 0 | 2.6, 9.5 |
 | 5 | 48 | 7,285 | 0 | 4.1, 9.3 |
+| 7 | 31 | 18,250 | 0 | 13.0, 60.6 |
+
+The run on 7 nodes had a low priority on a machine with a load of about 150, and was stopped after all 28 cases of a rejoin and 3 of a recovery. All three
+runs used etcd 3.4.23, and preceded the rule that leaves out a failing minority. They kill processes, so unsynced writes survive.
 
 For 0.1.0, `benchmarks/metadata_cluster.py faults` kills any subset of nodes at random instants of rejoins and recoveries, and wipes or rolls
 back a minority, while every node writes. Each episode must end with all nodes ready, unaided, and every acknowledged write present.
