@@ -47,19 +47,19 @@ def combine_with_other_weights() -> None:
 
 
 def skip_audit() -> None:
-    from coframe.aggregation import context
+    from coframe.aggregation import delta_audit
 
-    wrap_attribute(context, "verify_transcript", lambda *_arguments, **_keywords: None)
+    wrap_attribute(delta_audit, "verify_transcript", lambda *_arguments, **_keywords: None)
 
 
 def fail_every_audit() -> None:
-    from coframe.aggregation import context
+    from coframe.aggregation import delta_audit
     from coframe.protocol.errors import Reason, RefusalError
 
     def refuse_transcript(*_arguments: Any, **_keywords: Any) -> None:
         raise RefusalError(Reason.AUDIT_FAILED, "the transcript was not read")
 
-    wrap_attribute(context, "verify_transcript", refuse_transcript)
+    wrap_attribute(delta_audit, "verify_transcript", refuse_transcript)
 
 
 def raise_in_one_evaluation() -> None:
