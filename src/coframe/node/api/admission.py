@@ -35,6 +35,7 @@ UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times the payload's si
 # A node that is cut off cannot record a body, so it sends the site elsewhere without waiting.
 MAX_CONTACT_AGE_S = 2 * FAILURE_TIMEOUT_S
 MAX_ATTEMPT_WRITE_COUNT = 4  # By one API worker, for one site in one round.
+MAX_PRIORITY_COUNT = 1 + EXCHANGE_COUNT  # A moved commitment, the payload, and each answer after the first.
 MAX_ATTEMPT_MESSAGE_LENGTH = 300
 
 
@@ -47,6 +48,12 @@ class _SiteState:
     answer_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     answer_request_count: int = 0
     recorded_attempts: set[tuple[int, Reason]] = field(default_factory=set)
+    priority_count: int = 0
+
+    def take_priority(self) -> bool:
+        """Return whether the site may go to the front of a queue. Without a limit, a few sites could starve it."""
+        self.priority_count += 1
+        return self.priority_count <= MAX_PRIORITY_COUNT
 
 
 class Admission:
@@ -81,6 +88,9 @@ class Admission:
     async def pin_commitment(self, signed: Signed[Commitment]) -> SubmissionStatus:
         commitment = signed.message
         round_number, participant = commitment.round_number, commitment.participant
+        if self._view.is_stalled and self._runtime.settings.node_count > 1:
+            message = f"this node's metadata store has not answered for {self._view.contact_age_s:.1f} s"
+            raise RefusalError(Reason.NODE_BUSY, message)
         state = await self._get_state(round_number)
         if state.round_number == round_number and state.phase != "ended":
             await self._validate_commitment(state, signed)
@@ -98,8 +108,9 @@ class Admission:
             )
         if slot is None or not (slot.is_saved or _is_open(state, round_number)):
             raise _build_late_error(state, round_number)
-        if not slot.is_saved:
-            await self.upload_permits.reserve_permit(participant, commitment.payload_size)
+        if not slot.is_saved:  # The site has already waited, here or on another node.
+            is_first = self._get_site(participant).take_priority()
+            await self.upload_permits.reserve_permit(participant, commitment.payload_size, is_first)
         return await self._build_status(state, slot)
 
     async def save_payload(
@@ -114,15 +125,18 @@ class Admission:
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
             upload_id = hash_message(slot.commitment.message)
             body.after_read = partial(self._check_upload, slot.commitment.message, body)
-            await self.upload_permits.acquire_permit(participant, payload.size, is_first=True)
+            saved = replace(slot, node_index=self._runtime.settings.node_index)
+            await self.upload_permits.acquire_permit(
+                participant, payload.size, self._get_site(participant).take_priority()
+            )
             try:
                 await self._runtime.blobs.receive_upload(upload_id, payload, offset, body.read_into)
+                reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
+                # The receipt must not precede this transaction, nor the transaction the durable copies.
+                is_saved = await self._ledger.swap_slot(slot, saved, state)
             finally:
                 self.upload_permits.release_permit(participant)
-            reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
-            # The receipt must not precede this transaction, nor the transaction the durable copies.
-            saved = replace(slot, node_index=self._runtime.settings.node_index)
-            if await self._ledger.swap_slot(slot, saved, state):
+            if is_saved:
                 reach_crash_point(CrashPoint.AFTER_SLOT_SAVED)
                 self._get_site(participant).slot = saved
                 return await self._build_status(state, saved)
@@ -309,7 +323,8 @@ class Admission:
 
     async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody) -> None:
         # Audits that have begun go first, so that their evaluation overlaps the rest of a burst.
-        await self._answer_permits.acquire_permit(slot.participant, answer.size, is_first=bool(slot.answers))
+        is_first = bool(slot.answers) and self._get_site(slot.participant).take_priority()
+        await self._answer_permits.acquire_permit(slot.participant, answer.size, is_first)
         try:
             await self._runtime.blobs.receive_answer(answer, body.read_into)
         except RefusalError as error:

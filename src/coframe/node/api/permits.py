@@ -36,9 +36,9 @@ class PermitQueue:
     def waiter_count(self) -> int:
         return len(self._waiters)
 
-    async def reserve_permit(self, participant: str, body_size: int) -> None:
+    async def reserve_permit(self, participant: str, body_size: int, is_first: bool = False) -> None:
         """Return once the site may send. The permit expires unless ``acquire_permit`` follows."""
-        await self._wait_for_permit(participant, body_size, is_first=False)
+        await self._wait_for_permit(participant, body_size, is_first)
 
     async def acquire_permit(self, participant: str, body_size: int, is_first: bool = False) -> None:
         """``is_first`` is for a site that has queued before. ``release_permit`` must follow."""

@@ -1,6 +1,7 @@
 """Moves etcd's leadership off a slow node. Every metadata request passes through the leader's link and disk."""
 
 import asyncio
+import random
 from contextlib import aclosing
 
 import structlog
@@ -18,26 +19,29 @@ logger = structlog.get_logger()
 
 async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
     while True:
-        if peers.node_index not in peers.get_slow_nodes():
+        if peers.node_index not in peers.get_slow_nodes() or not (working := peers.get_working_nodes()):
             await peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
             continue
-        peer_urls = {runtime.settings.nodes[index].etcd_peer_url for index in peers.get_working_nodes()}
+        # etcd refuses writes during a transfer, which fails unless the target catches up within an election timeout.
+        target_index = random.choice([index for index, item in working.items() if not item.is_stalled] or list(working))
+        timeout_s = 2 * runtime.settings.etcd.election_timeout_ms / 1000
         try:
             async with aclosing(
                 EtcdGateway.connect_socket(NodeDirectory(runtime.directory).etcd_socket_path)
             ) as gateway:
-                await _transfer_leadership(gateway, peer_urls)
+                await _transfer_leadership(gateway, runtime.settings.nodes[target_index].etcd_peer_url, timeout_s)
+            await asyncio.sleep(FAILURE_TIMEOUT_S)
         except (UnavailableError, OSError) as error:
-            logger.info("etcd_leadership_not_transferred", error=str(error))
-        await asyncio.sleep(FAILURE_TIMEOUT_S)
+            logger.info("etcd_leadership_not_transferred", target=target_index, error=str(error))
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
-async def _transfer_leadership(gateway: EtcdGateway, peer_urls: set[str]) -> None:
+async def _transfer_leadership(gateway: EtcdGateway, peer_url: str, timeout_s: float) -> None:
     status = await gateway.call_once("maintenance/status", {})
     if status.get("leader") != status["header"]["member_id"]:
         return
     for member in await list_members(gateway):
-        if member.peer_url in peer_urls and not member.is_learner:
-            await gateway.call_once("maintenance/transfer-leadership", {"targetID": member.member_id})
+        if member.peer_url == peer_url and not member.is_learner:
+            await gateway.call_once("maintenance/transfer-leadership", {"targetID": member.member_id}, timeout_s)
             logger.warning("etcd_leadership_transferred", peer_url=member.peer_url)
             return
