@@ -83,7 +83,8 @@ async def test_probes_continue_if_a_ping_and_the_read_end_together(monkeypatch, 
         probes.cancel()
 
 
-async def test_site_gets_back_the_time_that_a_stalled_follower_cost_it(tmp_path):
+@pytest.mark.parametrize("stops_core_worker", [False, True])
+async def test_site_gets_back_the_time_that_a_stalled_follower_cost_it(tmp_path, stops_core_worker):
     deadline_s, stall_s = 10, 14
     async with start_api_pool(tmp_path, node_count=3, deadline_ms=1000 * deadline_s) as pool:
         (site,) = await pool.enroll_members("site")
@@ -94,4 +95,10 @@ async def test_site_gets_back_the_time_that_a_stalled_follower_cost_it(tmp_path)
         etcd = find_etcd_process(pool.cluster, node_index)
         etcd.suspend()
         asyncio.get_running_loop().call_later(stall_s, etcd.resume)
+        if stops_core_worker:
+            [core] = [
+                child for child in etcd.parent().children() if "coframe.node.workers.core_worker" in child.cmdline()
+            ]
+            core.suspend()
+            asyncio.get_running_loop().call_later(stall_s, core.resume)
         assert (await site.submit_payload(commitment, payload)).receipt is not None

@@ -11,6 +11,7 @@ from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
+from coframe.node.state.round_view import RoundView
 from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
@@ -25,6 +26,7 @@ class TransferReport(Message, frozen=True):
     delays_ms: dict[str, Count]  # By participant, for the transfers in progress.
     waiter_count: Count  # The sites that wait for an upload permit.
     has_failed: bool  # Since the previous report, the node could not store what a site sent.
+    is_stalled: bool = False  # As in a heartbeat, which the node does not send while its core worker is down.
 
 
 @dataclass(eq=False)
@@ -69,14 +71,19 @@ class TransferMonitor:
             if upload_round is not None:
                 self._upload_delays[participant] = upload_round, self._measure_delay(transfer, time.monotonic())
 
-    async def run(self, count_waiters: Callable[[], int]) -> None:
+    async def run(self, view: RoundView, count_waiters: Callable[[], int]) -> None:
         while True:
             await self._changes.wait_until(lambda: self._transfers or self._has_failed)
             started_at = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             self._lag_s += max(0.0, time.monotonic() - started_at - HEARTBEAT_INTERVAL_S)
             report = TransferReport(
-                self._settings.node_index, self._worker_index, self._collect_delays(), count_waiters(), self._has_failed
+                self._settings.node_index,
+                self._worker_index,
+                self._collect_delays(),
+                count_waiters(),
+                self._has_failed,
+                view.is_stalled,
             )
             self._has_failed = False
             for node_index in range(self._settings.node_count):

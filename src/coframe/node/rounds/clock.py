@@ -5,13 +5,14 @@ node in turn, does not stop it.
 """
 
 import asyncio
+import math
 import time
 from contextlib import suppress
 
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
-from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, TICK_S
+from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, TICK_S
 from coframe.protocol.errors import UnavailableError
 
 STORAGE_FAILURE_LIFETIME_S = 4 * FAILURE_TIMEOUT_S  # Long enough for one site that backs off to try a majority.
@@ -32,6 +33,7 @@ class RoundClock:
         self._known_losses = dict(peers.lost_at)
         self._storage_failed_at: dict[int, float] = {}
         self._storage_outage_s = 0.0
+        self._transfer_stalled_at = -math.inf
 
     def get_time(self) -> float:
         elapsed_s = time.monotonic() - self._updated_at
@@ -45,6 +47,9 @@ class RoundClock:
 
     def record_storage_failure(self, node_index: int) -> None:
         self._storage_failed_at[node_index] = time.monotonic()
+
+    def record_stalled_transfer(self) -> None:
+        self._transfer_stalled_at = time.monotonic()
 
     async def run(self) -> None:
         while True:
@@ -73,7 +78,8 @@ class RoundClock:
         for node_index, _ in peers.lost_at.items() - self._known_losses.items():
             timer.record_node_loss(node_index, self._time_s)
         self._known_losses = dict(peers.lost_at)
-        if is_serving and any(heartbeat.is_stalled for heartbeat in peers.get_working_nodes().values()):
+        has_stall = any(heartbeat.is_stalled for heartbeat in peers.get_working_nodes().values())
+        if is_serving and (has_stall or time.monotonic() - self._transfer_stalled_at < REPORT_LIFETIME_S):
             timer.record_stall(elapsed_s, self._time_s)
         elif peers.has_overdue_heartbeat():
             timer.record_disturbance(self._time_s)

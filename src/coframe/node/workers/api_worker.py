@@ -70,7 +70,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
-                transfers.run(lambda: admission.upload_permits.waiter_count),
+                transfers.run(view, lambda: admission.upload_permits.waiter_count),
                 router.run(),
                 guard.run(),
                 dashboard.run(),

@@ -53,6 +53,8 @@ async def run_core_worker(node_directory: Path) -> None:
             queues.record_report(report, time.monotonic())
             if (active := follower.active) is not None:
                 active.timer.record_transfers(report.node_index, report.delays_ms, active.clock.get_time())
+                if report.is_stalled:
+                    active.clock.record_stalled_transfer()
                 if report.has_failed:
                     active.clock.record_storage_failure(report.node_index)
             return build_reply(None)
