@@ -101,7 +101,7 @@ def print_scores(reports: list[RoundReport]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=2)
+    parser.add_argument("--seed", type=int, default=3)
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--cache", type=Path, help="Keeps the rounds, so that another rule can be scored on them.")
     arguments = parser.parse_args()

@@ -72,3 +72,33 @@ Comparing the named sites with the product's own threshold removed the failures,
 The margin depends on the honest deltas, which differ because each fits one warehouse. With 20 warehouses a site, the lowest harmful
 increase exceeded the threshold by 0.038 on average, with a standard deviation of 0.008 and at least 0.012 in 60 seeds. With one
 warehouse it was 0.012 on average in 6 seeds, and once negative. The test uses that data, and again requires all three sites to be named.
+
+## Small pools, and causes that were wrong
+
+The sections above describe 0.1.0. Its rule named no site in 4 of 6 regressions with 1 poisoner of 4, 2 of 5 or 4 of 10: it needs four
+deltas after the trim, and with 40% harmful the MAD is theirs.
+
+The rule is now: a delta stands out if it exceeds the low median by more than `max(0.03, 8 d)`, where `d` is the median distance
+of the better half from that median. In a regression the margin is 0.4 of that. The better half is honest whenever the majority is. The
+absolute floor is possible because the feature ratio has a fixed scale, and needed because two or three deltas give no spread.
+
+`benchmarks/explain_ranking.py` now trains 560 sites once from each of three revisions, and combines random subsets. The rounds of one
+seed therefore share deltas, and are not independent. Seeds 1 and 2 together, with a floor of 0.02 outside regressions:
+
+| Margin in a regression | Clean rounds that blame a site, of 960 | Harmful site first, of 802 | Honest site named too |
+|---|---|---|---|
+| `max(0.008, 3.2 d)`, the first guess | 17 | 800 | 25 |
+| `max(0.012, 3.2 d)` (chosen) | 1 | 800 | 3 |
+| `max(0.02, 3.2 d)` | 0 | 788 | 0 |
+| `max(0.012, 8 d)` | 1 | 768 | 0 |
+
+The first guess blamed 0.4% of the clean rounds on seed 1, and 3.1% on seed 2. We chose on both, and then ran seed 3 once, for the
+figures in the docs. Only negated actions were scored; other kinds of harm are found only as far as they raise the error at the gate.
+
+Three wrong causes came from the structure and not from a threshold:
+
+- Every skipped round counted as a regression, so a round below its quorum blamed sites although nothing was combined.
+- A revert was a cause, and changes were taken since the parent. Both now refer to the base revision.
+- A new deadline was offered as the cause of a regression. Schedule changes are now listed only beside a drop in participation.
+
+The page and the command disagreed because each gathered its own inputs. They now share `replay/round_facts.py`.
