@@ -25,7 +25,7 @@ The rejected options in this table were dropped by reasoning; none was built.
 | The latest close | Three whole timeouts and a third of the allowance before the cutoff | One timeout before it: a forger could be saved late, see a bad challenge, and let the cutoff end its audit with no offense. |
 | A node's own pause | Its time stops, and it adopts a peer's. The gap counts against no site. | Separate clocks: pausing each node in turn delays all of them, although a majority always works. Wall clocks: an outage of the whole pool would use up the deadline. |
 | A failing evaluation | Refused once a majority has failed three times | One node's word: a node with bad memory would drop honest deltas. |
-| Abort | The API worker writes the verdicts and the report. | A flag for the controllers: the controllers may be what crashes. |
+| Abort | The API worker sets a flag in the round's state, then writes the verdicts and the report. | Leaving it to the controllers: they may be what crashes. |
 | A stalled connection | The site retries after 10 s, and a newer answer replaces the one in progress. | The retry alone: the node would hold the site's answer lock for its own 30 s idle timeout. |
 
 ## Late writes
@@ -45,7 +45,13 @@ silent site, a stale one, and a leader that flaps throughout. The host's load av
 | Accepted deltas of `honest` and `slow_answers` sites | 36 of 36, and 24 of 24 |
 | The silent site | `audit_timeout` three times, then suspended |
 
-## A mistake
+## Mistakes
+
+The first abort closed the round with the ordinary write and no flag. A controller saw the closed round and ended it first, as `below_quorum`; with a
+quorum it could have published. The first test aborted before the core worker had loaded the round, and so passed.
+
+A stall was at first reported only in heartbeats. On an overloaded host, a node's API worker served while its core worker had not yet started, and a site
+that waited there lost its delta. Transfer reports now carry the stall too.
 
 The first key for the stored round time was `round_times/N`. The round's state is watched as the prefix `round`, so every worker failed 10 s
 into a round. Most tests end sooner; two that do not found it.

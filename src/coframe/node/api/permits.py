@@ -5,6 +5,7 @@ repeats few bytes, and a waiting site can move to another node at no cost.
 """
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from itertools import islice
@@ -73,7 +74,8 @@ class PermitQueue:
             return
         self._permit_count = min(max(IN_FLIGHT_BYTES // max(1, body_size), MIN_PERMIT_COUNT), MAX_PERMIT_COUNT)
         waiter = asyncio.get_running_loop().create_future()
-        self._waiters[waiter] = participant, time.monotonic()
+        # A site with priority may already be sending, so it is never shed.
+        self._waiters[waiter] = participant, math.inf if is_first else time.monotonic()
         self._waiters.move_to_end(waiter, last=not is_first)
         self._grant_permits()
         try:
