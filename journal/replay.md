@@ -41,3 +41,26 @@ rounds, and the rounds run one after another. On one round of 8 `full` deltas th
 
 We did not use `multiprocessing`: `fork` is unsafe beside the event loop's threads, and `spawn` imports the caller's main
 module again, which breaks scripts that run a simulation.
+
+## Workers that download and sum
+
+A live replay of 1,000 `full` deltas took 320 s on 8 cores. The parent downloaded every byte on one event loop, copied it through a
+pipe, and aligned each accepted delta a second time. Now each worker has its own connection and its own partial sum, and the parent
+only deals out report entries.
+
+The gain of that change alone: the same version 1 rounds, alternated, on 4 cores with one node (`benchmarks/replay_speed.py`). The
+load average was 36 to 79 in the first two runs, and 99 to 156 in the third.
+
+| Round | Design | Wall time (s) | CPU time (s) |
+|---|---|---|---|
+| 100 `full` deltas | The parent downloads and sums | 26.7, 28.7, 39.4 | 65, 64, 67 |
+| | The workers do | 20.9, 20.8, 51.8 | 52, 53, 58 |
+| 1,000 `small` deltas | The parent downloads and sums | 29.0, 30.5, 67.3 | 56, 56, 60 |
+| | The workers do | 17.4, 18.7, 24.8 | 55, 51, 55 |
+
+The price is one partial sum for each worker, 80 MB for `full`.
+
+The goal was 4 times the speed of release 0.1.0, and we expected the compact delta to supply the rest. On one machine it did not:
+`full` downloads a tenth of the bytes and takes half the CPU time, and `small` takes 1.6 times the CPU time (`docs/access.md`).
+Evaluation is now two thirds of a `full` replay and over four fifths of a `small` one, so any further gain must come from the audit's
+verifier and the gates' forward passes.
