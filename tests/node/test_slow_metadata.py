@@ -10,6 +10,7 @@ import pytest
 
 from coframe.node.state import round_view
 from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
+from coframe.site.connection import MAX_IDLE_S
 from coframe.site.node_monitor import NodeMonitor
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.metadata import MAX_STALL_S
@@ -23,12 +24,14 @@ def find_etcd_process(cluster, node_index):
     )
 
 
-async def test_upload_sends_no_byte_twice_while_etcd_stalls(tmp_path):
+@pytest.mark.parametrize("idle_timeout_s", [MAX_IDLE_S, OPERATION_TIMEOUT_S], ids=["default", "shorter than the stall"])
+async def test_upload_sends_no_byte_twice_while_etcd_stalls(tmp_path, idle_timeout_s):
     async with start_api_pool(tmp_path, node_count=3) as pool:
         (site,) = await pool.enroll_members("site")
         payload, exchanges = os.urandom(PAYLOAD_SIZE), []
         commitment = build_commitment(site, await pool.open_round(), payload)
         async with PoolClient(site.credentials, ClientOptions(observer=exchanges.append)) as client:
+            client.connection.idle_timeout_s = idle_timeout_s
             etcd = find_etcd_process(pool.cluster, client.connection.node_index)
 
             async def stall_etcd(offset):

@@ -4,8 +4,8 @@ import asyncio
 
 from aiohttp import ClientResponse, web
 
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, encode_message
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.connection import TLS_WRITE_SIZE
 
 WRITE_SIZE = 1 << 20

@@ -1,11 +1,15 @@
 """Measures how long each upload in progress has waited for the coordinator, so that a site gets that time back."""
 
 import asyncio
+import math
+import re
 import statistics
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+
+from aiohttp import web
 
 from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
@@ -15,9 +19,11 @@ from coframe.node.state.round_view import RoundView
 from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.routing import INTERIM_INTERVAL_HEADER
 
 TRANSFER_PATH = "/transfers"
 MIN_EXCESS_COUNT = 4
+INTERIM_REPLY = b"HTTP/1.1 102 Processing\r\n\r\n"
 
 
 class TransferReport(Message, frozen=True):
@@ -35,6 +41,16 @@ class _Transfer:
     started_at: float  # Earlier by the delay of the same upload's earlier requests.
     initial_lag_s: float
     body: RequestBody | None
+    request: web.Request
+    interim_interval_s: float
+    replied_at: float
+
+    def send_interim_reply(self, now: float) -> None:
+        """Tell the site that the node, and not the connection, delays its request. It then sends nothing twice."""
+        if now - self.replied_at >= self.interim_interval_s and (self.body is None or self.body.idle_s == 0):
+            self.replied_at = now
+            if (transport := self.request.transport) is not None and not transport.is_closing():
+                transport.write(INTERIM_REPLY)
 
 
 class TransferMonitor:
@@ -52,12 +68,14 @@ class TransferMonitor:
 
     @contextmanager
     def track_transfer(
-        self, participant: str, body: RequestBody | None = None, upload_round: int | None = None
+        self, request: web.Request, participant: str, body: RequestBody | None = None, upload_round: int | None = None
     ) -> Iterator[None]:
         """The delays of the requests with the same ``upload_round`` add up."""
         earlier_round, earlier_s = self._upload_delays.get(participant, (0, 0.0))
         started_at = time.monotonic() - (earlier_s if earlier_round == upload_round else 0.0)
-        transfer = _Transfer(participant, started_at, self._lag_s, body)
+        interval = request.headers.get(INTERIM_INTERVAL_HEADER, "")
+        interval_s = int(interval) if re.fullmatch("[1-9][0-9]?", interval) else math.inf
+        transfer = _Transfer(participant, started_at, self._lag_s, body, request, interval_s, time.monotonic())
         self._transfers.add(transfer)
         self._changes.notify()
         try:
@@ -86,6 +104,8 @@ class TransferMonitor:
                 view.is_stalled,
             )
             self._has_failed = False
+            for transfer in self._transfers:
+                transfer.send_interim_reply(time.monotonic())
             for node_index in range(self._settings.node_count):
                 start_task(self._send_report(node_index, report))
 

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import re
+import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
@@ -17,17 +18,18 @@ from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import Refusal
+from coframe.protocol.routing import INTERIM_INTERVAL_HEADER
 from coframe.site.credentials import Credentials
-from coframe.site.http_session import NETWORK_ERRORS, create_session
+from coframe.site.http_session import NETWORK_ERRORS, create_session, measure_receive_idle_time, socket_observer
 from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES, Link
 from coframe.site.node_monitor import GRACE_PERIOD_S, NodeMonitor
 
 PROBE_INTERVAL_S = 0.5
 # A request to a ready node is sent again on a new connection after this long without a byte. Each retry doubles it.
 MAX_IDLE_S = 10.0
-MIN_IDLE_S = 2.0
+MIN_IDLE_S = 2.0  # Twice the shortest interval between interim replies.
 ATTEMPTS_PER_CHALLENGE = 4  # The idle timeout is at most the challenge timeout divided by this.
-PERMIT_WAIT_S = 20.0  # In a burst, the reply to a commitment waits for an upload permit.
+MAX_PROCESSING_S = 120.0  # The same, while the node sends interim replies.
 MAX_UPLOAD_EXTRA_TIMEOUT_S = 3.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
@@ -89,8 +91,6 @@ class Request:
 
 def _get_expected_wait(url: URL) -> float:
     """Return for how many seconds a healthy node may hold back its reply."""
-    if url.name == "commitment":
-        return PERMIT_WAIT_S
     wait_ms = url.query.get("wait_ms", "")
     return int(wait_ms) / 1000 if wait_ms.isdecimal() else 0.0
 
@@ -107,6 +107,7 @@ class Attempt:
         self._local_wait_count = 0
         self.upload_duration_s = 0.0  # What a failover would have to repeat.
         self.expected_wait_s = 0.0
+        self.tcp_socket: socket.socket | None = None  # Of the current request.
         self._hook_error: Exception | None = None
 
     def get_idle_duration(self) -> float:
@@ -116,6 +117,7 @@ class Attempt:
     async def send_request(self, request: Request) -> Any:
         """Return the decoded reply, or None if it is empty. Raises ``RefusalError`` for an error reply."""
         exchange = Exchange(self.node_index, request.method, request.target, request.message, time.monotonic())
+        self.tcp_socket, token = None, socket_observer.set(self._record_socket)
         try:
             await self._run_exchange(request, exchange)
         except NETWORK_ERRORS as error:
@@ -127,10 +129,14 @@ class Attempt:
             exchange.error = str(error) or type(error).__name__
             raise
         finally:
+            socket_observer.reset(token)
             exchange.ended_at = time.monotonic()
             if self._connection.options.observer is not None:
                 self._connection.options.observer(exchange)
         return exchange.reply
+
+    def _record_socket(self, connection: socket.socket) -> None:
+        self.tcp_socket = connection
 
     async def _run_exchange(self, request: Request, exchange: Exchange) -> None:
         credentials = self._connection.credentials
@@ -138,6 +144,7 @@ class Attempt:
         body_hash = hash_bytes(body) if request.is_body_signed and request.method != "GET" else None
         claim = RequestClaim(credentials.identity.public_key, request.method, request.target, body_hash)
         headers = {"Authorization": build_authorization(credentials.key, claim)}
+        headers[INTERIM_INTERVAL_HEADER] = str(max(1, int(self._connection.idle_timeout_s / 3)))
         if request.range_start:
             headers["Range"] = f"bytes={request.range_start}-"
         data: bytes | AsyncIterator[memoryview] | None
@@ -378,7 +385,10 @@ class Connection:
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)
             idle_s = attempt.get_idle_duration()
-            if idle_s >= attempt.expected_wait_s + self.idle_timeout_s * timeout_factor:
+            timeout_s = attempt.expected_wait_s + self.idle_timeout_s * timeout_factor
+            if idle_s >= timeout_s and (
+                idle_s >= MAX_PROCESSING_S or measure_receive_idle_time(attempt.tcp_socket) >= timeout_s
+            ):
                 return _IdleConnectionError(f"the connection carried no byte for {idle_s:.1f} s")
             # A transfer that advances is probed too: the reply says whether the node is slow.
             extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)

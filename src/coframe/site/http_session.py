@@ -1,11 +1,16 @@
 """The aiohttp session that a client uses to reach the nodes of one pool."""
 
+import math
 import socket
 import ssl
+import struct
+from collections.abc import Callable
 from contextlib import suppress
+from contextvars import ContextVar
 from functools import cache, partial
 
 import aiohttp
+from aiohttp.connector import Connection
 
 from coframe.protocol.members import PoolIdentity
 from coframe.storage.congestion import replace_bbr
@@ -14,6 +19,26 @@ NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError
 READ_BUFFER_BYTES = 1 << 20
 TCP_KEEPALIVE_INTERVAL_S = 5
 TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
+_LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux's struct tcp_info.
+
+socket_observer: ContextVar[Callable[[socket.socket], None]] = ContextVar("socket_observer")
+"""Gets the socket of each request that the current task sends."""
+
+
+class _ObservedResponse(aiohttp.ClientResponse):
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        if (observe_socket := socket_observer.get(None)) is not None and connection.transport is not None:
+            observe_socket(connection.transport.get_extra_info("socket"))
+        return await super().start(connection)
+
+
+def measure_receive_idle_time(connection: socket.socket | None) -> float:
+    """Return the seconds since data last arrived. It shows interim replies, which aiohttp drops."""
+    if connection is not None:
+        with suppress(OSError, ValueError):  # uvloop raises the latter for a closed socket.
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED_MS.size)
+            return float(_LAST_DATA_RECEIVED_MS.unpack(info)[0] / 1000)
+    return math.inf
 
 
 @cache
@@ -51,4 +76,5 @@ def create_session(
         cookie_jar=aiohttp.DummyCookieJar(),
         read_bufsize=READ_BUFFER_BYTES,
         proxy=proxy,
+        response_class=_ObservedResponse,
     )

@@ -11,10 +11,10 @@ from coframe.node.api.admission import MAX_CONTACT_AGE_S
 from coframe.node.api.bodies import RequestBody
 from coframe.node.api.context import ApiContext
 from coframe.protocol.api import MAX_WAIT_MS
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import decode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.ingest import READ_INTERVAL_S
 
 MAX_MESSAGE_SIZE = 16 << 10

@@ -42,20 +42,23 @@ async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
         message = f"the commitment names round {signed.message.round_number}, but the path names {round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
     async with call.context.admission.record_refusal(member.name, round_number):
-        with call.context.transfers.track_transfer(member.name, upload_round=round_number):
+        with call.context.transfers.track_transfer(call.request, member.name, upload_round=round_number):
             return await call.context.admission.pin_commitment(signed)
 
 
 async def put_payload(call: Call, member: Member) -> SubmissionStatus:
     context, round_number, offset = call.context, call.get_count("round_number"), call.get_count("offset", 0)
     async with context.admission.record_refusal(member.name, round_number):
-        with RequestBody(call.request) as body, context.transfers.track_transfer(member.name, body, round_number):
+        with (
+            RequestBody(call.request) as body,
+            context.transfers.track_transfer(call.request, member.name, body, round_number),
+        ):
             size = call.request.content_length
             return await context.admission.save_payload(member.name, round_number, offset, size, body)
 
 
 async def put_answer(call: Call, member: Member) -> SubmissionStatus:
-    with RequestBody(call.request) as body, call.context.transfers.track_transfer(member.name, body):
+    with RequestBody(call.request) as body, call.context.transfers.track_transfer(call.request, member.name, body):
         return await call.context.admission.record_answer(
             member.name,
             call.get_count("round_number"),

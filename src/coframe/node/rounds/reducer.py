@@ -23,11 +23,11 @@ from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.ending import Combination
 from coframe.node.rounds.peers import Peers
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.rounds import Submission, build_revision
 from coframe.storage.blobs import BlobStore
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 CONTRIBUTORS_PATH = "/contributors"
