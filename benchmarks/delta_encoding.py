@@ -82,12 +82,12 @@ def run_pool(arguments: argparse.Namespace, run: tuple[int, str]) -> dict:
     before = measure_held_out_ratios(config.model, pool.weights, held_out)[:2]
     with (
         mock.patch.multiple(rounding, COARSE_STEP_QUARTERS=coarse_quarters, FINE_STEP_QUARTERS=fine_quarters),
-        mock.patch.multiple(
-            payload, compute_codes=compute_codes, get_rounding_grid=rounding.get_rounding_grid.__wrapped__
-        ),
+        mock.patch.object(payload, "compute_codes", compute_codes),
         mock.patch.object(federation, "build_payload", build_payload),
     ):
+        rounding.get_rounding_grid.cache_clear()
         rounds = [pool.run_round(sites) for _ in range(arguments.rounds)]
+    rounding.get_rounding_grid.cache_clear()
     return {
         "seed": seed,
         "encoding": encoding,
