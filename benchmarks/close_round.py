@@ -65,12 +65,17 @@ def find_fault_time(history_path: Path) -> float | None:
 
 
 def compute_verdict_delays(history_path: Path, round_number: int) -> list[float]:
-    """Return for each site the seconds from its first request of the submission to its verdict."""
+    """Return for each site the seconds from its first request of the submission to its verdict.
+
+    A history of version 0.1.0 has no verdict times. The reply to the last answer then gives a lower bound.
+    """
     epoch_s, started_times, verdict_times = 0.0, {}, {}
     for event in map(json.loads, history_path.read_text().splitlines()):
         epoch_s = event.get("unix_time_s", epoch_s)
         if event.get("target", "").startswith(f"/v1/rounds/{round_number}/") and event["method"] != "GET":
             started_times.setdefault(event["client"], []).append(event["started_s"])
+            if event.get("status") == 200:
+                verdict_times[event["client"]] = event["time_s"]
     pattern = (
         rf'"commitment":{{"message":{{"round_number":{round_number},.*?"participant":"(.*?)".*?"decided_at_ms":(\d+)'
     )
