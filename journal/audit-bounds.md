@@ -77,3 +77,18 @@ A real audit of a forged `small` run took 0.35 core-seconds, so 300 challenges o
 core-hours. The benchmark now evaluates the same seeds' checks in the clear, on one pass of the forged run, in about
 13 s for each forgery on `small`. The real prover and verifier then repeat a sample of its refusals and passes, and any
 refusal that they do not confirm stops the run.
+
+## Against the tables of version 1
+
+The counts were chosen to give the same expected rates, about 25 certain checks of each operation, so single rows differ by
+sampling noise in both directions. These came out more than 5 lower. `full` now has 40 steps, and had 8.
+
+| Row | Version 1 | Version 2 |
+|---|---|---|
+| Copied tensors in 2% of the steps, `small` | 154 | 131 |
+| Elementwise output halved in 10% of the steps, `small` | 283 | 273 |
+| Copied tensors in 10% of the steps, `small` | 294 | 288 |
+| 13 cells of each strip, `full` | 21 | 13 |
+
+One loss is systematic: on `full` a fitted mixture gets 20 certain checks instead of 21.5, and in 25% of the steps it was
+refused 297 times, against 300 with 8 steps and 298 with 500.
