@@ -9,7 +9,7 @@ import numpy as np
 import psutil
 
 SAMPLE_INTERVAL_S = 0.1
-ROLES = ("api_worker", "core_worker", "maintenance_worker", "site_worker", "etcd")
+ROLES = ("api_worker", "audit_process", "core_worker", "maintenance_worker", "site_worker", "etcd")
 
 
 class ProcessSampler(threading.Thread):
