@@ -98,8 +98,9 @@ def _print_summary(summary: ReplaySummary, as_json: bool) -> None:
         print_json(summary)
         return
     click.echo(
-        f"Replay matches: {summary.round_count} rounds from round {summary.first_round}, "
-        f"{summary.submission_count} deltas, {summary.accepted_count} accepted.\n"
+        f"Replay matches: {summary.round_count} round{'s' * (summary.round_count != 1)} from round "
+        f"{summary.first_round}, {summary.submission_count} delta{'s' * (summary.submission_count != 1)}, "
+        f"{summary.accepted_count} accepted.\n"
         f"Pool key:  {summary.pool}\n"
         f"Head hash: {summary.head_hash} (revision {summary.head_revision})"
     )
