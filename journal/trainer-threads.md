@@ -35,3 +35,9 @@ call, so none competes with the commitment's threads.
 A step moves about 28 bytes a weight, or 570 MB: weights and momentum are read and written, and two int16 copies are
 fetched, written and read again. At 14 ms that is 41 GB/s. Timed alone, the updates and the products each scale by 3.5 to
 4.6 on eight threads. Whether memory or the virtual machine's shared cores set that limit was not determined.
+
+## With the commitment
+
+`benchmarks/site_threads.py` on three idle machines with 8 virtual cores, three alternated pairs each: 8 threads were 4.1 to
+4.3 times as fast as one in eight pairs, and 3.7 times in one. They used 1.45 times the CPU time, so the cores were busy for
+about three quarters of the run.
