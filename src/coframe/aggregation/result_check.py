@@ -93,7 +93,7 @@ class ResultCheck:
             regression=UNSET if self._record.version == 1 else max(increases),
         )
         skip = self._check_regression(increases)
-        return FinishedRevision(weights, metrics, skip, skip is None and ratios.total <= self._best.ratios.total)
+        return FinishedRevision(weights, metrics, skip, skip is None and metrics.improves_on_best)
 
     def halve_harmful_update(
         self, update: Bytes, finished: FinishedRevision, finish_update: Callable[[Bytes], FinishedRevision]

@@ -98,5 +98,5 @@ def _choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetri
     if (metrics.regression or 0) > limits.regression_limit // 2:
         halving_count = min(history.rate_halving_count + 1, MAX_RATE_HALVING_COUNT)
         return replace(history, reverts_to_best=True, rate_halving_count=halving_count)
-    is_new_best = metrics.ratios.total <= metrics.best_ratios.total
-    return replace(history, reverts_to_best=False, rate_halving_count=max(0, history.rate_halving_count - is_new_best))
+    halving_count = max(0, history.rate_halving_count - metrics.improves_on_best)
+    return replace(history, reverts_to_best=False, rate_halving_count=halving_count)

@@ -158,6 +158,11 @@ class RoundMetrics(Message, frozen=True):
     # Version 2. The larger increase of a ratio over the best revision's, less twice its standard error. Q16.
     regression: SignedQ16 | UnsetType = UNSET
 
+    @property
+    def improves_on_best(self) -> bool:
+        """From version 2, a gain at one horizon does not offset a significant loss at the other."""
+        return self.ratios.total <= self.best_ratios.total and (self.regression or 0) <= 0
+
 
 class GateHistory(Message, frozen=True):
     """What the gates carry from one round to the next. The round's record pins it."""
