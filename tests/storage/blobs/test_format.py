@@ -6,8 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.buffers import allocate_buffer
 from coframe.storage.blobs import StorageOptions
-from coframe.storage.blobs.buffers import allocate_buffer
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.erasure import decode_chunks, encode_chunks
 from coframe.storage.blobs.layout import Piece, count_tolerated_losses

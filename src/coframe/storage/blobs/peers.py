@@ -24,6 +24,7 @@ FAILURE_TICK_COUNT = 10  # Silence is counted in ticks, so that a stall of this 
 RECONNECT_TICK_COUNT = 30  # A new connection needs three round trips, and must succeed also on a slow link.
 REQUEST_TIMEOUT_S = 20.0  # For a peer that answers pings, but whose disk hangs.
 BULK_CHANNEL_COUNT = 8  # Over all peers. Several to one peer spread the work over its processes.
+MIN_PEER_CHANNEL_COUNT = 2  # One slow connection must not limit all writes of a process.
 CONTROL_INDEX = 0
 MAX_CONTROL_BODY_SIZE = 32 << 10
 
@@ -38,7 +39,9 @@ class Peer:
         self._network = network
         self._node_index = node_index
         self._channels: dict[int, Channel] = {}
-        self._bulk_indices = range(1, 1 + max(1, BULK_CHANNEL_COUNT // (len(network.all_addresses) - 1)))
+        self._bulk_indices = range(
+            1, 1 + max(MIN_PEER_CHANNEL_COUNT, BULK_CHANNEL_COUNT // (len(network.all_addresses) - 1))
+        )
         self._silent_tick_count = 0
         self._monitor: asyncio.Task[None] | None = None
 
