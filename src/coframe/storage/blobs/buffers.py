@@ -1,3 +1,0 @@
-"""Import ``coframe.protocol.buffers`` instead."""
-
-from coframe.protocol.buffers import allocate_buffer as allocate_buffer
