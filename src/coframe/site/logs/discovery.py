@@ -13,6 +13,7 @@ from coframe.site.logs.reader import LogError, attribute_errors
 
 BAG_MODULE = "ros.recording"
 EXPECTED_LOGS = "a LeRobot data set (meta/info.json), or .hdf5, .h5, .mcap, .db3 or .bag files"
+SUMMARY_NOTE_COUNT = 3
 
 _MODULES = {r"\.(hdf5|h5)$": "hdf5", r"\.((mcap|db3)(\.zstd?)?|bag(\.active)?)$": BAG_MODULE}
 _BAG_METADATA_NAME = "metadata.yaml"
@@ -38,8 +39,11 @@ class Findings:
 
     def summarize(self) -> list[str]:
         """Return a few lines that give a count and a cause for each kind of finding."""
-        lists = {"missing episodes": self.missing, "unreadable episodes or files": self.unreadable, "notes": self.notes}
-        lines = [f"{label}: {len(items):,}, such as: {next(iter(items))}" for label, items in lists.items() if items]
+        lists = {"missing episodes": self.missing, "unreadable episodes or files": self.unreadable}
+        lines = [f"{label}: {len(items):,}, such as: {items[0]}" for label, items in lists.items() if items]
+        lines += list(self.notes)[:SUMMARY_NOTE_COUNT]
+        if len(self.notes) > SUMMARY_NOTE_COUNT:
+            lines.append(f"further notes: {len(self.notes) - SUMMARY_NOTE_COUNT:,}; see `coframe data inspect --json`")
         for label, counts in (("dropped frames", self.dropped_frames), ("ignored files", self.ignored_files)):
             if counts:
                 lines.append(f"{label}: {counts.total():,}, most because {counts.most_common(1)[0][0]}")
