@@ -67,6 +67,7 @@ def test_round_below_the_quorum_names_only_the_absent_and_the_refused() -> None:
     assert [(cause.kind, cause.site) for cause in explanation.causes] == [("absence", "silent"), ("refusal", "slow")]
     assert explanation.causes_heading == "Why the round was skipped"
     assert {item.outcome for item in explanation.contributions} == {"unused", "refused"}
+    assert explanation.summary.refusals == {"late": 1}
 
 
 def test_harmful_new_sites_are_named_and_a_new_deadline_is_not() -> None:

@@ -81,9 +81,9 @@ def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) 
 
 def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None) -> Explanation:
     contributions = list_contributions(facts.report, effects)
-    summary = summarize_round(facts.report, contributions)
     saved_sites = {item.site for item in contributions}
     contributions += {item.site: item for item in facts.attempts if item.site not in saved_sites}.values()
+    summary = summarize_round(facts.report, contributions)
     absent_sites = sorted(set(facts.roster) - {item.site for item in contributions})
     causes = []
     if facts.report.metrics is not None:
@@ -138,7 +138,7 @@ def _list_site_causes(ranked: Sequence[Contribution], new_sites: set[str], is_re
             "site",
             item.site,
             item.effect,
-            f"{item.mean_increase:+.3f} error at the gate against a median of {median:+.3f}, weight {item.weight:.3f}"
+            f"{item.mean_increase:+.3f} error at the gate against a median of {median:+z.3f}, weight {item.weight:.3f}"
             + (", new in this round" if item.site in new_sites else ""),
         )
         for item in ranked

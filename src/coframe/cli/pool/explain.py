@@ -79,7 +79,7 @@ def _print_explanation(explanation: Explanation) -> None:
         ("5-step", summary.five_step_before, summary.five_step_after),
     ):
         if before is not None and after is not None:
-            change = f"{after:.3f}, {after - before:+.3f} from revision {summary.base_revision}"
+            change = f"{after:.3f}, {after - before:+z.3f} from revision {summary.base_revision}"
             click.echo(f"Held-out {name} error: {change}.")
     if summary.shuffled_after is not None:
         click.echo(f"Held-out 1-step error with shuffled actions: {summary.shuffled_after:.3f}.")
@@ -99,10 +99,10 @@ def _print_explanation(explanation: Explanation) -> None:
     accepted_rows = [
         (
             item.site,
-            format_number(item.effect, "+.4f"),
+            format_number(item.effect, "+z.4f"),
             format_number(item.weight),
-            format_number(item.one_step_increase, "+.3f"),
-            format_number(item.five_step_increase, "+.3f"),
+            format_number(item.one_step_increase, "+z.3f"),
+            format_number(item.five_step_increase, "+z.3f"),
             format_number(item.rotation_degrees, ".1f"),
             format_number(item.residual),
             format_number(item.norm, ".2f"),

@@ -41,7 +41,7 @@ UNAVAILABLE_TEXTS = (
 )
 
 
-def _format_number(value: float | None, specification: str = ".3f") -> str:
+def _format_number(value: float | None, specification: str = "z.3f") -> str:
     return "-" if value is None else format(value, specification)
 
 
@@ -134,7 +134,7 @@ class Pages:
         }
         site_charts = [
             build_chart("Error change at the gate", increases),
-            build_chart("Share", {"weight": [(number, item.weight) for number, item in items]}),
+            build_chart("Weight in the average", {"weight": [(number, item.weight) for number, item in items]}),
             build_chart("Alignment", {"residual": [(number, item.residual) for number, item in items]}),
         ]
         return self._render_template("site.html", member=member, history=history, charts=site_charts)

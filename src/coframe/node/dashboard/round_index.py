@@ -1,13 +1,14 @@
 """A node's SQLite cache of recent round reports, by round and by site. Deleting the file loses nothing."""
 
 import sqlite3
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.rounds import RefusedAttempt, RoundReport
@@ -25,8 +26,10 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS rounds (round INTEGER PRIMARY KEY, summary BLOB);
 CREATE TABLE IF NOT EXISTS contributions (
-    round INTEGER, site TEXT, is_accepted INTEGER, is_damped INTEGER, contribution BLOB, PRIMARY KEY (round, site)
+    round INTEGER, site TEXT, is_accepted INTEGER, is_damped INTEGER, reason TEXT, contribution BLOB,
+    PRIMARY KEY (round, site)
 ) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS refusals ON contributions (round, reason) WHERE reason IS NOT NULL;
 CREATE TABLE IF NOT EXISTS sites (
     site TEXT PRIMARY KEY, accepted_count INTEGER, refused_count INTEGER, last_round INTEGER, damped_count INTEGER
 ) WITHOUT ROWID;
@@ -81,9 +84,18 @@ class RoundIndex:
             _insert_rows(connection, assign_attempts(attempts, listing_round))
 
     def list_summaries(self) -> list[RoundSummary]:
+        """Each ``refusals`` includes the refused attempts, some of which only a later report lists."""
+        query = """
+            SELECT round, reason, count(*) FROM contributions INDEXED BY refusals WHERE reason IS NOT NULL
+            GROUP BY round, reason ORDER BY count(*) DESC, reason
+        """
+        refusals: defaultdict[int, dict[str, int]] = defaultdict(dict)
         with self._connect() as connection:
-            rows = connection.execute("SELECT summary FROM rounds ORDER BY round").fetchall()
-        return [msgspec.msgpack.decode(row[0], type=RoundSummary) for row in rows]
+            rows = connection.execute("SELECT round, summary FROM rounds ORDER BY round").fetchall()
+            for number, reason, count in connection.execute(query):
+                refusals[number][reason] = count
+        decoder = msgspec.msgpack.Decoder(RoundSummary)
+        return [replace(decoder.decode(data), refusals=refusals[number]) for number, data in rows]
 
     def get_site_totals(self) -> dict[str, SiteTotals]:
         with self._connect() as connection:
@@ -110,8 +122,9 @@ class RoundIndex:
 
 
 def _insert_rows(connection: sqlite3.Connection, items: Sequence[tuple[int, Contribution]]) -> None:
+    encode = msgspec.msgpack.encode
     rows = [
-        (number, item.site, item.reason is None, item.outcome == "damped", msgspec.msgpack.encode(astuple(item)[1:]))
+        (number, item.site, item.reason is None, item.outcome == "damped", item.reason, encode(astuple(item)[1:]))
         for number, item in items
     ]
-    connection.executemany("INSERT INTO contributions VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING", rows)
+    connection.executemany("INSERT INTO contributions VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING", rows)

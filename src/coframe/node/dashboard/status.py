@@ -65,7 +65,9 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     state, settings = await context.view.refresh(), await context.ledger.get_settings()
     policy = (await context.records.get_config(settings.config)).rounds
     report = await context.records.get_latest_report(state)
-    summary = summarize_round(report, list_contributions(report)) if report else None
+    attempts = await context.ledger.list_attempts()
+    ended_contributions = _list_ended_contributions(report, attempts) if report else []
+    summary = summarize_round(report, ended_contributions) if report else None
     site_counts = Counter(member.state for member in await read_members(context) if member.role == Role.SITE)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
     notices = _list_notices(settings, policy.quorum, site_counts["active"], nodes)
@@ -75,12 +77,17 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         notices.append(f"The pool is read-only: {reason}")
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step) is not None:
         notices.append(f"A change of the nodes is pending: {step}.")
-    attempts = await context.ledger.list_attempts()
+    live_round = None
+    if state.record is not None:
+        contributions = ended_contributions
+        if state.phase != "ended":
+            contributions = await read_live_contributions(context, state.round_number, attempts)
+        live_round = await _read_live_round(context, control, state, state.record, contributions)
     return PoolStatus(
         pool=context.runtime.identity.public_key,
         head_revision=state.head.number,
         head_hash=hash_message(state.head),
-        round=await _read_live_round(context, control, state, state.record, report, attempts) if state.record else None,
+        round=live_round,
         last_ended_round=summary,
         interval_s=policy.interval_ms / 1000,
         is_paused=is_paused,
@@ -118,18 +125,22 @@ def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes:
     return notices
 
 
+def _list_ended_contributions(report: RoundReport, pending_attempts: Sequence[RefusedAttempt]) -> list[Contribution]:
+    """Return one row for each site that the last ended round has heard from."""
+    round_number = report.record.round_number
+    attempts = assign_attempts(report.refused_attempts or (), round_number)
+    attempts += assign_attempts(pending_attempts, round_number + 1)
+    items = [item for number, item in attempts if number == round_number] + list_contributions(report)
+    return list({item.site: item for item in items}.values())
+
+
 async def _read_live_round(
     context: ApiContext,
     control: ControlClient,
     state: RoundState,
     record: RoundRecord,
-    report: RoundReport | None,
-    attempts: Sequence[RefusedAttempt],
+    contributions: Sequence[Contribution],
 ) -> LiveRound:
-    if state.phase == "ended" and report is not None:
-        contributions = list_contributions(report)
-    else:
-        contributions = await read_live_contributions(context, record.round_number, attempts)
     outcomes = Counter(item.outcome for item in contributions)
     roster = (await context.records.get_roster(record.roster)).public_keys
     times = await fetch_round_times(control, context.runtime.settings.node_index)
