@@ -12,7 +12,7 @@ from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryE
 
 ACCEPTED_CODE = "accepted"
 INSUFFICIENT_VARIETY_CODE = "insufficient_variety"
-DAMPED_WEIGHT_LIMIT = FULL_WEIGHT // 2
+DAMPED_WEIGHT_LIMIT = FULL_WEIGHT // 4  # The default `no_gain_weight`, which an honest delta can get.
 DISK_FULL_ADVICE = "Free space on the disk of the site's directory; the site continues by itself."
 _DISK_FULL_PREFIXES = (f"[Errno {errno.ENOSPC}]", f"[Errno {errno.EDQUOT}]")
 _CHECK_INSTALLATION = "Run the same Coframe version as the pool, and test this machine's memory and disk."
