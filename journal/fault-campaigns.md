@@ -61,3 +61,85 @@ etcd grows until about round 400 and then oscillates, as expected from a Raft lo
 recycled buffers and free allocator space. From round 400 on, the total grows by 0.03 MiB a node and round, about 3 MiB a day at 96 rounds a day.
 Whether that remainder is fragmentation or a small leak is not known. Over three minutes of `soak`, `tracemalloc` found no line of a worker that
 gained more than 2 MB. What grew steadily was the cache of verified pieces, which is cleared at 1,024 entries, and the pooled connections.
+
+## Results of release 0.1.0
+
+All nodes and sites of a run shared one 8-core AMD EPYC virtual machine, with TLS on. A `full` delta had 81 MB.
+
+### Crash points
+
+`crash-points` applies a fault at each of the 18 named points, one a round, on 3 and on 5 nodes. The quorum is every site, so a lost
+delta would also skip its round.
+
+| Options | Fault at the point | Faults | Rounds published | Violations |
+|---|---|---|---|---|
+| none | Kill the node | 36 | 36 | 0 |
+| `--all-nodes` | Kill every node | 36 | 36 | 0 |
+| `--action pause` | Pause it for 4 s; it then continues from the point | 36 | 36 | 0 |
+| `--action partition` | Cut it off from the other nodes | 36 | 36 | 0 |
+| `--action wipe_disk` | Kill it and empty its disk | 36 | 36 | 0 |
+| `--action fill_disk` | Fail its writes | 36 | 36 | 0 |
+
+### Random faults
+
+`random` draws one to three faults a round, which can overlap, while 10 sites rotate, straggle, duplicate, retry and forge.
+The table is for `--first-seed 101 --seed-count 28`.
+
+| Nodes | Seeds | Faults | Rounds | Published | Saved deltas | Violations |
+|---|---|---|---|---|---|---|
+| 3 | 19 | 475 | 272 | 272 | 2,553 | 0 |
+| 5 | 9 | 225 | 128 | 128 | 1,182 | 0 |
+
+| `kill` | `pause` | `partition` | `wipe_disk` | `restore_old_disk` | `fill_disk` | `corrupt_blob` |
+|---|---|---|---|---|---|---|
+| 262 | 108 | 116 | 59 | 63 | 45 | 47 |
+
+41 of the 700 faults came after the last round of their run, and so under no load.
+
+The test suite runs one short seed. `--redundancy full_copies` (seeds 52 to 57) and `--redundancy coded_after_publication` (seeds 58 to 63)
+each took 150 faults with no violation.
+
+### Sites that pause and resubmit
+
+`resubmissions` runs 400 sites with uneven links for two rounds on 3 nodes. 120 of them pause for 5 to 15 s. There was no violation.
+
+| Behavior | Sites | Commitments | Combined | Refused |
+|---|---|---|---|---|
+| `honest` | 280 | 560 | 560 | |
+| `straggler` | 40 | 80 | 80 | |
+| `duplicate` | 40 | 160 | 80 | 80 `conflicting_commitment` |
+| `stale_parent` | 40 | 40 | 0 | 40 `stale_parent` |
+
+### A node fails at peak traffic
+
+`failover --action ACTION --target TARGET --seed N` sends 40 `full` deltas to 3 nodes within 12 s, which about saturates the machine. The fault
+comes when half of the bytes are sent, and outlasts the round. The control is a round with one node down from the start.
+Each cell lists three runs, in seconds. Every round included all 40 deltas.
+
+| Fault | Longest gap between receipts (target: 3) | The same with no fault | `burst_s` minus the control's (target: 10) |
+|---|---|---|---|
+| `kill leader` | 1.5, 1.2, 1.0 | 0.9, 1.2, 1.2 | −1.3, −4.4, −6.4 |
+| `kill follower` | 1.3, 1.9, 1.5 | 1.1, 1.2, 1.3 | 0.5, −0.8, −18.1 |
+| `kill etcd_leader` | 2.3, 2.1, 1.2 | 1.1, 1.2, 0.9 | −3.2, −11.6, 0.1 |
+| `pause leader` | 1.7, 2.5, 0.9 | 0.9, 1.4, 1.0 | 1.4, 1.0, 1.9 |
+| `pause follower` | 2.0, 1.5, 1.6 | 1.0, 1.3, 1.0 | 2.5, −1.0, 1.4 |
+| `pause etcd_leader` | 2.0, 1.7, 1.4 | 0.7, 1.2, 1.1 | 3.6, −0.2, 1.0 |
+
+The last row ran on 8 cores of a larger, shared machine. On a slower one, which the uploads overloaded even with no fault (`burst_s` 22 s,
+against 13 to 17 s), the same fault missed the target in two runs of three, with gaps of up to 4.4 s. The control varies widely, from 13 to
+34 s. Compared with the round that has no fault, no fault added more than 6.2 s.
+
+### Growth over 200 rounds
+
+`soak` runs 6 sites on 3 nodes, with 6 processes a node. Values are medians.
+
+| Rounds | RSS of all nodes (MB) | Open files | Largest etcd database (MB) |
+|---|---|---|---|
+| 1-40 | 2,015 | 641 | 0.9 |
+| 41-80 | 2,161 | 645 | 1.1 |
+| 81-120 | 2,229 | 671 | 1.6 |
+| 121-160 | 2,289 | 653 | 1.6 |
+| 161-200 | 2,335 | 635 | 1.6 |
+
+Open files are flat, and etcd grows only by each round's header and result. Memory is not yet flat by round 200: it grows by about 0.4 MB a node
+and round. `journal/fault-campaigns.md` follows it for 1,200 rounds, where the growth falls to 0.03 MB.
