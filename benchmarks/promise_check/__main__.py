@@ -14,8 +14,9 @@ import typer
 from coframe.testbed.population import draw_population
 from coframe.testbed.workload import Workload
 
-from .campaigns import CAMPAIGNS, run_campaign
+from .campaigns import lose_disks_during_resizing, lose_disks_during_restarts, run_campaign
 from .checks import CHECKS, check_schedule
+from .links import NamespacePool, degrade_links
 from .mutations import MUTATIONS
 from .pieces import list_intact_pieces
 from .processes import LocalPool
@@ -23,6 +24,7 @@ from .record import Record
 from .scenarios import check_members, check_upgrade
 
 MAX_PRINTED_VIOLATIONS = 4
+CAMPAIGNS = {"restarts": lose_disks_during_restarts, "resizing": lose_disks_during_resizing, "links": degrade_links}
 
 app = typer.Typer(pretty_exceptions_enable=False)
 
@@ -96,12 +98,12 @@ def check_campaign(
     first_port: int = 17400,
     workload: Path = Path(__file__).parent / "workloads/external-uploads.toml",
 ) -> None:
-    """Lose disks during restarts or changes of the nodes, under load, and check the record."""
+    """Inject faults under load, and check the record. Run `links` as root, under `unshare --net --mount`."""
     overrides = {"node_count": node_count, "round_count": round_count, "seed": seed}
-    with LocalPool(directory) as pool:
+    with NamespacePool(directory, node_count) if name == "links" else LocalPool(directory) as pool:
         exit_code = run_campaign(pool, CAMPAIGNS[name], workload, overrides, first_port)
     print(f"simulate exited with {exit_code}")
-    check_run(directory / "run", outages=True)
+    check_run(directory / "run", outages=name != "links")
     sys.exit(exit_code)
 
 

@@ -92,9 +92,6 @@ def resume_nodes(pool: LocalPool, node_count: int) -> None:
         pool.send_signal(f"node-{index}", signal.SIGCONT)
 
 
-CAMPAIGNS: dict[str, Campaign] = {"restarts": lose_disks_during_restarts, "resizing": lose_disks_during_resizing}
-
-
 def run_campaign(
     pool: LocalPool, campaign: Campaign, workload_path: Path, overrides: dict[str, int], first_port: int
 ) -> int:
@@ -105,7 +102,7 @@ def run_campaign(
     (pool.directory / "workload.toml").write_text(text)
     workload = tomllib.loads(text)
     node_count, round_count = workload["pool"]["node_count"], workload["run"]["round_count"]
-    addresses = [f"--create-node=127.0.0.1:{first_port + 5 * index}" for index in range(node_count)]
+    addresses = [f"--create-node={pool.get_host(index)}:{first_port + 5 * index}" for index in range(node_count)]
     pool.run_command("simulate", "workload.toml", "-o", "pool", *addresses)
     pool.start_nodes(range(node_count))
     pool.wait_until_ready(range(node_count))

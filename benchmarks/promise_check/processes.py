@@ -48,6 +48,9 @@ class LocalPool:
     def __exit__(self, *_: object) -> None:
         self.kill_processes(*self.processes)
 
+    def get_host(self, index: int) -> str:
+        return "127.0.0.1"
+
     def create_administrator(self) -> MemberClient:
         return MemberClient(self.pool_directory / "admin")
 
