@@ -1,5 +1,7 @@
 from pathlib import Path
 
+import pytest
+
 from coframe.aggregation.delta_audit import DeltaAudit
 from coframe.model.data import EpisodeSource
 from coframe.node.rounds.audit_processes import AuditProcesses
@@ -12,7 +14,8 @@ from coframe.site.contributor import Contributor, TrainingJob
 from tests.administration.live_pool import create_definition
 
 
-def test_verdicts_do_not_depend_on_the_child_processes(tmp_path: Path) -> None:
+def test_verdicts_do_not_depend_on_the_child_processes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delattr("os.memfd_create", raising=False)  # As in conda's builds of Python.
     context = Federation(create_definition(local_steps=20, quorum=2), seed=1).open_round()
     trace_context = derive_trace_context(context.record, "north")
     contributor = Contributor(EpisodeSource(generate_episodes(context.assets.stem, 1, 128)))

@@ -4,6 +4,7 @@ A child reports only that an audit has passed. After any other outcome the calle
 failing child can cost time but never changes a verdict.
 """
 
+import ctypes
 import mmap
 import os
 import queue
@@ -26,13 +27,14 @@ from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import RefusalError
 
 BLOB_ALIGNMENT = 64
+_MFD_CLOEXEC = 1
 
 
 class AuditProcesses:
     """All methods block. Up to ``process_count`` threads verify at once."""
 
     def __init__(self, process_count: int) -> None:
-        self._weights_descriptor = os.memfd_create("base-weights")
+        self._weights_descriptor = _create_memory_file("base-weights")
         self._children = [_Child(self._weights_descriptor) for _ in range(process_count)]
         self._idle_children: queue.LifoQueue[_Child] = queue.LifoQueue()
         for child in self._children:
@@ -58,7 +60,7 @@ class _Child:
     """The process exits when its connection closes, so it does not outlive the node."""
 
     def __init__(self, weights_descriptor: int) -> None:
-        self._blobs_descriptor = os.memfd_create("submission")
+        self._blobs_descriptor = _create_memory_file("submission")
         self._descriptors = weights_descriptor, self._blobs_descriptor
         self._process: subprocess.Popen[bytes] | None = None
 
@@ -77,6 +79,14 @@ class _Child:
             _write_fully(self._blobs_descriptor, span.start, memoryview(blob))
         self._connection.send((audit, sizes))
         return self._connection.recv() is True
+
+
+def _create_memory_file(name: str) -> int:
+    """A Python that was built for glibc before 2.27, as conda's is, has no ``os.memfd_create``."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 def _list_spans(sizes: Sequence[int]) -> list[slice]:
