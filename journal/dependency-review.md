@@ -52,5 +52,4 @@ obstore 0.12.1, mcap 1.7.0 and mcap-ros2-support 0.7.0. We read ISA-L in copies 
 - etcd 3.5 and 3.6 were read but never run, and the archive has not run against Amazon S3.
 - The ALOHA recorder that we opened writes raw frames. This review did not confirm the channel order of ALOHA's JPEG rows.
 - A ROS `CompressedImage` can declare `compressed rgb8`. We decode it as an ordinary JPEG, and had no sample to compare.
-- YUV, Bayer and 16-bit ROS images are refused with a message, not converted.
 - etcd's default quota of 2 GiB bounds the chain's headers. Nothing raises it.

@@ -90,6 +90,19 @@ def test_frames_are_dropped_while_a_periodic_command_is_silent(tmp_path):
     assert inspect_logs(tmp_path, "--command-timeout-ms", "5000")[0]["dropped_frame_count"] == 0
 
 
+@pytest.mark.parametrize("survey_message_count", [4096, 4])
+def test_frames_are_dropped_while_one_of_two_publishers_is_silent(tmp_path, monkeypatch, survey_message_count):
+    monkeypatch.setattr("coframe.site.logs.ros.signals._MAX_SURVEY_MESSAGE_COUNT", survey_message_count)
+    arm = [build_joint_state(100 * index, {"elbow": index}) for index in range(60)]
+    base = [build_joint_state(100 * index, {"wheel": index}) for index in (*range(10), *range(40, 60))]
+    gripper = [build_joint_state(0, {"gripper": 1})]
+    bag_writers.write_split_bag(tmp_path, IMAGES + arm + base + gripper, messages_per_file=20)
+    assert [actions["wheel"] for _, actions in read_episodes(tmp_path)] == [[*range(10), *[9] * 5], [*range(40, 60)]]
+    assert inspect_logs(tmp_path)[0]["dropped_frames"] == {
+        "wheel of /joint_states has been silent for longer than `command_timeout_ms`": 25
+    }
+
+
 def test_fields_that_are_always_nan_are_not_part_of_the_action(tmp_path):
     write_mcap(tmp_path, [*IMAGES[:2], build_joint_state(0, {"b": 2, "a": 1}, velocity=[3.0, nan], effort=[nan, nan])])
     assert read_episodes(tmp_path)[0][1] == {"a": [1, 1], "b": [2, 2], "b.velocity": [3, 3]}

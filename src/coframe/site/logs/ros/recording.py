@@ -111,7 +111,11 @@ class _EpisodeFinder:
             stored_labels[name] = [field.label for field in fields]
             labels = tuple(field.label for field in sorted(fields, key=lambda field: field.build_order_key()))
             signals.append(Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels))
-            self._drop_frames_without_values(name, max(survey.start_times.values()))
+            self.drop_frames(self._times < max(survey.start_times.values()), f"{name} has no value yet")
+            self._drop_expired_frames(name, self._bag.times[name])
+            if survey.has_partial_messages:
+                for label, update_times in signals[-1].iterate_update_times():
+                    self._drop_expired_frames(f"{label} of {name}", update_times)
         if topics and unmatched_paths:
             raise LogError(
                 f"{path}: `{kind}_field` {min(unmatched_paths)!r} selects no number of {format_names(topics)}; "
@@ -123,12 +127,11 @@ class _EpisodeFinder:
             columns = columns._replace(stored_order=tuple(names[label] for label in stored_labels[topics[0]]))
         return columns, signals
 
-    def _drop_frames_without_values(self, topic: str, start_time: int) -> None:
-        self.drop_frames(self._times < start_time, f"{topic} has no value yet")
-        message_times, timeout_ms = self._bag.times[topic], self._options.command_timeout_ms
+    def _drop_expired_frames(self, source_name: str, message_times: Times) -> None:
+        timeout_ms = self._options.command_timeout_ms
         if timeout := timeout_ms * _NS_PER_MS if timeout_ms else choose_timeout(message_times):
             is_expired = find_expired_frames(message_times, self._times, timeout)
-            self.drop_frames(is_expired, f"{topic} has been silent for longer than `command_timeout_ms`")
+            self.drop_frames(is_expired, f"{source_name} has been silent for longer than `command_timeout_ms`")
 
     def _pair_cameras(self) -> Times:
         """Return the times [camera, frame]. Each further camera contributes its nearest frame."""

@@ -77,12 +77,14 @@ class Survey(NamedTuple):
     columns: dict[str | int, NumericField]  # The first field of each label, in the stored order.
     start_times: dict[str | int, int]  # When each column first has a value other than NaN.
     matched_field_paths: set[str]
+    has_partial_messages: bool  # Some messages set only some of the columns, as with several publishers.
 
 
 def survey_topic(topic: Topic, kind: VectorKind, field_paths: Sequence[str]) -> Survey:
-    survey = Survey({}, {}, set())
     messages = [message for block in _sample_blocks(topic) for message in block]
-    for group in _group_messages(messages, kind, field_paths):
+    groups = list(_group_messages(messages, kind, field_paths))
+    survey = Survey({}, {}, set(), len({frozenset(field.label for field in group.fields) for group in groups}) > 1)
+    for group in groups:
         times = np.array([messages[index].time for index in group.message_indices])
         for field, has_number in zip(group.fields, ~np.isnan(group.values.T), strict=True):
             survey.columns.setdefault(field.label, field)
@@ -127,6 +129,18 @@ class Signal:
     kind: VectorKind
     field_paths: tuple[str, ...]
     labels: tuple[str | int, ...]
+
+    def iterate_update_times(self) -> Iterator[tuple[str | int, Times]]:
+        """Yield each label with the sorted times of the messages that set it. Decodes the whole topic."""
+        parts: defaultdict[str | int, list[Times]] = defaultdict(list)
+        for block in self.topic.blocks:
+            messages = _read_intact_block(self.topic, block)
+            for group in _group_messages(messages, self.kind, self.field_paths):
+                times = np.array([messages[index].time for index in group.message_indices], np.int64)
+                for field in group.fields:
+                    parts[field.label].append(times)
+        for label in self.labels:
+            yield label, np.sort(np.concatenate(parts[label]))
 
     def _read_updates(self, first_time: int, last_time: int) -> tuple[Times, Values, NDArray[np.bool_]]:
         """Return each message's time, its values [message, column], and which of them it sets."""
