@@ -56,6 +56,7 @@ Three observations made it work.
 | 54 draws, and no salt for strips | 2,320, calculated |
 | 3 input columns instead of 2 where a matmul halves the width | 2,420 |
 | One salt for each unit, and one circuit commitment for each draw | 2,385 |
+| Digests for the mixture checks' terms, and no roots that the verifier can compute | 2,372 |
 
 The third input column buys detection back. With 2 columns, a fitted mixture in 2% of the steps was refused 108 times in 300, against
 120 in version 1, and in 25% of the steps 296 times against 299.

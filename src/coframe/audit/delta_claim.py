@@ -114,16 +114,14 @@ class DeltaClaim:
         strips += matmul.select_strips(self.start_layers[layer], units, np.int16)
         return errors
 
-    def read_step_roots(self, reader: AnswerReader) -> Words:
-        step_roots = reader.read_words(self.recipe.local_steps, DIGEST_WORDS)
+    def check_step_roots(self, step_roots: Words) -> None:
         if (actual := compute_trace_root(self.context, step_roots)) != self.trace_root:
             raise AuditError("merkle", f"the step roots give the trace root {actual}, expected {self.trace_root}")
-        return step_roots
 
-    def check_merkle_proof(
-        self, reader: AnswerReader, layout: TraceLayout, positions: Int64Array, leaves: Words, step_roots: Words
-    ) -> None:
-        """Read the rest of the last answer. `positions` are those of `TraceLayout.locate_leaves`."""
+    def read_merkle_proof(
+        self, reader: AnswerReader, layout: TraceLayout, positions: Int64Array, leaves: Words
+    ) -> Words:
+        """Read the rest of the last answer, and return the root of each step in `positions`."""
         order = np.argsort(positions)
         roots = compute_step_roots(
             self.context,
@@ -133,9 +131,4 @@ class DeltaClaim:
             lambda count: reader.read_words(count, DIGEST_WORDS),
         )
         reader.require_end()
-        steps = np.flatnonzero(np.bincount(get_steps(positions)))
-        for index in np.flatnonzero((roots != step_roots[steps]).any(axis=1))[:1]:
-            actual, expected = roots[index].tobytes().hex(), step_roots[steps[index]].tobytes().hex()
-            raise AuditError(
-                "merkle", f"the openings of step {steps[index]} give the root {actual}, expected {expected}"
-            )
+        return roots

@@ -68,6 +68,14 @@ class MixtureChecks(_Checks):
         coefficients[np.arange(len(self.keys)), MAX_ROW_COUNT + self.blinding_indices] = 1
         return coefficients
 
+    def hash_terms(self, context: bytes, terms: Words, draw_count: int) -> Words:
+        """Return [draw, (input checks, output checks), word]: digests of the checks' `terms`."""
+        lists = 2 * self.draws + (self.entries < 0)
+        order, counts = np.argsort(lists, kind="stable"), np.bincount(lists, minlength=2 * draw_count)
+        parts = np.split(terms[order], np.cumsum(counts)[:-1])
+        digests = [derive_bytes("audit terms", context, part.tobytes(), length=4 * DIGEST_WORDS) for part in parts]
+        return np.frombuffer(b"".join(digests), np.uint32).reshape(draw_count, 2, DIGEST_WORDS)
+
 
 @dataclass(frozen=True)
 class ProductChecks(_Checks):
@@ -308,6 +316,7 @@ class OpeningChoice:
         self.is_strip_column_opened = self.columns.test_keys(self.strip_column_keys)
         closed_keys = self.strip_column_keys[~self.is_strip_column_opened]
         self.leaf_positions = plan.layout.locate_leaves(np.concatenate([self.columns.keys, closed_keys]))
+        self.is_step_closed = np.bincount(get_steps(self.leaf_positions), minlength=plan.challenge.step_count) == 0
 
     def get_hidden_shares(self, trees: Int64Array) -> Int64Array:
         return hash_rows(self._key, trees[:, None], word_count=1)[:, 0].astype(np.int64) % SHARE_COUNT

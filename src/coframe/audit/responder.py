@@ -132,9 +132,13 @@ class Responder(ExchangeCache):
     def _announce_terms(self) -> Fields:
         checks = self.plan.mixture_checks
         offsets = self._offsets.take(self._columns.locate_keys(checks.keys), axis=0)
+        terms = multiply_rows(offsets, checks.build_coefficients(self.challenge))
         return {
             "accumulator bits": [np.array(list(self.accumulator_bits.values()), np.uint32)],
-            "terms": [multiply_rows(offsets, checks.build_coefficients(self.challenge)), *self._list_product_terms()],
+            "terms": [
+                checks.hash_terms(self.run.context, terms, len(self.sample.drawn_steps)),
+                *self._list_product_terms(),
+            ],
             "circuit commitments": [self._commitments],
         }
 
@@ -163,7 +167,7 @@ class Responder(ExchangeCache):
         salts = np.empty((len(trees), SEED_WORDS), np.uint32)
         salts[choice.columns.tree_rows] = self._salts[rows]
         fields: Fields = {
-            "step roots": [run.step_roots],
+            "step roots": [run.step_roots[choice.is_step_closed]],
             "mixtures": [self.mixtures[self.sample.distinct_steps.searchsorted(choice.steps)]],
             "seeds and salts": [
                 self._trees.open_trees(columns.trees.searchsorted(trees), choice.get_hidden_shares(trees)),

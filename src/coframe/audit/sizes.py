@@ -47,7 +47,7 @@ def compute_audit_bounds(model: ModelConfig, recipe: Recipe, policy: AuditPolicy
 
     claim_words = _count_rice_words(cell_count, recipe.local_steps, 32 - HISTORY_SHIFT) + draw_count * DIGEST_WORDS
     term_words = len(matmuls) + 4 * (pair_count + BLOCK_CELL_COUNT * policy.block_check_count)
-    term_words += draw_count * (input_count + len(matmuls) + COMMITMENT_SHAPE[0] * COMMITMENT_SHAPE[1])
+    term_words += draw_count * (2 * DIGEST_WORDS + COMMITMENT_SHAPE[0] * COMMITMENT_SHAPE[1])
     path_words = DIGEST_WORDS * (len(get_level_offsets(layout.position_count)) - 1)
     opening_words = recipe.local_steps * DIGEST_WORDS + min(opened_count, recipe.local_steps) * layout.mixture_length
     opening_words += column_count * (OPENING_WORDS + SEED_WORDS + COLUMN_WORDS + path_words)

@@ -96,14 +96,15 @@ class _Verifier:
         self.circuits = compile_circuits(
             self.claim.model, dict(zip(self.layout.matmuls, bit_counts.tolist(), strict=True))
         )
-        self.mixture_terms = reader.read_words(len(plan.mixture_checks.keys))
+        self.term_digests = reader.read_words(len(plan.sample.drawn_steps), 2, DIGEST_WORDS)
         self.product_terms = reader.read_words(4, len(plan.product_checks.right_keys))
         self.commitments = reader.read_words(len(plan.sample.drawn_steps), *circuit_proof.COMMITMENT_SHAPE)
         reader.require_end()
         self.choice = OpeningChoice(plan, third_seed)
 
     def read_mixtures(self, reader: AnswerReader) -> None:
-        self.step_roots, steps = self.claim.read_step_roots(reader), self.choice.steps
+        steps = self.choice.steps
+        self.closed_step_roots = reader.read_words(int(np.count_nonzero(self.choice.is_step_closed)), DIGEST_WORDS)
         self.mixtures = reader.read_words(len(steps), self.layout.mixture_length)
         expected = self.mixture_digests[self.plan.sample.distinct_steps.searchsorted(steps)]
         for step in steps[(hash_rows(self.context, self.mixtures) != expected).any(axis=1)][:1]:
@@ -179,7 +180,10 @@ class _Verifier:
         self.leaves[rows] = hash_rows(self.context, self.leaves[rows], np.concatenate(strip_digests))
 
     def check_merkle_proof(self, reader: AnswerReader) -> None:
-        self.claim.check_merkle_proof(reader, self.layout, self.choice.leaf_positions, self.leaves, self.step_roots)
+        roots, is_closed = np.empty((self.challenge.step_count, DIGEST_WORDS), np.uint32), self.choice.is_step_closed
+        roots[is_closed] = self.closed_step_roots
+        roots[~is_closed] = self.claim.read_merkle_proof(reader, self.layout, self.choice.leaf_positions, self.leaves)
+        self.claim.check_step_roots(roots)
         if self.deferred_errors:
             raise self.deferred_errors[0]
 
@@ -219,9 +223,11 @@ class _Verifier:
             units = self.layout.tensors[name].get_units(checks.keys[selection])
             claims[selection] = self._multiply_strips(matmul, steps[selection], units)
         actual = multiply_rows(self.tags.take(rows, axis=0), checks.build_coefficients(self.challenge))
-        expected = claims * self.column_shares[rows] + self.mixture_terms[is_opened]
-        for check, selection in (("input", checks.entries >= 0), ("output", checks.entries < 0)):
-            self._require_equal(check, checks.keys[selection], actual[selection], expected[selection])
+        terms, drawn_steps = actual - claims * self.column_shares[rows], self.plan.sample.drawn_steps
+        is_false = (checks.hash_terms(self.context, terms, len(drawn_steps)) != self.term_digests).any(axis=2)
+        for index, check in enumerate(("input", "output")):
+            for step in drawn_steps[is_false[:, index] & self.choice.is_draw_opened][:1]:
+                raise AuditError(check, f"an {check} column of a matmul in step {step} contradicts its mixture")
 
     def check_products(self) -> None:
         plan, columns, checks = self.plan, self.choice.columns, self.plan.product_checks

@@ -60,7 +60,8 @@ class _Verifier:
 
     def read_shares(self, reader: AnswerReader, third_seed: bytes) -> None:
         self.choice = ShareChoice(self.plan, third_seed)
-        self.step_roots = self.claim.read_step_roots(reader)
+        self.step_roots = reader.read_words(self.challenge.step_count, DIGEST_WORDS)
+        self.claim.check_step_roots(self.step_roots)
         self.leaves = [self._read_columns(reader, tensor) for tensor in self.layout.tensors.values()]
         self._read_circuit_views(reader)
 
@@ -75,7 +76,13 @@ class _Verifier:
 
     def check_merkle_proof(self, reader: AnswerReader) -> None:
         keys, leaves = self.plan.locate_opened_leaves(), np.concatenate(self.leaves)
-        self.claim.check_merkle_proof(reader, self.layout, keys, leaves, self.step_roots)
+        roots, step_roots = self.claim.read_merkle_proof(reader, self.layout, keys, leaves), self.step_roots
+        steps = np.flatnonzero(np.bincount(get_steps(keys)))
+        for index in np.flatnonzero((roots != step_roots[steps]).any(axis=1))[:1]:
+            actual, expected = roots[index].tobytes().hex(), step_roots[steps[index]].tobytes().hex()
+            raise AuditError(
+                "merkle", f"the openings of step {steps[index]} give the root {actual}, expected {expected}"
+            )
         if self.deferred_errors:
             raise self.deferred_errors[0]
 
