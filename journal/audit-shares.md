@@ -68,7 +68,7 @@ Rice codes of the momentum's increments take 13.2 bits for a history entry, wher
 The input checks of the three 3,072-to-64 matmuls take about 3 MB, and the mixtures 2.5 MB. The input checks keep the
 detection of a fitted mixture at its version 1 rate, and do nothing else for the worst case: a forger gets the same
 outputs by forging 64 hidden units, which one draw finds with probability 1%. A pool that accepts this can set
-`input_check_percent` to 10, which by calculation gives 5.7 MB. We kept the default because no published rate was to fall,
+`input_check_percent` to 10, which by calculation gives 5.5 MB. We kept the default because no published rate was to fall,
 and so missed the aim of 10 MB for a whole upload.
 
 ## Version 1 is a second protocol

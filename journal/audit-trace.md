@@ -12,7 +12,7 @@ was 1 GB, and a restarted site must still answer within the 60 s of a challenge.
 | Keep the records in memory, and train again after a restart | 0.1 GB | Not built. A site may need most of the round's deadline to train, so it would miss the challenge. |
 | Checkpoints | 160 MB each | Not built. The histories need every step, so nothing is skipped. |
 | Pack every tensor | 1.8 GB, from 40 steps | Too large. Up to 122 steps we store every tensor, because the answers then need no matmuls. |
-| **Store only what the two 3,072 × 3,072 layers produce, and train the rest again** | 0.86 GB | The other layers are 8% of the weights. |
+| **Store only what the two 3,072 × 3,072 layers produce, and train the rest again** | 0.88 GB | The other layers are 8% of the weights. |
 
 ## What each change gains
 
@@ -24,7 +24,7 @@ For 500 steps. The first three rows are calculated from the layout, for the 8-la
 | One leaf for an accumulator column and its strip | 123 |
 | The roots of 16-leaf subtrees, stored so that only opened subtrees are hashed again | −33 |
 | Bit planes relative to each column's minimum: 8.5 bits a cell | 550 |
-| No plane for the gradients' lowest bit, which is always set | 37 |
+| No plane for the gradients' lowest bit, which is always set | 20 |
 
 The size depends on the data, so the site reserves space for 16 bits a cell.
 
