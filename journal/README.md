@@ -11,9 +11,9 @@ current workloads.
 | Subject | Entries |
 |---|---|
 | Prior work | [Sources on anchoring and auditing](sources.md), [what the code assumes of its dependencies](dependency-review.md) |
-| Model | [Integer kernels](model-kernels.md), [evaluating with AVX2](inference-speed.md), [the decoder loss](decoder-loss.md), [training on several cores](trainer-threads.md) |
+| Model | [Integer kernels](model-kernels.md), [evaluating with AVX2](inference-speed.md), [the decoder loss](decoder-loss.md), [training on several cores](trainer-threads.md), [frame recovery](frame-recovery.md) |
 | Logs | [Real logs](real-logs.md), [what a column means](log-meaning.md), [containers](log-containers.md) |
-| Learning | [Alignment](alignment.md), [the gates and the combining rule](combining-rule.md), [the outer step](outer-step.md), [their cost](aggregation-speed.md), [the frame prior](frame-prior.md), [stalled pools](stalled-pools.md) |
+| Learning | [Alignment](alignment.md), [the gates and the combining rule](combining-rule.md), [the outer step](outer-step.md), [their cost](aggregation-speed.md), [the frame prior](frame-prior.md), [stalled pools](stalled-pools.md), [the gates of version 2](gates-version-2.md) |
 | Audit | [What to commit to and what to open](audit-design.md), [speed and storage](audit-speed.md), [shares](audit-shares.md), [refusal bounds](audit-bounds.md), [the trace](audit-trace.md) |
 | Rounds | [The round protocol](round-protocol.md), [the site's client](site-client.md), [replay and bundles](replay.md), [the time budget](time-budget.md), [report proofs](report-proofs.md) |
 | Access | [Who reads a delta](delta-access.md), [users' files](user-files.md), [certificates](certificates.md) |
@@ -21,5 +21,5 @@ current workloads.
 | Blobs | [The data path](data-path.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md), [slow nodes](slow-nodes.md) |
 | Metadata | [Rejoining with an old disk](rejoin.md), [tuning etcd](etcd-tuning.md), [restoring a backup](restore.md), [changing the node count](node-changes.md) |
 | Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [the independent check](promise-check.md), [saturated disks and links](saturation.md) |
-| Speed | [Whole rounds](round-benchmarks.md), [1,000 small sites](small-sites.md), [uneven links](uneven-links.md), [separate machines](separate-machines.md) |
+| Speed | [Whole rounds](round-benchmarks.md), [the compact delta](compact-delta.md), [1,000 small sites](small-sites.md), [uneven links](uneven-links.md), [separate machines](separate-machines.md) |
 | Administration | [Ranking the causes of a regression](explain.md), [the dashboard](dashboard.md), [command times](command-times.md) and [their table for 0.1.0](command-times-0.1.0.md) |

@@ -19,7 +19,9 @@ default timeout. The rule errs toward dropping: a joystick that publishes on cha
 
 Header stamps would correct a camera's latency, but `Twist` has none, so the readers use one clock, the log time.
 
-Known gap: values hold for each column, but expiry is for each topic. If one of two publishers stops, its joints keep their last values.
+Expiry was at first for each topic, so when one of two publishers stopped, its joints kept their last values. It is now for each column
+wherever the sampled messages set different columns. Only such a topic is decoded whole at indexing: 0.4 CPU seconds for 5,000
+messages and 2.0 for 50,000, on a loaded machine.
 
 ## Matching the pool
 

@@ -43,6 +43,9 @@ other four 50% more writes. Leaving it out only while it is overdue gives it the
 | At most one lagging node left out | 7.5, 10.1 and over 16 s; 6% to 33% full copies. No gain alone: hedges and slow marks still took a second node. |
 | Limits that triple for each node that is slow already | Kept. Measured only in whole rounds (`docs/sizing.md`). |
 
+The reference was first the `f + 1` fastest holders. With two slow nodes among the four holders of a degraded write, it included one of
+them, and one write took 20 s. It is now all but `f` of the holders.
+
 A node returns through background probes and not after a timeout, because each trial with real writes would delay some receipts by a second.
 
 ## Two faults on the way

@@ -47,10 +47,11 @@ async def test_write_leaves_hung_disks_out(start_cluster, node_count, hung_nodes
         cluster.check_invariant(blob, data)
 
 
-async def test_records_and_capacity_checks_do_not_wait_for_a_hung_disk(start_cluster):
-    cluster = await start_cluster(3)
-    blobs = [create_blob(100, seed, BlobKind.RECORD) for seed in range(4)]
-    with hang_disks(cluster, [1], ["measure_free_bytes"]):
+@pytest.mark.parametrize("hung_nodes", [[1], [1, 2], [1, 2, 3]])
+async def test_records_and_capacity_checks_do_not_wait_for_hung_disks(start_cluster, hung_nodes):
+    cluster = await start_cluster(2 * len(hung_nodes) + 1)
+    blobs = [create_blob(100, seed, BlobKind.RECORD) for seed in range(16)]
+    with hang_disks(cluster, hung_nodes, ["measure_free_bytes"]):
         async with asyncio.timeout(60):
             await asyncio.gather(*(cluster.stores[0].put(*item) for item in blobs))
             assert await cluster.stores[0].has_capacity(1000)

@@ -236,8 +236,8 @@ class Replication:
                 transfer.error = error
 
         requests = {node: asyncio.create_task(run_request(self._transfers[node])) for node in coroutines}
-        # A holder that needs no request counts as one that has answered.
-        reference_count = min(holder_count - 1, peers.fault_tolerance + 1) - (holder_count - len(requests))
+        # Any minority may be slow, so the others set the reference time.
+        reference_count = len(requests) - peers.fault_tolerance
         try:
             if holder_count == 1:
                 await asyncio.gather(*requests.values())
