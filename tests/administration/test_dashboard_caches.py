@@ -61,6 +61,7 @@ def test_index_counts_a_refused_attempt_unless_the_site_saved_a_delta(tmp_path: 
     index.add_report(build_report(1, {"a": build_verdict(0.01, weight=1)}))
     index.add_attempts(attempts, 1)
     assert index.get_site_totals() == {"a": SiteTotals(1, 0, 1, damped_count=1), "b": SiteTotals(0, 1, 1)}
+    assert [summary.refusals for summary in index.list_summaries()] == [{"stale_parent": 1}]
 
 
 def test_damaged_index_names_the_fix(tmp_path: Path) -> None:
