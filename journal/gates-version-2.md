@@ -20,7 +20,7 @@ So progress is a small common part under each site's own noise, and an attacker 
 |---|---|---|
 | Similar deltas share one weight | Six copies of a delta that leads back to the genesis | 97% |
 | A quarter of the weight without a first-order gain | Harmless noise of the typical norm | 85% without it, 98% with it |
-| The clip follows the last round's median norm | Honest norms fall to 0.6 of the calibrated clip by round 12 | See the rules in the docs |
+| The clip follows the last round's median norm | Honest norms fall to 0.6 of the calibrated clip by round 12 | Not measured alone |
 | The weight falls as 1/excess, not exponentially | None: three times brighter frames had weights of 1 to 3 of 256 | |
 
 **No weight changes after sealing.** Subtracting a coalition from the partial sums would read its payloads again while every site waits. Each verdict

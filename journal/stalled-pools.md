@@ -10,8 +10,8 @@ head. Once the head was nearly 0.05 worse than the best, any update crossed the 
 The figures are held-out 1-step feature ratios on the three splits of `benchmarks/real_logs.py`, one seed.
 
 **1. Revert before the limit, and lower the rate.** A result that is worse than the best by half the limit is still published. The next round
-starts from the best revision at half the outer rate, down to an eighth, and a new best doubles the rate again. This alone published 90 of 90
-rounds on the three splits, 30 each. Waiting for a skip would cost a round each time. Lowering the rate alone would let the head creep up to the limit.
+starts from the best revision at half the outer rate, down to an eighth, and a new best doubles the rate again. This alone published all 30
+rounds on each split. Waiting for a skip would cost a round each time. Lowering the rate alone would let the head creep up to the limit.
 
 **2. Stop overfitting the genesis.** Pre-training took 2,000 steps on a quarter of the public data, here 250 epochs. The latent ratio had hidden how
 bad the result was.
@@ -32,7 +32,10 @@ revision could match it there.
 Only the increase beyond two standard errors counts. This matters for `full`, whose result is checked on 96 rollouts. Its gain was not measured
 in a pool; a test covers it.
 
-**4. Fix the alignment.** See [the frame prior](frame-prior.md).
+**4. A new best may regress at neither horizon.** In the second split, gains at 1 step on the validation set hid a steady loss at 5 steps. The rule
+improved one seed's last revision from 0.94 to 0.56. The other two seeds still end at 1.33 and 0.92, from bests of 0.49 and 0.66.
+
+**5. Fix the alignment.** See [the frame prior](frame-prior.md).
 
 ## What did not help
 
@@ -41,4 +44,5 @@ Three times the outer weight decay gave 0.53, 0.63 and 0.50 against 0.49, 0.55 a
 ## What remains
 
 The validation set is half an episode, so the best revision by it need not be the best on another episode. A site whose episode was recorded right
-beside the held-out one can also beat the pool on it. Six episodes cannot show more.
+beside the held-out one can also beat the pool on it. We did not find out how much of the second split's drift comes from the weights, which
+also follow the validation set. Sites that report a revision's error on logs that they did not train on would give the pool the missing signal.

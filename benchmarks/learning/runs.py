@@ -111,7 +111,7 @@ ATTACKS: dict[str, Minority] = {
     "own logs: one repeated transition": create_poisoners("one repeated transition"),
     "own logs: 15% shuffled actions": create_poisoners("shuffled actions", 0.15),
 }
-# These did less harm on the first seed.
+# These run on one seed.
 OTHER_ATTACKS: dict[str, Minority] = {
     **{
         f"no audit: {description}, disguised": create_optimizers(goal, 0.35, -0.3, is_disguised=True)
@@ -156,7 +156,7 @@ SECTIONS: dict[str, dict[str, Run]] = {
         for rule, changes in RULES.items()
         for attack in RULE_ATTACKS.get(rule, [WORST_ATTACK])
     },
-    "honest": {"audited": Run(run_population), "unusual data": Run(run_unusual_sites)},
+    "honest": {"unusual data": Run(run_unusual_sites, (1,)), "audited": Run(run_population, (1,))},
 }
 
 
