@@ -8,9 +8,8 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from coframe.aggregation.validation import MIN_ACTION_GAP
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import Q16_ONE, Ratios
+from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, select_accepted
 from coframe.protocol.status import RoundSummary
 from coframe.replay.contributions import Contribution
