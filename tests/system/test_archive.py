@@ -9,8 +9,8 @@ from tests.system.workloads import build_workload, run_workload
 
 SITE_COUNT = 3
 ROUND_COUNT = 6
-ROUND_BYTES = 6_800_000  # What one of three nodes stores of a round.
-CAPACITY_BYTES = 46_000_000  # Less the reserve (4.6 MB) and the assets and genesis (22 MB), this is 2.8 rounds.
+ROUND_BYTES = 3_150_000  # What one of three nodes stores of a round.
+CAPACITY_BYTES = 34_500_000  # Less the reserve (3.5 MB) and the assets and genesis (22.2 MB), this is 2.8 rounds.
 
 
 def test_rounds_continue_on_small_disks_while_a_wiped_node_is_repaired(tmp_path: Path) -> None:
