@@ -63,3 +63,13 @@ The buffer pool kept the peak of every size class. Freeing other classes before 
 
 At a load average of 120 to 150 on 32 cores, processes stalled for over 2 s. One node of three then had almost no sites for 30 s, which matches the rule for a
 flapping node. No delta was lost.
+
+## 400 and 4,000 sites
+
+`small` sites with one step, 3 nodes with one API worker each, one run each, before the interim replies. The load average was 120 to 200 on 32 cores, and the
+starved sites of the larger run abandoned 42,000 requests. So these figures show that the round completes, and little more.
+
+| Sites | Accepted | Core-seconds a site | Uploaded a site, MB | Largest node, MiB |
+|---|---|---|---|---|
+| 400 | 400 | 0.42 (0.34 in an earlier run) | 1.27 (1.17) | 885 |
+| 4,000 | 4,000 | 0.48 | 1.30 | 1,620 |
