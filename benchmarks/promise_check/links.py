@@ -15,8 +15,8 @@ from .processes import NEW_PROGRAM, LocalPool, Program, print_step
 
 FAULT_DURATION_S = 36
 SLOW_QUEUE = "root tbf rate 800kbit burst 16k latency 400ms"
-NODE_SUBNET = "10.77.0.0/29"
-CLIENT_HOST = "10.77.0.254"
+NODE_SUBNET = "192.0.2.0/29"  # Reserved for documentation; the namespaces have no route out.
+CLIENT_HOST = "192.0.2.254"
 
 LINK_FAULTS = {
     "slow_link": (
@@ -51,7 +51,7 @@ class NamespacePool(LocalPool):
                 run_tool(f"ip -n {name} link set {interface} up")
 
     def get_host(self, index: int) -> str:
-        return f"10.77.0.{index + 1}"
+        return f"192.0.2.{index + 1}"
 
     def start_nodes(self, indexes: Iterable[int], step: str | None = None, program: Program = NEW_PROGRAM) -> None:
         for index in indexes:
