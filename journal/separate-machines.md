@@ -1,6 +1,6 @@
 # Whole rounds on separate machines
 
-`docs/sizing.md` has the table of all bursts and the method. This entry has what limited them.
+`docs/sizing.md` has the current figures and the method. This entry has what limited them.
 
 ## Which roofline
 
@@ -82,3 +82,31 @@ the sockets themselves, and a receive window that shrinks with the number of upl
   receipt. Their ports accepted connections and answered nothing.
 - The first replay of 1,000 deltas was stopped after a third, to free the machines.
 - One of the intake runs on 3 nodes (331 MB/s) lost etcd contact on one node for 5 s, and all of its sites moved to the other two.
+
+## Compact deltas (0.2.0)
+
+The sections above are for 0.1.0, whose table of runs is in `docs/sizing.md` at 8aef05b32d44. There, 1,000 sites on 7 nodes took 130 s with
+2 steps, and their replay 320 s. With 40 steps that round did not fit the 24 GB disks, so we have no new figure for it.
+
+The runs below have 40 steps, and are in the order of the changes. Each figure is one round.
+
+| Finding | Evidence | Change | `burst_s` before and after |
+|---|---|---|---|
+| The verifier's use of the GIL limited evaluation | All uploads were in after 9 s. The core worker then ran at 2.1 cores for 13 s with 5 cores idle. | Four audit processes a node | 400 sites: 26.2, 23.7, 22.7, 22.3, then 16.5, 18.6. One node had 30% steal in the last. |
+| Sites resent answers that waited in a node's queue | With 3 of 7 nodes frozen, 803 last answers were cancelled, after a median of 10.8 s. 18.1 MB were sent for a delta. | Interim replies, and two connections to each peer instead of one; not measured apart | 76.9, then 47.4. Healthy, 1,000 sites: 33.6 with 14.9 MB, then 29.3 with 13.5 MB. |
+| With a slow link on etcd's leader, the slowest receipts were on another node | Its member was cut off for 13 s, and each failed transfer of the leadership cost 7 s. | See `slow-nodes-in-rounds.md` | At 250 Mbit/s: 28.4 with an `ack_p99_s` of 17.5, then 25.7 with 4.1 |
+
+The audit processes raised a node's RSS from 2.4 to 3.2 GB, much of it pages that they share, and smaller buffer pools brought it to 2.7. The
+four surviving nodes of the first run with 3 frozen reached 3.6 to 4.3 GB.
+
+Two runs of 400 sites predate some of these changes and were not repeated: a disk at 10 MiB/s (21.4 s, `ack_p99_s` 9.4, 14.1 MB), and node 0 killed after
+160 receipts (21.3 s, `ack_p99_s` 6.8, 14.2 MB).
+
+Still open:
+
+- A link at a tenth of what the burst needs is worse than one at a hundredth. It is detected later, and publication took 4.8 s instead of 1.
+- Evaluation barely overlaps the first half of a burst, because each site's last and largest answer queues behind other sites' payloads.
+  Serving answers first is untried.
+- A slow leader of etcd resigns only after blob writes or a reduction have shown that it lags. Resigning whenever a majority is stalled
+  would also fire under saturation, where each attempt blocks writes, so we did not ship it untested.
+- Not run: a disk or link at half of the need, and a slow node with the exact encoding.

@@ -20,8 +20,7 @@ from coframe.model.data import Episodes
 from coframe.model.network import Network, Weights
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.gate_config import MIN_ACTION_GAP as MIN_ACTION_GAP
-from coframe.protocol.gate_config import Q16_ONE, Ratios
+from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
 from coframe.protocol.model_config import ModelConfig
 
 HORIZON = 5
