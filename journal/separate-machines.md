@@ -110,3 +110,14 @@ Still open:
 - A slow leader of etcd resigns only after blob writes or a reduction have shown that it lags. Resigning whenever a majority is stalled
   would also fire under saturation, where each attempt blocks writes, so we did not ship it untested.
 - Not run: a disk or link at half of the need, and a slow node with the exact encoding.
+
+## Power loss (0.2.0)
+
+Here a power loss drops unsynced writes. Each row is one run of `small` rounds, with faults from `benchmarks/machine_faults.sh`.
+
+| Nodes | Faults | Result |
+|---|---|---|
+| 3 | At each of four steps of one node's restart: a second node wiped, then a power loss on all | 14 of 14 rounds, 168 of 168 deltas, no violation in `coframe simulate` |
+| 5 | A power loss on two nodes. Two nodes wiped at a third's `after_log_replaced`, then a power loss on the other three. One node partitioned for 15 s. | 12 of 12 rounds, 180 of 180 honest deltas, the forger refused twice. No violation in the 13 checks of `benchmarks.promise_check`, with the inventories of all five disks. |
+
+Both replays matched. Seven nodes and a change of the node count were not run with a power loss.
