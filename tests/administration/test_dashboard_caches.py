@@ -1,4 +1,6 @@
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Barrier
 
 import pytest
 
@@ -38,6 +40,18 @@ def test_counters_without_a_usable_directory_do_not_fail_requests(tmp_path: Path
     counters = RequestCounters(tmp_path / "file" / "metrics", 0, ROUTES)
     counters.record_request("GET", "/a", 200, 0)
     assert read_samples(counters) == {}
+
+
+def test_workers_can_create_the_index_concurrently(tmp_path: Path) -> None:
+    barrier = Barrier(4)
+
+    def list_missing_rounds(path: Path) -> list[int]:
+        barrier.wait()
+        return RoundIndex(path).list_missing_rounds(1)
+
+    with ThreadPoolExecutor(4) as executor:
+        for attempt in range(50):
+            assert list(executor.map(list_missing_rounds, [tmp_path / str(attempt)] * 4)) == [[1]] * 4
 
 
 def test_index_counts_each_round_of_the_window_once(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,6 +1,7 @@
 """A node's SQLite cache of recent round reports, by round and by site. Deleting the file loses nothing."""
 
 import sqlite3
+import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -19,6 +20,7 @@ from coframe.replay.explanation import summarize_round
 INDEX_FILE_NAME = "round-index-v2.sqlite"
 WINDOW_ROUNDS = 2000  # Three weeks of 15-minute rounds.
 LOCK_TIMEOUT_S = 5.0
+LOCK_RETRY_DELAY_S = 0.01
 
 # A round's rows are adjacent, so adding and evicting a round touches few pages. A site's history is one lookup a round.
 _SCHEMA = """
@@ -115,10 +117,23 @@ class RoundIndex:
     def _connect(self) -> Iterator[sqlite3.Connection]:
         try:
             with closing(sqlite3.connect(self._path, timeout=LOCK_TIMEOUT_S)) as connection:
-                connection.executescript(_SCHEMA)
+                _create_schema(connection)
                 yield connection
         except sqlite3.Error as error:
             raise UnavailableError(f"the cache {self._path.name} failed, and may be deleted: {error}") from error
+
+
+def _create_schema(connection: sqlite3.Connection) -> None:
+    """Retry on SQLITE_BUSY: concurrent switches to WAL mode fail without waiting for the connection's timeout."""
+    deadline = time.monotonic() + LOCK_TIMEOUT_S
+    while True:
+        try:
+            connection.executescript(_SCHEMA)
+            return
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_BUSY or time.monotonic() >= deadline:
+                raise
+        time.sleep(LOCK_RETRY_DELAY_S)
 
 
 def _insert_rows(connection: sqlite3.Connection, items: Sequence[tuple[int, Contribution]]) -> None:
