@@ -6,10 +6,14 @@ separately, from `docs/formats`. From the product it imports only the workload, 
 ```sh
 coframe simulate benchmarks/promise_check/workloads/local-faults.toml -o run --keep-pool
 python -m benchmarks.promise_check check run     # One line for each check
-python -m benchmarks.promise_check mutate run    # 19 changes to the record, each of which must be reported
+python -m benchmarks.promise_check mutate run    # 22 changes to the record, each of which must be reported
+python -m benchmarks.promise_check campaign restarts run --node-count 5   # Or resizing, or links
+python -m benchmarks.promise_check members run LOGS                       # Access, keys, restore and aborts
+python -m benchmarks.promise_check upgrade run LOGS OLD_PROGRAM
 ```
 
-On separate machines, run `inventory` on each node and pass the files to `check --inventory`.
+On separate machines, run `inventory` on each node and pass the files to `check --inventory`. If a majority was down, add `--outages`.
+The `links` campaign runs with `--workload benchmarks/promise_check/workloads/external-schedule.toml --round-count 7`.
 
 ## What is promised, and what checks it
 
@@ -27,17 +31,72 @@ On separate machines, run `inventory` on each node and pass the files to `check 
 | No private row leaves a site | Guarantee 6 | `check_privacy`: one canary for each site, in all of its blobs |
 | Receipts, records, revisions and results are signed | README | `check_signatures` |
 | A coordinator's fault never costs an honest site its slot | architecture.md | `check_inclusion` |
+| A result commits to its report's entries, and a record to the gates' history | proofs.md | `check_summaries` |
+| With a healthy majority, openings are at most 1.1 intervals apart | timing.md | `check_schedule` |
+| A restarting node is not a lost disk, and the pool recovers unaided | Guarantee 1, operations.md | `campaign restarts` |
+| A change of the nodes survives a minority of the smaller size | operations.md | `campaign resizing` |
+| A slow or isolated minority costs no round and no delta | timing.md | `campaign links`, `double-faults.toml` |
+| No site reads another's payload or answers, also of rounds from 0.1.0 | Guarantee 6, access.md | `check_readers`: each blob on each node, under other kinds and rounds, and with `Range` |
+| A site's replay fails if its delta is left out or reweighted, or an auditor signed another head | access.md | `check_site_replay`, `members` |
+| A replaced or revoked key is refused, and a restore keeps the head and the new keys | administration.md, backup.md | `members` |
+| An aborted round publishes nothing, and lists its saved deltas | timing.md | `check_aborts` |
+| What 0.1.0 stored opens whole; an upgrade loses no receipt, and can be killed and repeated | CHANGELOG | `upgrade` |
 
 The audit, the alignment and the sum are recomputed only by the product's own replay, and a canary finds a verbatim row but not a
 transformed one. These promises have tests, but no check on a record:
 
 - The site's cap on what an audit discloses (the second half of guarantee 6), and suspensions.
-- The archive, retention, backup and restore, key rotation, and `revert`.
+- That no frame can be decoded from a delta, and the audit's detection rates.
+- An archive in S3, retention, certificate rotation and `--trust-disk`.
 - The limits in api.md and the bounds on memory. No workload has a site that abuses HTTP, so findings 9 and 11 came from reading.
-- A deadline that a fault makes tight: the workloads leave every site enough time, which hid finding 10.
-- Pools of 1 and of 7 nodes.
 
-## The last pass, on `862b56b`
+## Release 0.2.0
+
+A reviewer who wrote none of the code ran these on one 32-core machine, at load averages of 40 to 200. A kill there keeps the page
+cache, so none of them tests a power loss; [separate-machines.md](separate-machines.md) has that run.
+
+| Run | Commit | Nodes | Faults | Honest deltas accepted | Longest gap between openings | Result |
+|---|---|---|---|---|---|---|
+| `campaign restarts` | `980cb31`; 5 nodes `e9474cd` | 3, 5, 7 | 10, 8, 10 of the 12 steps | 180 of 180 each | | Passed |
+| `campaign resizing` | `e9474cd`; 3 nodes `980cb31` | 1, 3, 5, each to two more and back | 6 each | 180 of 180 each | | Passed |
+| `double-faults` | `980cb31`, `e9474cd` | 5, 7 | 14 each | 126 of 126 each | 40.9, 40.1 s of 40 | Passed |
+| `benchmarks/workloads/schedule.toml` | `980cb31` | 3 | A flapping leader | 60 of 60 | 60.1 s of 60 | Passed |
+| `campaign links` | `7e5e431`, `980cb31` | 3, 5 | 6 each | 98 of 98 each | 40.7, 40.1 s of 40 | Passed |
+| `campaign links` | `980cb31` | 7 | 6 | 98 of 98 | 44.8 s of 40 | **Failed**: finding 15 |
+| Only its slow links, on etcd's leader as a round ends | `e9474cd` | 7 | 5 | 84 of 84 | 44.1 and 49.8 s of 40 | **Failed**: finding 15 |
+| `single-node` | `980cb31` | 1 | 8 | 120 of 120 | | Passed |
+| `full-preset-faults`, `quorum-boundary` | `e9474cd` | 3 | 3, 2 | 18 of 18, 24 of 24 | | Passed |
+| `local-faults` | `0db4784` | 3 | 11 | 528 of 528 | | Passed |
+| `members`, `upgrade` | `980cb31` | 3 | | | | Passed |
+
+Replay matched in each run, and all 22 mutations were reported. A campaign's last fault can come after its last round.
+
+### Findings in 0.2.0
+
+No run lost a saved delta, forked the chain, or gave a site another's delta.
+
+| | Fault | Effect | Outcome |
+|---|---|---|---|
+| 12 | A rolling upgrade, with one new node of three | The old core workers crashed on the new heartbeat, 23 times in 48 s. `/ready` stayed 200, and no round ended. | Control paths have a version; a round then ended in each mixed state |
+| 13 | `pool abort` of an open round | It closed the round in the ordinary way, and a node ended it first, as `below_quorum`. By reading it could also publish; 0 of 10 attempts did. | The closing write records the abort |
+| 14 | 0.1 MB/s links on 2 of 5 nodes, or 3 of 7 | An answer took 21 s and 36 s on a healthy node, and its honest site got `round_timeout`. Gaps were 45.0 and 49.6 s in a 40 s interval. | A write took its reference time from a set that included a slow node; it no longer does |
+| 15 | A 0.1 MB/s link on etcd's leader | The healthy nodes lose their metadata quorum for 5 to 11 s. Once, between two rounds on 7 nodes, it was for the whole 36 s fault, and the leader logged no attempt to resign. | **Open.** In five repeats on 7 nodes, the leadership left the slow nodes after 25, 17, 1, 11 and 23 s. Untested idea: resign when a majority's heartbeats are stalled. |
+| 16 | A report gives a site a penalty that it has not earned | The site's replay passed | It recomputes the penalty |
+| 17 | A 0.1.0 site meets a version 2 round | It logged "no node is available", with the version only in the cause | The node refuses it, and says to upgrade |
+| 18 | None: found by reading the tests' changes | Three tests of the round's time and one case of the etcd guard were gone. The forgery tests had lost a challenge and four cases. | Restored |
+
+Mistakes of the check itself:
+
+- **Partitions through the simulator's relay, on a busy machine.** Three runs of `double-faults.toml` on 5 nodes lost etcd's leader for 45 s or
+  more, and were stopped. At first the relay held every new connection for a scan of all processes (2.3 s). After that was fixed, its process
+  ran for 21 s and waited for a core for 129 s. A fourth run lost no delta, but had gaps of 63 and 67 s. The `links` campaign uses the kernel
+  instead, and only then did findings 14 and 15 stand out from the noise.
+- **Restart faults on a schedule.** With a fault every 17 s, and all nodes killed in half of them, a 40 s round took up to 137 s. Its time stops without a
+  majority, and is stored only every 10 s. Most faults then met no upload, so that campaign now runs rounds without pauses.
+
+One test is looser than in 0.1.0: `test_rotated_sites_improve_the_model` takes three rounds, not two, for the same gain.
+
+## Release 0.1.0: the last pass, on `862b56b`
 
 A reviewer who wrote none of the code read the changes since `6295f2d`, above all the new upload path, fixed findings 9 to 11, and
 then ran everything below. Every check passed and replay matched in each run, and all 19 mutations were reported.
@@ -82,7 +141,7 @@ A corrupt piece that nobody reads stays for up to one pass.
 - The rate-limit test now sends on 15 connections of a second site. That is stricter, because a 429 can no longer come from the limit
   on open requests. It had lost the check that the flooding site is served afterwards, which is back.
 
-## The pass on `6295f2d`
+## Release 0.1.0: the pass on `6295f2d`
 
 Every check passed and replay matched in each run, and all 19 mutations were reported. The workloads are in
 `benchmarks/promise_check/workloads`; their limits were not changed after the first pass had failed.
@@ -99,7 +158,7 @@ destroyed and replaced node; a power loss on the largest minority; one-way parti
 from a minority to the sites; a disk with 30 operations a second; a second power loss on all nodes; and 30 s of full disks on
 three machines. Rounds took 21 to 65 s, and about 26 s with no fault. The full preset ran only on one machine.
 
-## Findings
+## Findings in 0.1.0
 
 No run lost a saved delta, forked the chain, or combined a delta wrongly. The findings were about sites that lost their
 slots, about time and about memory. The simulator's own fault campaigns had shown none of them.

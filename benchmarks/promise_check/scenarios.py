@@ -13,7 +13,7 @@ from .formats import Json, sign_message
 from .processes import NEW_PROGRAM, LocalPool, Program, print_step, wait_until
 from .record import list_accepted, list_accepted_hashes
 
-NODE_INDEXES = range(3)
+ALL_NODES = range(3)
 PUBLIC_EPISODES = "28,29"  # Of the data set in docs/site.md.
 SITE_EPISODES = {"north": 31, "east": 59, "west": 82}
 KILL_AFTER_CALL = """
@@ -37,8 +37,8 @@ def create_pool(pool: LocalPool, logs: Path, program: Program) -> None:
     options = "--config pool.toml --nodes 3 --quorum 2 --local-steps 100 --interval-s 0 --deadline-s 1500"
     log_options = "--public-logs", logs, "--episodes", PUBLIC_EPISODES
     pool.run_command("pool", "init", "pool", *options.split(), *log_options, program=program)
-    pool.start_nodes(NODE_INDEXES, program=program)
-    pool.wait_until_ready(NODE_INDEXES)
+    pool.start_nodes(ALL_NODES, program=program)
+    pool.wait_until_ready(ALL_NODES)
     pool.run_command("pool", "pause", program=program)
     for name in ("auditor", *SITE_EPISODES):
         role = "auditor" if name == "auditor" else "site"
@@ -72,7 +72,7 @@ def check_command(pool: LocalPool, command: str, succeeds: bool = True) -> Itera
 
 
 def check_key(client: MemberClient, expected_status: int) -> Iterator[str]:
-    for index in NODE_INDEXES:
+    for index in ALL_NODES:
         if (status := client.send_request("/v1/head", index)[0]) != expected_status:
             yield f"node {index} replied {status} to a key of {client.name}, expected {expected_status}"
 
@@ -80,11 +80,11 @@ def check_key(client: MemberClient, expected_status: int) -> Iterator[str]:
 def restore_pool(pool: LocalPool, backup_name: str) -> Iterator[str]:
     """Replace every node from the backup. The chain must continue from the head that the sites hold."""
     head = pool.create_administrator().get_json("/v1/head")
-    pool.kill_nodes(NODE_INDEXES)
+    pool.kill_nodes(ALL_NODES)
     pool.run_command("pool", "restore", backup_name, "pool", "--output-directory", "restored")
     pool.pool_directory = pool.directory / "restored"
-    pool.start_nodes(NODE_INDEXES)
-    pool.wait_until_ready(NODE_INDEXES)
+    pool.start_nodes(ALL_NODES)
+    pool.wait_until_ready(ALL_NODES)
     pool.run_command("pool", "pause")
     start_sites(pool, *SITE_EPISODES)
     administrator = pool.create_administrator()
@@ -138,11 +138,11 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
     start_sites(pool, "north", "east", program=old_program)
     wait_until(lambda: get_receipt("north") and get_receipt("east"), "two receipts")
     receipts = {name: get_receipt(name) for name in ("north", "east")}
-    for index in NODE_INDEXES:
+    for index in ALL_NODES:
         print_step(f"restarting node {index} with the new program")
         pool.kill_nodes([index])
         pool.start_nodes([index])
-        pool.wait_until_ready(NODE_INDEXES)
+        pool.wait_until_ready(ALL_NODES)
     for method in ("download_blob", "put_assets", "put_config", "request settings?previous"):
         program = sys.executable, "-c", KILL_AFTER_CALL, method
         exit_code, output = pool.run_command("pool", "upgrade", program=program, check=False)
