@@ -29,7 +29,8 @@ Rows are keyed by round and then by site. Adding or evicting a round then touche
 lookup for each round. The opposite order would scatter each round over one page for every site. Triggers keep the totals by
 site. One API worker fills the cache every 10 s, not at publication, when the workers are serving the new revision.
 
-With 1,000 sites and 1,000 revisions every page loads within 0.7 s; `docs/administration.md` has the table. With 8,000 sites,
+`docs/administration.md` has the load times for 1,000 sites and 1,000 revisions. In three earlier runs, other jobs competed for all cores
+instead of 20 of the 32: the round page's medians were 0.73 to 0.87 s, its worst loads 0.86, 1.14 and 1.20 s, and one first visit took 1.9 s. With 8,000 sites,
 near the limit of a pool, the two pages that list every site take 2.7 and 3.2 s, and the overview 0.54 s. We did not add paging,
 because the browser's own search is more useful on one long table.
 

@@ -53,7 +53,7 @@ transformed one. These promises have tests, but no check on a record:
 ## Release 0.2.0
 
 A reviewer who wrote none of the code ran these on one 32-core machine, at load averages of 40 to 200. A kill there keeps the page
-cache, so none of them tests a power loss; [separate-machines.md](separate-machines.md) has that run.
+cache, so none of them tests a power loss; [separate-machines.md](separate-machines.md#power-loss-020) has that run.
 
 | Run | Commit | Nodes | Faults | Honest deltas accepted | Longest gap between openings | Result |
 |---|---|---|---|---|---|---|
