@@ -99,6 +99,15 @@ site has a receipt from before the fault and sends nothing afterward; its delta 
 The run on 7 nodes had a low priority on a machine with a load of about 150, and was stopped after all 28 cases of a rejoin and 3 of a recovery. All three
 runs used etcd 3.4.23, and preceded the rule that leaves out a failing minority. They kill processes, so unsynced writes survive.
 
+We repeated the sweeps at 1fd65f0, with a timeout of 17 minutes. No case failed.
+
+| Nodes | Cases | Acknowledged writes | Seconds to recover: median, longest | Final replay |
+|---|---|---|---|---|
+| 3 | 48 | 3,635 | 2.2, 8.4 | Matched |
+| 5 | The first 46 | 6,944 | 3.6, 10.7 | Not reached before the timeout |
+| 7 | The first 43, with all 28 of a rejoin | 10,345 | 3.7, 11.7 | Not reached before the timeout |
+| 7 | All 20 of a recovery, one pool for each step | 4,070 | 3.7, 6.9 | Matched |
+
 For 0.1.0, `benchmarks/metadata_cluster.py faults` kills any subset of nodes at random instants of rejoins and recoveries, and wipes or rolls
 back a minority, while every node writes. Each episode must end with all nodes ready, unaided, and every acknowledged write present.
 
