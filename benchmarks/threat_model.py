@@ -8,7 +8,7 @@ import importlib.util
 import subprocess
 import sys
 
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 
 COMMANDS = (["benchmarks.audit"], ["benchmarks.learning", "attacks", "honest"])
 

@@ -13,7 +13,7 @@ from rich.progress import track
 from benchmarks.audit import costs, detection, honest, patterns
 from benchmarks.audit.inputs import get_honest_delta
 from benchmarks.audit.report import write_report
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 
 # The slowest tasks come first.
 SECTIONS = ["detection-full-500", "costs", "patterns", "detection-full", "detection-small", "honest"]

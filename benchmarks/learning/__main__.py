@@ -12,7 +12,7 @@ from rich.progress import track
 
 from benchmarks.learning.report import draw_plot, format_table, load_results, save_result
 from benchmarks.learning.runs import SECTIONS, execute_run
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 
 REPOSITORY = Path(__file__).parents[2]
 

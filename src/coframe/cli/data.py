@@ -10,7 +10,7 @@ import click
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 from coframe.site.logs import LogError, Logs, open_logs
 from coframe.site.logs.reader import Columns
 from coframe.site.logs.workers import Workers

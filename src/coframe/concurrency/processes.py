@@ -14,10 +14,6 @@ LOG_TAIL_BYTES = 3000
 _PR_SET_PDEATHSIG = 1
 
 
-def count_available_cores() -> int:
-    return len(os.sched_getaffinity(0))
-
-
 def build_module_command(module: str, *arguments: str) -> tuple[str, ...]:
     # -P keeps a file in the working directory from shadowing an installed package.
     return (sys.executable, "-P", "-m", module, *arguments)

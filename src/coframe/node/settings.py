@@ -8,7 +8,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 from coframe.protocol.config_files import load_config
 from coframe.protocol.encoding import Count, Message, encode_message
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url

@@ -6,12 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple, Self, TypeVar
 
-import psutil
-
 from coframe.aggregation.context import FinishedRevision, RoundContext
 from coframe.aggregation.loading import BlobReader, ContextLoader
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores, get_available_memory
 from coframe.concurrency.tasks import TaskCache
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
@@ -42,7 +40,7 @@ def list_accepted(report: RoundReport) -> list[Submission]:
 
 
 def _choose_thread_count() -> int:
-    return max(1, min(count_available_cores(), psutil.virtual_memory().available // MEMORY_PER_THREAD))
+    return max(1, min(count_available_cores(), get_available_memory() // MEMORY_PER_THREAD))
 
 
 class Recomputer:

@@ -17,7 +17,7 @@ from coframe.aggregation.partial_sum import PartialSum
 from coframe.aggregation.payload import build_payload
 from coframe.aggregation.review import review_round
 from coframe.alignment import IDENTITY, Rotation, fold_rotation
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train

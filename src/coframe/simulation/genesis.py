@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.networks import embed_probes
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count, initialize_weights, split_layers
 from coframe.model.stem import Stem

@@ -10,15 +10,14 @@ from enum import StrEnum
 from pathlib import Path
 
 import msgspec
-import psutil
 
 from coframe.audit.commitment import get_trace_size
 from coframe.concurrency.processes import (
     build_module_command,
-    count_available_cores,
     describe_log_tail,
     raise_open_file_limit,
 )
+from coframe.concurrency.resources import count_available_cores, get_available_memory
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.errors import CoframeError
@@ -65,7 +64,7 @@ def select_scratch_directory(workload: Workload, site_count: int, output_directo
     trace_bytes = get_trace_size(model, Recipe(local_steps=workload.pool.local_steps), AuditPolicy())
     required_bytes = site_count * (8 * get_parameter_count(model) + trace_bytes)  # Weights and an exact payload.
     if os.access(MEMORY_DIRECTORY, os.W_OK):
-        available_bytes = min(shutil.disk_usage(MEMORY_DIRECTORY).free, 0.75 * psutil.virtual_memory().available)
+        available_bytes = min(shutil.disk_usage(MEMORY_DIRECTORY).free, 0.75 * get_available_memory())
         if required_bytes <= available_bytes:
             return MEMORY_DIRECTORY
     return output_directory

@@ -10,7 +10,7 @@ import structlog
 
 from coframe.aggregation.loading import ContextLoader
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.concurrency.processes import count_available_cores
+from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.audit_processes import AuditProcesses
