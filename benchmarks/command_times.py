@@ -70,7 +70,7 @@ def create_pool(label: str, logs: Path, options: str) -> None:
 
 def join_site(label: str) -> None:
     time_command(label, "pool enroll north")
-    time_command(label, f"site join {next(Path('invitations').glob('north-*'))} --data logs")
+    time_command(label, f"site join {next(Path('invitations').glob('north-*'))} --data logs --min-transition-count 0")
 
 
 def measure_help(_: Path, is_large: bool) -> None:

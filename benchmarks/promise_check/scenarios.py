@@ -51,6 +51,9 @@ def create_pool(pool: LocalPool, logs: Path, program: Program) -> None:
 
 def start_sites(pool: LocalPool, *names: str, program: Program = NEW_PROGRAM) -> None:
     for name in names:
+        path, setting = pool.directory / name / "site.toml", "\nmin_transition_count = 0\n"
+        if program == NEW_PROGRAM and setting not in (text := path.read_text()):  # Older releases refuse the key.
+            path.write_text(text.replace("[disclosure]\n", f"[disclosure]{setting}"))
         pool.start_process(name, "site", "run", "-d", name, "--rounds", 1, program=program)
 
 

@@ -46,9 +46,8 @@ SITE_CHANGES = {
 
 async def join_site(directory, name, *arguments):
     [invitation] = (directory / "invitations").glob(f"{name}-*")
-    await run_command(
-        "site", "join", invitation, "-d", directory / name, "--data", directory / "logs" / name, *arguments
-    )
+    log_arguments = "--data", directory / "logs" / name, "--min-transition-count", 0
+    await run_command("site", "join", invitation, "-d", directory / name, *log_arguments, *arguments)
 
 
 async def test_mismatched_sites_are_corrected_or_refused_and_the_pool_trains(tmp_path):

@@ -81,5 +81,5 @@ def logs_path(tmp_path_factory):
 def site_directory(tmp_path, credentials, logs_path):
     directory = tmp_path / "site"
     save_credentials(directory, credentials)
-    (directory / "site.toml").write_text(f'data = "{logs_path}"\n')
+    (directory / "site.toml").write_text(f'data = "{logs_path}"\n[disclosure]\nmin_transition_count = 0\n')
     return directory

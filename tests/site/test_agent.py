@@ -11,6 +11,7 @@ from structlog.testing import capture_logs
 
 from coframe.aggregation.payload import get_frame
 from coframe.alignment.frames import fold_rotation, generate_frame
+from coframe.audit.disclosure import DisclosureError
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.config_files import ConfigError
@@ -18,12 +19,13 @@ from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.gate_config import GateConfig, IncreaseGate, Measurements
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.simulation.warehouse import generate_raw_episodes
-from coframe.site.agent import SiteAgent
+from coframe.site.agent import SiteAgent, SiteLogs
 from coframe.site.credentials import load_credentials, save_node_urls
+from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError
 from coframe.site.local_gates import find_near_limit
 from coframe.site.logs import LogError, LogOptions
-from coframe.site.settings import load_settings
+from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.state import HistoryEntry, SiteStore, read_history
 from coframe.site.status import read_status
 from coframe.site.work_directory import get_work_directory
@@ -176,6 +178,34 @@ async def test_identical_frames_are_not_submitted(pool, site_directory, tmp_path
     (declined,) = read_status(site_directory, 10).rounds
     assert (declined.result, pool.slots) == ("insufficient_variety", {})
     assert "coframe data preview" in declined.advice
+
+
+async def test_small_logs_are_declined_by_default(pool, site_directory, logs_path):
+    (site_directory / "site.toml").write_text(f'data = "{logs_path}"')
+    pool.open_round()
+    with capture_logs() as logs:
+        agent = start_agent(site_directory)
+        await wait_until(lambda: any(entry["event"] == "no delta was completed" for entry in logs))
+        pool.end_round(is_published=False)
+        await agent
+    (entry,) = read_history(site_directory).entries
+    assert (entry.error_code, pool.slots) == ("disclosure_limit", {})
+    assert "expected at least 32,000" in entry.error_message and "min_transition_count" in entry.error_message
+
+
+def test_first_sample_draws_on_the_required_transitions_and_long_recipes_require_more(tmp_path, pool_assets):
+    path, raw = tmp_path / "logs.hdf5", generate_raw_episodes(2, 400)
+    with h5py.File(path, "w") as file:
+        for index, (frames, actions) in enumerate(zip(raw.frames, raw.actions, strict=True)):
+            file[f"data/demo_{index}/obs/front_image"] = frames[:-1]
+            file[f"data/demo_{index}/actions"] = actions.astype(np.float32)
+    settings = SiteSettings(path, disclosure=DisclosurePolicy(min_transition_count=2560))
+    with closing(SiteLogs(tmp_path, settings)) as logs:
+        logs.select_stem(pool_assets.stem)
+        logs.reference = pool_assets.validation
+        assert len(np.unique(logs.sample_transitions(2560, b"").transition_ids)) == 2560
+        with pytest.raises(DisclosureError, match="supply 2,800 distinct transitions, expected at least 5,120"):
+            logs.sample_transitions(64_000, b"")
 
 
 @pytest.mark.parametrize("has_known_url", [True, False])

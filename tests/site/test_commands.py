@@ -10,10 +10,12 @@ import sys
 from urllib.parse import urlsplit
 
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
+from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.node.settings import NodeOptions
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.gate_config import GateConfig
@@ -69,6 +71,15 @@ async def administrator(tmp_path):
         yield credentials
 
 
+async def test_join_warns_of_small_logs_and_names_the_setting(administrator, tmp_path, logs_path):
+    await run_command("pool", "enroll", "dock", "-c", tmp_path / "pool" / "admin", "--output-directory", tmp_path / "i")
+    arguments = "site", "join", *(tmp_path / "i").iterdir(), "-d", tmp_path / "site", "--data", logs_path
+    result = await asyncio.to_thread(CliRunner().invoke, ROOT_GROUP, list(map(str, arguments)))
+    assert result.exit_code == 0 and "the logs are too small" in result.stderr
+    assert "--min-transition-count 0" in result.stderr
+    assert load_settings(tmp_path / "site").disclosure.min_transition_count == 32_000
+
+
 async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_path, logs_path):
     directory, invitations = tmp_path / "site", tmp_path / "invitations"
     await run_command("pool", "enroll", "dock", "-c", tmp_path / "pool" / "admin", "--output-directory", invitations)
@@ -79,7 +90,8 @@ async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_
 
     with pytest.raises(CoframeError, match="front_image"):
         await run_command("site", "join", invitation, "-d", directory, "--data", logs_path, "--camera", "wrist")
-    await run_command("site", "join", invitation, "-d", directory, "--data", logs_path, "--proxy", proxy_url)
+    arguments = "--data", logs_path, "--proxy", proxy_url, "--min-transition-count", 0
+    await run_command("site", "join", invitation, "-d", directory, *arguments)
     assert stat.S_IMODE((directory / "credentials.json").stat().st_mode) == 0o600
     assert load_settings(directory).disclosure.min_local_steps == 20
     with pytest.raises(RefusalError, match="already used"):

@@ -23,6 +23,7 @@ from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.client import SiteClient
 from coframe.site.contributor import Contribution, Contributor, TrainingJob
 from coframe.site.credentials import Credentials, load_credentials
+from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
 from coframe.site.evidence import ForkError
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.local_gates import predict_refusal
@@ -88,9 +89,13 @@ class SiteLogs:
         return self._source
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
-        """Raises ``InsufficientVarietyError`` if a delta would disclose single frames or actions of the sample."""
+        """Raises ``DisclosureError`` or ``InsufficientVarietyError`` if a delta would disclose frames or actions."""
         if self._source is None or self.reference is None:
             raise CoframeError("the stem and the reference must be set before sample_transitions")
+        policy = self._settings.disclosure
+        check_transition_count(self._source.transition_count, count, policy)  # Before any decoding.
+        cached_count = self._source.fill_cache(get_required_transition_count(policy, count), seed)
+        check_transition_count(cached_count, count, policy)
         transitions = self._source.sample_transitions(count, seed)
         check_variety(transitions, self.reference)
         return transitions

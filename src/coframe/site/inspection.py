@@ -14,6 +14,7 @@ from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
 from coframe.audit.sizes import get_answer_size_limit
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
+from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.api import DeltaReader
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_message
@@ -21,7 +22,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.rounds import Commitment, derive_trace_context
 from coframe.site.agent import LogContributor, open_site_logs
 from coframe.site.contributor import TrainingJob
-from coframe.site.disclosure_policy import check_round_disclosure
+from coframe.site.disclosure_policy import check_round_disclosure, get_required_transition_count
 from coframe.site.logs import LogSource
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.pool_cache import PoolCache
@@ -52,6 +53,7 @@ class DisclosureReport:
     counts: list[DisclosedCount]  # What the three audit answers disclose together.
     max_submissions_per_day: int
     min_local_steps: int
+    min_transition_count: int
     exceeded_limit: str | None  # Why the site would decline a round with this configuration.
     quorum: int
     min_quorum: int
@@ -125,6 +127,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         counts,
         settings.max_submissions_per_day,
         policy.min_local_steps,
+        get_required_transition_count(policy, config.recipe.local_steps * BATCH_SIZE),
         exceeded_limit,
         quorum,
         policy.min_quorum,

@@ -58,7 +58,13 @@ def _format_value(value: object) -> str:
     return json.dumps(value, ensure_ascii=False, default=str)
 
 
-def format_initial_settings(data: Path | None, proxy: str | None, log_options: LogOptions, limits: PinnedLimits) -> str:
+def format_initial_settings(
+    data: Path | None,
+    proxy: str | None,
+    log_options: LogOptions,
+    limits: PinnedLimits,
+    min_transition_count: int | None = None,
+) -> str:
     """Return a settings file that sets the given values and shows the other keys as comments."""
     defaults = SiteSettings()
 
@@ -83,6 +89,7 @@ def format_initial_settings(data: Path | None, proxy: str | None, log_options: L
         format_key("download_mbit_s", None, 200),
         "\n[disclosure]",
         *(format_key(key, getattr(limits, key), None) for key in PINNED_KEYS),
+        format_key("min_transition_count", min_transition_count, defaults.disclosure.min_transition_count),
         format_key("allow_open_deltas", None, defaults.disclosure.allow_open_deltas),
     ]
     return "\n".join(lines) + "\n"

@@ -31,6 +31,7 @@ def show_disclosure(directory: Path, data: Path | None, output_directory: Path |
         click.echo(
             f"The site submits at most {report.max_submissions_per_day} times in 24 hours, "
             f"never after fewer than {report.min_local_steps} training steps, "
+            f"never from fewer than {report.min_transition_count:,} transitions, "
             f"and never at a quorum below {report.min_quorum}."
         )
         click.echo("No frame, action, file name or episode count is sent.")

@@ -7,14 +7,17 @@ from pathlib import Path
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
+from coframe.audit.disclosure import DisclosureError
 from coframe.cli.client import run_with_client, run_with_options
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
+from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.members import Role
-from coframe.site.disclosure_policy import PinnedLimits, pin_limits
+from coframe.site.disclosure_policy import DisclosurePolicy, PinnedLimits, check_transition_count, pin_limits
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
 from coframe.site.logs import LogError, LogOptions, Logs, LogSource, open_logs
@@ -26,7 +29,7 @@ from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 
-async def _match_pool_inputs(pool: PoolClient, logs: Logs) -> LogOptions:
+async def _match_pool_inputs(pool: PoolClient, logs: Logs, policy: DisclosurePolicy) -> LogOptions:
     """Print how the logs will be read, and return the options that select the pool's cameras and state."""
     cache = PoolCache()
     config, _ = await cache.get_current_config(pool)
@@ -37,18 +40,34 @@ async def _match_pool_inputs(pool: PoolClient, logs: Logs) -> LogOptions:
         raise LogError(f"{error}\nTo continue, repeat the command with the same invitation and directory.") from error
     for note in source.logs.findings.summarize() + source.adjustments:
         click.echo(f"Logs: {note}", err=True)
+    try:
+        check_transition_count(source.transition_count, config.recipe.local_steps * BATCH_SIZE, policy)
+    except DisclosureError as error:
+        click.echo(f"warning: the site will submit nothing while {error}", err=True)
     return source.logs.options
 
 
 def redeem_invitation(
-    invitation_path: Path, directory: Path, data: Path | None, proxy: str | None, as_json: bool, **log_arguments: Any
+    invitation_path: Path,
+    directory: Path,
+    data: Path | None,
+    proxy: str | None,
+    min_transition_count: int | None,
+    as_json: bool,
+    **log_arguments: Any,
 ) -> None:
     invitation, settings_path = load_invitation(invitation_path), directory / SETTINGS_FILE_NAME
     options = build_log_options(log_arguments)
-    if settings_path.exists() and (data, proxy, options) != (None, None, LogOptions()):
-        raise ConfigError(f"{settings_path} exists; set the logs and the proxy there instead of on the command line")
+    if settings_path.exists() and (data, proxy, min_transition_count, options) != (None, None, None, LogOptions()):
+        raise ConfigError(
+            f"{settings_path} exists; set the logs, the proxy and min_transition_count there instead of on the "
+            "command line"
+        )
     read_state(directory)  # Refuses a state.json that is not Coframe's.
     settings, logs = load_settings(directory), None
+    policy = settings.disclosure
+    if min_transition_count is not None:
+        policy = replace(policy, min_transition_count=min_transition_count)
     if data is not None:
         logs = open_logs(data, options, allow_any_camera=True)  # An error here leaves the invitation unused.
     elif settings.data is not None and settings.data.exists():
@@ -57,7 +76,7 @@ def redeem_invitation(
     async def check_logs(pool: PoolClient) -> None:
         nonlocal options
         if logs is not None and invitation.role == Role.SITE:
-            options = await _match_pool_inputs(pool, logs)
+            options = await _match_pool_inputs(pool, logs, policy)
 
     network = settings.network if proxy is None else NetworkSettings(proxy)
     join = partial(join_pool, directory, invitation, check_pool=check_logs)
@@ -67,7 +86,7 @@ def redeem_invitation(
         with contextlib.suppress(UnavailableError):  # The invitation is spent, so the settings must be written anyway.
             limits = pin_limits(directory, run_with_client(directory, PoolCache().get_current_config, network)[0])
     if not settings_path.exists() and (member.role == Role.SITE or proxy is not None):
-        text = format_initial_settings(data, proxy, options, limits)
+        text = format_initial_settings(data, proxy, options, limits, min_transition_count)
         write_file_atomically(settings_path, text.encode(), PRIVATE_FILE_MODE)
     if as_json:
         print_json(member)

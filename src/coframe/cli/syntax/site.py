@@ -40,6 +40,12 @@ _COMMANDS = (
         _DIRECTORY_OPTION,
         _DATA_OPTION,
         Option(["--proxy"], help="An HTTP proxy. By default, HTTPS_PROXY applies."),
+        Option(
+            ["--min-transition-count"],
+            type=COUNT,
+            help="Submit only from logs with this many transitions; 32,000 by default. 0 allows a trial with small "
+            "logs, whose frames a reader of the delta can approximate.",
+        ),
         *LOG_OPTIONS,
         JSON_OPTION,
     ),

@@ -52,6 +52,22 @@ class LogSource:
         self._is_stopping, self._suspension_count = False, 0
         self._reader.on_frame = self._wait_while_suspended
 
+    @property
+    def transition_count(self) -> int:
+        """The transitions that the logs hold at the pool's step, if no frame is dropped or unreadable."""
+        return self._reader.window_count
+
+    def fill_cache(self, transition_count: int, seed: bytes) -> int:
+        """Decode until the cache holds `transition_count` transitions or all of the logs. Return how many it holds."""
+        with self._lock:
+            # A clip of one transition has two frames, and eviction undershoots the limit by less than one clip.
+            frame_bytes = 2 * (self._stem.feature_width + self._stem.action_feature_width)
+            self._cache_limit = max(self._cache_limit, 2 * (transition_count + 2 * WINDOWS_PER_CLIP) * frame_bytes)
+            if self._count_cached_transitions() < transition_count:
+                self._stop_refill()
+                self._load_clips(transition_count - self._count_cached_transitions(), create_generator(seed))
+            return self._count_cached_transitions()
+
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
         generator = create_generator(seed)
         with self._lock:
