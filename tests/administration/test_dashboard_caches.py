@@ -1,3 +1,4 @@
+import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Barrier
@@ -6,10 +7,14 @@ import pytest
 
 from coframe.node.dashboard import round_index
 from coframe.node.dashboard.charts import BOTTOM, LEFT, RIGHT, TOP, build_chart
+from coframe.node.dashboard.pages import OpenRound, Pages
 from coframe.node.dashboard.request_counters import RequestCounters
 from coframe.node.dashboard.round_index import RoundIndex, SiteTotals
 from coframe.protocol.errors import Reason, UnavailableError
+from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal, RefusedAttempt, Verdict
+from coframe.protocol.status import MemberStatus
+from coframe.replay.contributions import convert_verdict
 from tests.administration.synthetic_reports import build_report, build_verdict
 
 ROUTES = [("GET", "/a"), ("PUT", "/b")]
@@ -69,13 +74,32 @@ def test_index_counts_each_round_of_the_window_once(tmp_path: Path, monkeypatch:
 
 def test_index_counts_a_refused_attempt_unless_the_site_saved_a_delta(tmp_path: Path) -> None:
     index = RoundIndex(tmp_path / "index")
-    attempts = [RefusedAttempt(name, Refusal(Reason.STALE_PARENT, "stale"), 1) for name in "ab"]
-    index.add_attempts(attempts, 1)
-    assert index.get_site_history("a")[1].reason == "stale_parent"
+    attempts = [RefusedAttempt(name, Refusal(Reason.LATE, "late"), 1) for name in "ab"]
+    index.add_attempts(attempts, 2)
+    assert index.get_site_totals()["a"].refused_count == 1
     index.add_report(build_report(1, {"a": build_verdict(0.01, weight=1)}))
-    index.add_attempts(attempts, 1)
+    index.add_attempts(attempts, 2)
     assert index.get_site_totals() == {"a": SiteTotals(1, 0, 1, damped_count=1), "b": SiteTotals(0, 1, 1)}
-    assert [summary.refusals for summary in index.list_summaries()] == [{"stale_parent": 1}]
+    assert [summary.refusals for summary in index.list_summaries()] == [{"late": 1}]
+
+
+def test_sites_pages_show_the_refusals_of_the_open_round(tmp_path: Path) -> None:
+    index = RoundIndex(tmp_path / "index")
+    index.add_report(build_report(1, {"a": build_verdict(0.01)}))
+    pages, member = Pages(index, "0" * 64, 0), MemberStatus("a", Role.SITE, "active", None, None)
+    open_round = OpenRound(2, [convert_verdict("a", Verdict(Refusal(Reason.AUDIT_FAILED, "forged")))])
+    assert "audit_failed: forged" in pages.render_site(member, open_round)
+    cells = re.findall(r'<td class="number">(?:<a [^>]*>)?(\d+)', pages.render_sites([member], open_round, "", ""))
+    assert cells == ["1", "0", "1", "2"]
+
+
+def test_overview_draws_a_regression_tall_enough_to_see(tmp_path: Path) -> None:
+    index = RoundIndex(tmp_path / "index")
+    for round_number, change in enumerate([0, 0, 0.08], 1):
+        index.add_report(build_report(round_number, {"a": build_verdict(0.01)}, change))
+    points = re.findall(r'points="([^"]*)"', Pages(index, "0" * 64, 0).render_rounds())[0].split()
+    heights = [float(point.split(",")[1]) for point in points]
+    assert heights[-2] - heights[-1] > (BOTTOM - TOP) / 2
 
 
 def test_damaged_index_names_the_fix(tmp_path: Path) -> None:

@@ -74,6 +74,7 @@ def test_round_below_the_quorum_names_absent_late_and_stale_sites(tmp_path: Path
         assert pool.run_json_command("status")["last_ended_round"]["refusals"] == {"late": 1, "stale_parent": 1}
         open_page(pool, browser)
         assert list_texts(browser, "#refusals tr") == ["late 1", "stale_parent 1"]
+        assert list_texts(browser, "#tiles .value")[0] == "skipped"
         assert list_texts(browser, "#tiles section")[1].endswith("2 refused, 1 missing")
         open_page(pool, browser, "/sites")
         assert list_texts(browser, "#sites tr")[1:3] == ["late active 1 0 0 1", "stale active 1 0 0 1"]

@@ -1,10 +1,19 @@
+from pathlib import Path
+from unittest.mock import AsyncMock
+
+import pytest
 from msgspec.structs import replace
 
+from coframe.node.dashboard.round_index import RoundIndex
 from coframe.protocol.errors import Reason
-from coframe.protocol.rounds import Refusal, Verdict
+from coframe.protocol.members import Roster
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Refusal, RefusedAttempt, Verdict
 from coframe.replay import explanation as explanations
 from coframe.replay.contributions import convert_verdict
-from coframe.replay.round_facts import RoundFacts
+from coframe.replay.round_facts import RecordSource, RoundFacts, fetch_round_facts
+from coframe.simulation.genesis import create_open_config
 from tests.administration.synthetic_reports import build_report, build_verdict
 
 HONEST = {f"honest {index}": build_verdict(0.01 + 0.001 * index) for index in range(9)}
@@ -68,6 +77,39 @@ def test_round_below_the_quorum_names_only_the_absent_and_the_refused() -> None:
     assert explanation.causes_heading == "Why the round was skipped"
     assert {item.outcome for item in explanation.contributions} == {"unused", "refused"}
     assert explanation.summary.refusals == {"late": 1}
+
+
+def test_skip_names_the_revocations_that_caused_it() -> None:
+    report = build_report(2, {"honest 0": build_verdict(0.01)})
+    report = replace(report, revision=None, metrics=None, skip=Refusal(Reason.BELOW_QUORUM, "1 of 3"))
+    states = {"honest 0": "active", "honest 1": "revoked", "honest 2": "revoked", "long gone": "revoked"}
+    causes = explain_round(
+        report, build_report(1, HONEST), roster=["honest 0", "honest 1"], member_states=states
+    ).causes
+    assert [(cause.site, cause.description) for cause in causes] == [
+        (None, "revoked, so not on the roster: honest 2"),
+        ("honest 1", "on the roster, but saved no delta; it has been revoked since the round opened"),
+    ]
+
+
+@pytest.mark.parametrize("listing_round", [2, 3, 4, 5])
+async def test_late_delta_is_in_the_same_round_on_every_page(listing_round: int, tmp_path: Path) -> None:
+    reports = {number: build_report(number, HONEST) for number in range(1, 6)}
+    attempt = RefusedAttempt("slow", Refusal(Reason.LATE, "closed"), 1)
+    reports[listing_round] = replace(reports[listing_round], refused_attempts=(attempt,))
+    config = create_open_config(MODEL_PRESETS["small"], Recipe())
+    source = RecordSource(
+        AsyncMock(side_effect=lambda _, message_type: config if message_type is PoolConfig else Roster({})),
+        AsyncMock(return_value=reports[1].revision),
+        AsyncMock(side_effect=reports.get),
+        AsyncMock(return_value=[]),
+        AsyncMock(return_value=[]),
+    )
+    index = RoundIndex(tmp_path / "index")
+    for report in reports.values():
+        index.add_report(report)
+    late_rounds = [number for number, report in reports.items() if (await fetch_round_facts(source, report)).attempts]
+    assert late_rounds == list(index.get_site_history("slow")) == [1 if listing_round < 5 else 5]
 
 
 def test_harmful_new_sites_are_named_and_a_new_deadline_is_not() -> None:

@@ -19,3 +19,5 @@ def main() -> None:
         cause = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) and error.filename else error
         print(f"error: {cause}", file=sys.stderr)
         sys.exit(1)
+    except MemoryError as error:
+        sys.exit(f"error: out of memory: {str(error) or 'an allocation failed'}")

@@ -111,9 +111,12 @@ class LiveRound(Struct, frozen=True):
     opened_at_s: float
     closes_at_s: float | None
     next_opening_at_s: float | None
+    is_skipped: bool = False  # It ended without a revision.
 
     @property
     def description(self) -> str:
+        if self.is_skipped:
+            return "skipped"
         return "extended" if self.phase == "open" and self.age_s > self.deadline_s else self.phase
 
 

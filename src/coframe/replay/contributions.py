@@ -12,6 +12,7 @@ from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.rounds import RefusedAttempt, RoundReport, Verdict
 
 DAMPED_WEIGHT = 0.25
+MAX_LATE_ROUND_COUNT = 3  # A request that is later than this counts in the round in which it arrived.
 
 Outcome = Literal["accepted", "damped", "unused", "refused", "uploading", "in audit"]
 
@@ -80,13 +81,12 @@ def list_contributions(report: RoundReport, effects: Mapping[str, float] | None 
 
 def assign_attempts(attempts: Iterable[RefusedAttempt], listing_round: int) -> list[tuple[int, Contribution]]:
     """Return each attempt that round ``listing_round`` lists, with the number of the round that it missed."""
-    return [
-        (
-            attempt.round_number if attempt.refusal.reason is Reason.LATE else listing_round,
-            convert_verdict(attempt.participant, Verdict(attempt.refusal)),
-        )
-        for attempt in attempts
-    ]
+
+    def get_missed_round(attempt: RefusedAttempt) -> int:
+        is_late = attempt.refusal.reason is Reason.LATE and listing_round - attempt.round_number <= MAX_LATE_ROUND_COUNT
+        return attempt.round_number if is_late else listing_round
+
+    return [(get_missed_round(item), convert_verdict(item.participant, Verdict(item.refusal))) for item in attempts]
 
 
 def _estimate_effects(accepted: Sequence[Contribution]) -> dict[str, float]:

@@ -88,11 +88,8 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     if facts.report.metrics is not None:
         causes = _list_change_causes(facts, summary, [item for item in contributions if item.reason is None])
     elif summary.skip_reason == Reason.BELOW_QUORUM:
-        causes = [Cause("absence", site, None, "on the roster, but saved no delta") for site in absent_sites]
+        causes = _list_absence_causes(facts, absent_sites)
         causes += [Cause("refusal", item.site, None, item.describe_outcome()) for item in contributions if item.reason]
-        if len(facts.roster) < facts.report.record.quorum:
-            description = f"the roster has {len(facts.roster)} sites; enroll or reinstate more, or lower the quorum"
-            causes.insert(0, Cause("participation", None, None, description))
     # An outlier that the gates damped has almost no effect, but it is the site to look at.
     outliers = {cause.site for cause in causes if cause.kind == "site"}
     contributions.sort(key=lambda item: item.site not in outliers)
@@ -105,6 +102,21 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
 def format_names(names: Collection[str]) -> str:
     omitted_count = len(names) - MAX_LISTED_NAMES
     return ", ".join(sorted(names)[:MAX_LISTED_NAMES]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+
+
+def _list_absence_causes(facts: RoundFacts, absent_sites: Sequence[str]) -> list[Cause]:
+    causes, states = [], facts.member_states
+    if len(facts.roster) < facts.report.record.quorum:
+        description = f"the roster has {len(facts.roster)} sites; enroll or reinstate more, or lower the quorum"
+        causes.append(Cause("participation", None, None, description))
+    previous_sites = {item.participant for item in facts.previous.submissions} if facts.previous else states.keys()
+    for state in ("revoked", "suspended"):
+        if names := [name for name in previous_sites if name not in facts.roster and states.get(name) == state]:
+            causes.append(Cause("participation", None, None, f"{state}, so not on the roster: {format_names(names)}"))
+    for site in absent_sites:
+        suffix = "; it has been revoked since the round opened" if states.get(site) == "revoked" else ""
+        causes.append(Cause("absence", site, None, f"on the roster, but saved no delta{suffix}"))
+    return causes
 
 
 def _list_change_causes(facts: RoundFacts, summary: RoundSummary, accepted: Sequence[Contribution]) -> list[Cause]:

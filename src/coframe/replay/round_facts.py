@@ -1,15 +1,17 @@
 """Gathers what explains a round. ``pool explain`` and the dashboard differ only in their ``RecordSource``."""
 
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Message
+from coframe.protocol.errors import Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import list_changes
 from coframe.protocol.rounds import RefusedAttempt, Revision, RoundReport
-from coframe.replay.contributions import Contribution, assign_attempts
+from coframe.protocol.status import MemberState, MemberStatus
+from coframe.replay.contributions import MAX_LATE_ROUND_COUNT, Contribution, assign_attempts
 
 T = TypeVar("T", bound=Message)
 
@@ -23,6 +25,7 @@ class RecordSource(NamedTuple):
     read_revision: Callable[[int], Awaitable[Revision]]
     read_report: Callable[[int], Awaitable[RoundReport | None]]  # None if the round has not ended.
     list_pending_attempts: Callable[[], Awaitable[Sequence[RefusedAttempt]]]  # Those that no report lists yet.
+    list_members: Callable[[], Awaitable[Sequence[MemberStatus]]]
 
 
 class RoundFacts(NamedTuple):
@@ -31,19 +34,25 @@ class RoundFacts(NamedTuple):
     config_changes: Sequence[str] = ()  # Since the base revision.
     roster: Collection[str] = ()
     attempts: Sequence[Contribution] = ()  # Refused before a receipt.
+    member_states: Mapping[str, MemberState] = {}  # The present ones. Only for a round below its quorum.
 
 
 async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundFacts:
     record, number = report.record, report.record.round_number
     base = await source.read_revision(record.base_revision)
     configs = [await source.read_message(blob, PoolConfig) for blob in (base.config, record.config)]
-    following = await source.read_report(number + 1)
-    later_attempts = following.refused_attempts or () if following else await source.list_pending_attempts()
-    attempts = assign_attempts(report.refused_attempts or (), number) + assign_attempts(later_attempts, number + 1)
+    attempts = assign_attempts(report.refused_attempts or (), number)
+    for listing_round in range(number + 1, number + 1 + MAX_LATE_ROUND_COUNT):
+        if (following := await source.read_report(listing_round)) is None:
+            attempts += assign_attempts(await source.list_pending_attempts(), listing_round)
+            break
+        attempts += assign_attempts(following.refused_attempts or (), listing_round)
+    is_below_quorum = report.skip is not None and report.skip.reason is Reason.BELOW_QUORUM
     return RoundFacts(
         report,
         await source.read_report(base.round_number) if base.number else None,
         list_changes(*configs),
         (await source.read_message(record.roster, Roster)).public_keys,
         [item for round_number, item in attempts if round_number == number],
+        {member.name: member.state for member in await source.list_members()} if is_below_quorum else {},
     )

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.networks import embed_probes
-from coframe.concurrency.resources import count_available_cores
+from coframe.concurrency.resources import count_available_cores, get_available_memory
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count, initialize_weights, split_layers
 from coframe.model.stem import Stem
@@ -48,6 +48,7 @@ _MAX_PRETRAINING_EPOCHS = 24  # With 250 epochs of a few real episodes, the gene
 _MIN_IMPROVEMENT = 0.002  # Rounding alone changes the ratio by less.
 _CONVERGED_RATIO = 0.1  # Public data that the model predicts this well has little left to teach it.
 _SUFFICIENT_WINDOW_COUNT = 1024  # With fewer public windows, a failed calibration says nothing about the recipe.
+_PEAK_BYTES_PER_WEIGHT = 100  # Calibrating the `full` preset takes 2.1 GB.
 _CACHE_SOURCES = (
     "model/*.py",
     "alignment/*.py",
@@ -113,8 +114,17 @@ def build_assets(model: ModelConfig, stem: Stem, validation: Episodes, genesis: 
     return PoolAssets(stem, probes, embed_probes(model, probes, split_layers(model, genesis)), validation)
 
 
+def _check_memory(weight_count: int) -> None:
+    if (required := weight_count * _PEAK_BYTES_PER_WEIGHT) > (available := get_available_memory()):
+        raise CoframeError(
+            f"the model has {weight_count:,} weights, whose calibration needs about {required / 1e9:.1f} GB of memory, "
+            f"but {available / 1e9:.1f} GB are available; reduce the widths or depths in [model]"
+        )
+
+
 def _compute_tensors(request: _Request) -> Tensors:
     model, recipe, seed, public, progress, thread_count = request
+    _check_memory(get_parameter_count(model))
     site_count, round_count = choose_calibration_size(create_open_config(model, recipe))
     progress("Preparing public episodes", 0, 1)
     split = split_public_data(public, site_count) if public else generate_public_split(model, site_count)

@@ -11,7 +11,7 @@ from coframe.cli.output import format_counts, format_number, print_json, print_t
 from coframe.cli.progress import show_progress
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.rounds import RefusedAttempt, RoundReport
-from coframe.protocol.status import STATUS_PATH, PoolStatus
+from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.contributions import Contribution
 from coframe.replay.explanation import Explanation, explain_round, format_names
 from coframe.replay.round_facts import RecordSource, fetch_round_facts
@@ -52,9 +52,14 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
     async def list_pending_attempts() -> list[RefusedAttempt]:
         return (await client.request("GET", STATUS_PATH, PoolStatus)).pending_attempts
 
+    async def list_members() -> list[MemberStatus]:
+        return await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus])
+
     if (report := await read_report(round_number)) is None:
         raise CoframeError(f"round {round_number} has not ended")
-    source = RecordSource(client.download_message, partial(fetch_revision, client), read_report, list_pending_attempts)
+    source = RecordSource(
+        client.download_message, partial(fetch_revision, client), read_report, list_pending_attempts, list_members
+    )
     facts = await fetch_round_facts(source, report)
     effects = None
     if is_recomputed:

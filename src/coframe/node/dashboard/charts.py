@@ -33,12 +33,14 @@ class Chart(NamedTuple):
     last_values: dict[str, float]
 
 
-def build_chart(title: str, series: Mapping[str, Iterable[tuple[int, float | None]]]) -> Chart:
-    """``series`` has (round number, value) pairs. Missing values are left out. The y axis includes 0."""
+def build_chart(
+    title: str, series: Mapping[str, Iterable[tuple[int, float | None]]], includes_zero: bool = True
+) -> Chart:
+    """``series`` has (round number, value) pairs. Missing values are left out."""
     points = {name: [(x, y) for x, y in pairs if y is not None] for name, pairs in series.items()}
     points = {name: pairs for name, pairs in points.items() if pairs}
     x_values = [x for pairs in points.values() for x, _ in pairs]
-    y_values = [0.0, *(y for pairs in points.values() for _, y in pairs)]
+    y_values = [y for pairs in points.values() for _, y in pairs] + [0.0] * includes_zero
     if not x_values:
         return Chart(title, {}, [], [], [], {})
     x_low, x_high = min(x_values), max(*x_values, min(x_values) + 1)

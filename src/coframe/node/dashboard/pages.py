@@ -4,7 +4,7 @@ import base64
 import hashlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import get_args
+from typing import NamedTuple, get_args
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
@@ -39,6 +39,13 @@ UNAVAILABLE_TEXTS = (
     "A pool needs a majority of its nodes. Start the stopped nodes, or open the dashboard on another node. "
     "This page reloads until the node is back.",
 )
+
+
+class OpenRound(NamedTuple):
+    """The round after the last ended one, which the index does not hold."""
+
+    number: int
+    contributions: Sequence[Contribution]
 
 
 def _format_number(value: float | None, specification: str = "z.3f") -> str:
@@ -98,10 +105,15 @@ class Pages:
             "refused": [(item.round, sum(item.refusals.values())) for item in summaries],
         }
         scale = {"RMS": [(item.round, item.latent_rms) for item in summaries if item.revision]}
+        errors = {
+            "shuffled actions": [(item.round, item.shuffled_after) for item in summaries if item.revision],
+            "true actions": [(item.round, item.one_step_after) for item in summaries if item.revision],
+        }
         round_charts = [
             _build_model_charts(summaries)[0],
             build_chart("Deltas", deltas),
             build_chart("Latent scale", scale),
+            build_chart("1-step error by actions", errors),
         ]
         return self._render_template("rounds.html", summaries=summaries, charts=round_charts)
 
@@ -115,8 +127,10 @@ class Pages:
         title, remedy = ERROR_TEXTS.get(refusal.reason, UNAVAILABLE_TEXTS)
         return self._render_template("error.html", title=title, refusal=refusal, remedy=remedy)
 
-    def render_sites(self, members: Sequence[MemberStatus], search: str, order: str) -> str:
+    def render_sites(self, members: Sequence[MemberStatus], open_round: OpenRound, search: str, order: str) -> str:
         totals, order = self._index.get_site_totals(), order if order in SITE_ORDERS else "refused"
+        for item in open_round.contributions:
+            totals[item.site] = totals.get(item.site, SiteTotals()).add_contribution(open_round.number, item)
         sites = [
             (member, totals.get(member.name, SiteTotals()))
             for member in members
@@ -125,8 +139,9 @@ class Pages:
         sites.sort(key=lambda site: (SITE_ORDERS[order](*site), site[0].name.casefold()))
         return self._render_template("sites.html", sites=sites, window_rounds=WINDOW_ROUNDS, search=search, order=order)
 
-    def render_site(self, member: MemberStatus) -> str:
+    def render_site(self, member: MemberStatus, open_round: OpenRound) -> str:
         history = self._index.get_site_history(member.name)
+        history.update((open_round.number, item) for item in open_round.contributions if item.site == member.name)
         items = history.items()
         increases = {
             "1-step": [(number, item.one_step_increase) for number, item in items],
@@ -148,7 +163,6 @@ def _build_model_charts(summaries: Sequence[RoundSummary]) -> list[charts.Chart]
     errors = {
         "1-step": [(item.round, item.one_step_after) for item in summaries],
         "5-step": [(item.round, item.five_step_after) for item in summaries],
-        "shuffled actions": [(item.round, item.shuffled_after) for item in summaries],
     }
     rotations = {
         "drift from genesis": [(item.round, item.drift_degrees) for item in summaries],
@@ -159,7 +173,7 @@ def _build_model_charts(summaries: Sequence[RoundSummary]) -> list[charts.Chart]
         "largest accepted": [(item.round, item.max_residual) for item in summaries],
     }
     return [
-        build_chart("Validation error", errors),
+        build_chart("Validation error", errors, includes_zero=False),
         build_chart("Rotation (°)", rotations),
         build_chart("Alignment residual", residuals),
     ]

@@ -54,6 +54,14 @@ class SiteTotals(NamedTuple):
     last_round: int | None = None
     damped_count: int = 0  # Among the accepted.
 
+    def add_contribution(self, round_number: int, item: Contribution) -> "SiteTotals":
+        return SiteTotals(
+            self.accepted_count + (item.outcome in ("accepted", "damped")),
+            self.refused_count + (item.outcome == "refused"),
+            round_number,
+            self.damped_count + (item.outcome == "damped"),
+        )
+
 
 class RoundIndex:
     """Every call opens its own connection, so any thread of any API worker may use the index."""
@@ -82,8 +90,10 @@ class RoundIndex:
                 connection.execute("DELETE FROM contributions WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
 
     def add_attempts(self, attempts: Sequence[RefusedAttempt], listing_round: int) -> None:
+        """Add those that missed an ended round. The index holds nothing about the open round ``listing_round``."""
+        rows = [row for row in assign_attempts(attempts, listing_round) if row[0] < listing_round]
         with self._connect() as connection, connection:
-            _insert_rows(connection, assign_attempts(attempts, listing_round))
+            _insert_rows(connection, rows)
 
     def list_summaries(self) -> list[RoundSummary]:
         """Each ``refusals`` includes the refused attempts, some of which only a later report lists."""
@@ -105,10 +115,7 @@ class RoundIndex:
 
     def get_site_history(self, site: str) -> dict[int, Contribution]:
         """Return the site's deltas by round, oldest first."""
-        query = """
-            WITH numbers AS (SELECT round FROM rounds UNION SELECT coalesce(max(round), 0) + 1 FROM rounds)
-            SELECT round, contribution FROM numbers CROSS JOIN contributions USING (round) WHERE site = ?
-        """
+        query = "SELECT round, contribution FROM rounds CROSS JOIN contributions USING (round) WHERE site = ?"
         with self._connect() as connection:
             rows = sorted(connection.execute(query, (site,)))
         return {round_number: Contribution(site, *msgspec.msgpack.decode(data)) for round_number, data in rows}

@@ -17,7 +17,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.health import fetch_health
 from coframe.node.dashboard.metrics import render_metrics
-from coframe.node.dashboard.pages import Pages
+from coframe.node.dashboard.pages import OpenRound, Pages
 from coframe.node.dashboard.request_counters import RequestCounters
 from coframe.node.dashboard.round_index import INDEX_FILE_NAME, RoundIndex
 from coframe.node.dashboard.status import (
@@ -215,21 +215,31 @@ class Dashboard:
             raise RefusalError(Reason.NOT_FOUND, f"round {round_number} has not opened")
         ledger = context.ledger
         source = RecordSource(
-            context.records.read_message, ledger.get_revision, self._read_report, ledger.list_attempts
+            context.records.read_message,
+            ledger.get_revision,
+            self._read_report,
+            ledger.list_attempts,
+            partial(read_members, context),
         )
         facts = await fetch_round_facts(source, report)
         return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts)))
 
     async def _render_sites(self, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")
-        return await asyncio.to_thread(self._pages.render_sites, await read_members(self._context), search, order)
+        return await asyncio.to_thread(
+            self._pages.render_sites, await read_members(self._context), await self._read_open_round(), search, order
+        )
 
     async def _render_site(self, request: web.Request) -> str:
         name, state = request.query.get("name", ""), self._context.view.state
         if (member := await self._context.ledger.get_member(name)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name[:200]!r}")
         status = describe_member(member, await self._context.records.get_standings(state), state)
-        return await asyncio.to_thread(self._pages.render_site, status)
+        return await asyncio.to_thread(self._pages.render_site, status, await self._read_open_round())
+
+    async def _read_open_round(self) -> OpenRound:
+        number, attempts = self._context.view.state.ended_round_number + 1, await self._context.ledger.list_attempts()
+        return OpenRound(number, await read_live_contributions(self._context, number, attempts))
 
     async def _read_report(self, round_number: int) -> RoundReport | None:
         if not 1 <= round_number <= self._context.view.state.ended_round_number:

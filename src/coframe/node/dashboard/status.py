@@ -162,6 +162,7 @@ async def _read_live_round(
         opened_at_s=state.opened_at_ms / 1000,
         closes_at_s=closes_at_ms and closes_at_ms / 1000,
         next_opening_at_s=next_opening_at_ms and next_opening_at_ms / 1000,
+        is_skipped=state.phase == "ended" and state.head.round_number != record.round_number,
     )
 
 
