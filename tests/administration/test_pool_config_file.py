@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import MAX_INTEGER
@@ -18,7 +18,7 @@ from coframe.simulation.genesis import create_open_config
 CONFIG = PoolConfig(
     MODEL_PRESETS["small"],
     Recipe(),
-    AuditPolicy(),
+    Version1AuditPolicy(),
     GateConfig(),
     RoundPolicy(3),
     describe_blob(BlobKind.RECORD, 0, b""),

@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_assets
-from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import compute_weight
 from coframe.aggregation.payload import DELTA_OFFSET, build_payload, get_probe_embeddings, parse_payload
 from coframe.aggregation.update import apply_update
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
+from coframe.formats.loading import create_round_context
 from coframe.model.layout import split_layers
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import IntegrityError, Reason
@@ -34,7 +34,7 @@ def accepted(context, submissions):
 
 def replace_gates(context, **changes):
     config = replace(context.config, gates=replace(context.config.gates, **changes))
-    return RoundContext(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
+    return create_round_context(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
 
 
 def combine_sums(context, partial_sums, accepted, stripe_count=1):
@@ -92,7 +92,7 @@ def test_revision_is_independent_of_the_parts_of_a_stripe(context, submissions, 
 def test_single_delta_in_any_frame_gives_the_same_revision(context, submissions):
     """Expressing one trained model in another frame changes nothing but rounding."""
     model, frame = context.config.model, generate_frame(b"c")
-    lenient = RoundContext(
+    lenient = create_round_context(
         replace(
             context.config,
             recipe=Recipe(1000, delta_encoding="exact"),
@@ -224,7 +224,7 @@ def test_validation_increase_above_the_limit_is_refused(context, sources, gate_n
 
 def test_delta_that_only_lengthens_the_weights_is_refused(context):
     config = replace(context.config, recipe=Recipe(5000), gates=GateConfig(growth=context.config.gates.growth))
-    lenient = RoundContext(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
+    lenient = create_round_context(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
     payload = build_payload(config, context.assets, IDENTITY, context.base_weights, context.base_weights // 4)
     verdict = lenient.evaluate_without_audit(payload)
     assert verdict.measurements.growth == pytest.approx(2**16 / 4, rel=0.05)
@@ -235,7 +235,7 @@ def test_delta_that_only_lengthens_the_weights_is_refused(context):
 
 def test_delta_that_only_shrinks_the_latent_is_refused(context):
     config = replace(context.config, recipe=Recipe(5000), gates=GateConfig(shrinkage=IncreaseGate(limit=2**16 // 10)))
-    lenient = RoundContext(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
+    lenient = create_round_context(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
     delta = np.zeros_like(context.base_weights)
     split_layers(config.model, delta)[2][:] = split_layers(config.model, context.base_weights)[2] // -2
     verdict = lenient.evaluate_without_audit(
@@ -250,7 +250,7 @@ def test_delta_that_only_shrinks_the_latent_is_refused(context):
 )
 def test_outer_rate_follows_the_total_weight_and_the_revision(context, count, parent_revision, rate):
     record = replace(context.record, parent_revision=parent_revision)
-    later = RoundContext(context.config, context.assets, record, context.secret, *[context.base_weights] * 2)
+    later = create_round_context(context.config, context.assets, record, context.secret, *[context.base_weights] * 2)
     step = later.compute_outer_step(160 * count)
     assert step.decay_factor == rate * 256 * context.config.gates.weight_decay
 

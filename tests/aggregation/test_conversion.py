@@ -3,13 +3,13 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_assets
-from coframe.aggregation.conversion import convert_weights
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.formats.version1.conversion import convert_weights
 from coframe.model.data import Episodes
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.protocol.audit_policy import VERSION_1_AUDIT_POLICY, AuditPolicy
+from coframe.protocol.audit_policy import AuditPolicy, Version1AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import derive_bytes, hash_bytes
 from coframe.protocol.errors import CoframeError
@@ -27,7 +27,7 @@ MODEL = ModelConfig(64, 16, 64)
 STEM = create_stem(MODEL)
 ROUNDS = RoundPolicy(2, deadline_ms=720_000, extension_ms=120_000)
 CONFIG = PoolConfig(
-    MODEL, Recipe(32), VERSION_1_AUDIT_POLICY, GateConfig(), ROUNDS, describe_blob(BlobKind.RECORD, 0, b"")
+    MODEL, Recipe(32), Version1AuditPolicy(), GateConfig(), ROUNDS, describe_blob(BlobKind.RECORD, 0, b"")
 )
 
 

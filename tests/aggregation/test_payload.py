@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.context import RoundContext
 from coframe.aggregation.huffman import decode_section, encode_section
 from coframe.aggregation.payload import DELTA_OFFSET, build_payload, get_payload_size, parse_payload
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
+from coframe.formats.loading import create_round_context
 from coframe.model.layout import get_layer_offsets
 from coframe.model.optimizer import get_displacement_limits
 from coframe.model.rounding import get_rounding_errors, get_rounding_grid, round_cells
@@ -57,7 +57,7 @@ def round_delta(config, delta):
 @pytest.fixture(scope="module")
 def compact(context):
     config = replace(context.config, recipe=replace(context.config.recipe, delta_encoding="compact"))
-    return RoundContext(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
+    return create_round_context(config, context.assets, context.record, context.secret, *[context.base_weights] * 2)
 
 
 def test_section_vector():

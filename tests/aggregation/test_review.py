@@ -1,6 +1,5 @@
 import numpy as np
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.review import MAX_RATE_HALVING_COUNT, review_round
@@ -120,7 +119,3 @@ def test_regression_reverts_and_lowers_the_rate(run_review, increase, halving_co
 def test_gain_at_one_horizon_does_not_offset_a_regression_at_the_other():
     assert create_metrics(-500).improves_on_best
     assert not replace(create_metrics(-500), regression=100).improves_on_best
-
-
-def test_version_1_round_has_no_review(context):
-    assert review_round(GateConfig(), replace(context.record, version=1, history=UNSET), {}, None) is UNSET

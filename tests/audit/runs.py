@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 from blake3 import blake3
-from msgspec import UNSET
 
 from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
@@ -50,13 +49,9 @@ class Run:
     thread_count: int = 1
     delta_encoding: DeltaEncoding = "compact"
 
-    def __post_init__(self) -> None:
-        if self.policy.version_1_counts and self.model == MODEL:
-            self.model = VERSION_1_MODEL
-
     @property
     def recipe(self) -> Recipe:
-        return Recipe(self.step_count, delta_encoding=UNSET if self.policy.version_1_counts else self.delta_encoding)
+        return Recipe(self.step_count, delta_encoding=self.delta_encoding)
 
     @cached_property
     def start_weights(self) -> Int32Array:

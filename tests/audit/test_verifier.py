@@ -9,7 +9,7 @@ from coframe.audit.sizes import get_answer_size_limit
 from coframe.audit.transcript import HEADER_SIZE, AuditError
 from coframe.model.layout import split_layers
 from coframe.model.rounding import get_rounding_grid
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY, VERSION_1_AUDIT_POLICY, AuditPolicy
+from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY, AuditPolicy
 from coframe.protocol.errors import Reason
 from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig, Recipe
 from coframe.testbed.forgers.detection import round_delta
@@ -24,7 +24,7 @@ MODELS = [
 ]
 
 
-@pytest.fixture(scope="module", params=[VERSION_1_AUDIT_POLICY, AuditPolicy()], ids=["version 1", "version 2"])
+@pytest.fixture(scope="module", params=[AuditPolicy()], ids=["version 2"])
 def run(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Run:
     return Run(tmp_path_factory.mktemp("trace"), policy=request.param)
 
@@ -112,7 +112,7 @@ def test_answers_from_another_sharing_of_the_same_run_are_refused(
 ) -> None:
     other = Run(tmp_path, policy=run.policy, secret=bytes(32)).answer_all(SEEDS)
     checks = [get_failed_check(run, replace_answer(answers, index, other[index])) for index in range(EXCHANGE_COUNT)]
-    assert checks == ["input" if run.policy.version_1_counts else "merkle", "circuit", "merkle"]
+    assert checks == ["merkle", "circuit", "merkle"]
 
 
 @pytest.mark.parametrize("index", range(EXCHANGE_COUNT))

@@ -29,7 +29,10 @@ def test_verdicts_do_not_depend_on_the_child_processes(tmp_path: Path, monkeypat
         blobs = [describe_blob(BlobKind.SUBMISSION, 1, answer) for answer in answers]
         answers.append(bytes(prover.answer(index, derive_challenge_seed(context.secret, commitment, blobs))))
     forged_answers = [*answers[:2], answers[2][:-1] + bytes([answers[2][-1] ^ 1])]
-    audit, processes = DeltaAudit(context.config, context.secret, commitment, trace_context), AuditProcesses(1)
+    audit, processes = (
+        DeltaAudit(context.audit, context.config, context.secret, commitment, trace_context),
+        AuditProcesses(1),
+    )
 
     def assert_verdicts_are_unchanged() -> None:
         for transcript in (answers, forged_answers):

@@ -22,15 +22,12 @@ from coframe.aggregation.partial_sum import (
     add_packed_sums,
     split_export,
 )
-from coframe.audit.trace_directory import TraceDirectory, TraceManifest
 from coframe.model.rounding import DeltaLayer
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.audit_policy import VERSION_1_AUDIT_POLICY
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
-from coframe.protocol.model_config import Recipe
 from coframe.protocol.read_tokens import create_read_token, verify_read_token
 from coframe.protocol.report_proofs import ReportIndex, ReportProof, verify_report_proof
 from coframe.protocol.status import MaintenanceStatus
@@ -49,15 +46,13 @@ from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from coframe.testbed import history
 from coframe.testbed.summary import Summary, write_summary
 from coframe.testbed.workload import Action, RunSpec, Workload
-from tests.audit.runs import Run
 from tests.release import vectors
 from tests.release.vectors import IDENTITY, KEY, MESSAGES, read_block, read_vector
 
-UNKNOWN_VERSION = "the format version is 3, expected at most 2"
+UNKNOWN_VERSION = "the format version is 4, expected at most 3"
 UNIX_TIME_S = 1_800_000_000
 
 NODE_SETTINGS = NodeSettings(node_index=0, nodes=(build_address("127.0.0.1", 7400),))
-TRACE_MANIFEST = TraceManifest(vectors.MODEL, Recipe(8), VERSION_1_AUDIT_POLICY, "11" * 32, "22" * 32, False)
 HISTORY_ENTRY = HistoryEntry(
     1, UNIX_TIME_S * 1000, None, vectors.SKIP, KEY.sign_message(vectors.RECEIPT), vectors.VERDICT
 )
@@ -68,7 +63,7 @@ SITE_STATE = SiteState(last_committed_round=7, commitment_times_ms=(UNIX_TIME_S 
 
 def raise_version(data: bytes) -> bytes:
     """Return a later version of a JSON or TOML file, whose first field is one that version 1 lacks."""
-    changed = re.sub(rb'(version"?(?::| = ))[12]', rb"\g<1>3", data)
+    changed = re.sub(rb'(version"?(?::| = ))[123]', rb"\g<1>4", data)
     return b'{"added":0,' + changed[1:] if changed.startswith(b"{") else b"added = 0\n" + changed
 
 
@@ -114,12 +109,6 @@ FILES = {
         lambda directory: save_settings(directory, NODE_SETTINGS),
         read_settings,
         NODE_SETTINGS,
-    ),
-    "trace.json": StoredFile(
-        read_vector("audit", "trace.json"),
-        lambda directory: TraceDirectory(directory).save_manifest(TRACE_MANIFEST),
-        lambda directory: TraceDirectory(directory).load_manifest(),
-        TRACE_MANIFEST,
     ),
     "site.toml": StoredFile(
         read_block("site-state", "site.toml"),
@@ -288,12 +277,3 @@ def test_simulation_summary(tmp_path: Path) -> None:
     vector = read_vector("simulation", "summary.json")
     write_summary(tmp_path, msgspec.json.decode(vector, type=Summary))
     assert json.loads((tmp_path / "summary.json").read_bytes()) == json.loads(vector)
-
-
-@pytest.mark.parametrize("has_step_records", [False, True])
-def test_trace_arrays(tmp_path: Path, has_step_records: bool) -> None:
-    assert Run(tmp_path, policy=VERSION_1_AUDIT_POLICY, has_step_records=has_step_records).trained
-    expected = dict(line.split() for line in read_block("audit", "trace arrays").decode().splitlines())
-    actual = {path.name: hash_bytes(path.read_bytes()) for path in tmp_path.glob("*.bin")}
-    assert actual.items() <= expected.items()
-    assert ("steps.bin" if has_step_records else "order.bin") in actual

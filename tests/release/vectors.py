@@ -12,7 +12,7 @@ from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.ledger import RoundState, Slot
 from coframe.node.state.reconciliation import RestoreState
 from coframe.protocol.api import KeyRotation, PoolSettings
-from coframe.protocol.audit_policy import VERSION_1_AUDIT_POLICY
+from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Message, encode_message, hash_message
@@ -82,7 +82,7 @@ RESULT = RoundResult(1, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT)
 POOL_CONFIG = PoolConfig(
     MODEL,
     Recipe(),
-    VERSION_1_AUDIT_POLICY,
+    Version1AuditPolicy(),
     GateConfig(residual_limit=32768, one_step=IncreaseGate(100, 200, 3000)),
     RoundPolicy(2, deadline_ms=720_000, extension_ms=120_000),
     describe_blob(BlobKind.RECORD, 0, b"assets"),

@@ -188,7 +188,7 @@ async def test_site_does_not_train_on_a_parent_older_than_its_head(pool, create_
     assert read_state(tmp_path).head.message.number == 2
 
 
-@pytest.fixture(params=[1, 2])
+@pytest.fixture(params=[2])
 def version(request, pool):
     pool.config = replace(pool.config, version=request.param)
     return request.param
@@ -205,11 +205,8 @@ async def test_dropped_delta_leaves_a_proof(pool, nodes, version, create_site, t
     assert entry.error_code == evidence.violation == Violation.DROPPED_DELTA
     assert verify_message(evidence.receipt, pool.key.public_key).round_number == 1
     assert verify_message(evidence.result, pool.key.public_key).round_number == 1
-    if version == 1:
-        assert evidence.report.submissions == ()
-    else:
-        assert verify_report_proof(evidence.proof, evidence.result.message, SITE_NAME) is None
-        assert count_report_downloads(pool, nodes) == 0
+    assert verify_report_proof(evidence.proof, evidence.result.message, SITE_NAME) is None
+    assert count_report_downloads(pool, nodes) == 0
 
 
 @pytest.mark.parametrize(("changes", "download_count"), [({}, 0), ({"entries": ()}, 1), ({"acceptance": None}, 1)])
@@ -258,7 +255,7 @@ async def test_revision_below_quorum_leaves_a_proof(pool, nodes, version, create
         entry = await site.finish_round(await site.wait_for_outcome(1))
     assert entry.error_code == Violation.INVALID_REPORT
     assert "0 accepted deltas, below the quorum of 1" in entry.error_message
-    assert count_report_downloads(pool, nodes) == (version == 1)
+    assert count_report_downloads(pool, nodes) == 0
 
 
 @pytest.mark.parametrize("answered_count", [1, 2, 3])

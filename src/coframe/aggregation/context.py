@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.delta_audit import DeltaAudit
-from coframe.aggregation.gates import GatedDelta, Gates, check_frame
+from coframe.aggregation.gates import GatedDelta, check_frame
 from coframe.aggregation.networks import DeltaLayers
-from coframe.aggregation.outer_step import FACTOR_BITS, compute_outer_step
+from coframe.aggregation.outer_step import FACTOR_BITS
 from coframe.aggregation.partial_sum import (
     CHECKSUM_MODULUS,
     MAX_CONTRIBUTION_COUNT,
@@ -25,11 +25,12 @@ from coframe.aggregation.partial_sum import (
     split_export,
     split_stripes,
 )
-from coframe.aggregation.payload import parse_payload
-from coframe.aggregation.result_check import AppliedRevision, References, ResultCheck
+from coframe.aggregation.result_check import AppliedRevision, References
 from coframe.aggregation.result_check import FinishedRevision as FinishedRevision
+from coframe.aggregation.rules import CombiningRules
 from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.update import OuterStep, apply_and_measure_update, encode_update
+from coframe.audit.scheme import AuditScheme
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.gate_config import Measurements
@@ -70,12 +71,14 @@ def _sum_weights(accepted: Sequence[Decided]) -> int:
 class RoundContext:
     """Everything that one round's verdicts and revision depend on. Thread-safe.
 
-    The constructor computes the per-round references, so build it when the round opens. ``best_weights`` is not
-    retained.
+    The constructor computes the per-round references, so call ``create_round_context`` when the round opens.
+    ``best_weights`` is not retained.
     """
 
     def __init__(
         self,
+        rules: CombiningRules,
+        audit: AuditScheme,
         config: PoolConfig,
         assets: PoolAssets,
         record: RoundRecord,
@@ -84,11 +87,11 @@ class RoundContext:
         best_weights: NDArray[np.int32],
     ) -> None:
         self.config, self.assets, self.record, self.secret = config, assets, record, secret
-        self.base_weights = base_weights
+        self.rules, self.audit, self.base_weights = rules, audit, base_weights
         self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
-        self._gates = Gates(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
+        self._gates = rules.gates_type(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
         references = References(base_weights, best_weights, self._gates.base_embeddings)
-        self._result_check = ResultCheck(config, assets, record, bytes.fromhex(secret), references)
+        self._result_check = rules.result_check_type(config, assets, record, bytes.fromhex(secret), references)
 
     def evaluate_submission(
         self,
@@ -108,14 +111,14 @@ class RoundContext:
 
         def audit_delta() -> None:
             trace_context = derive_trace_context(self.record, commitment.participant)
-            audit = DeltaAudit(self.config, self.secret, commitment, trace_context)
+            audit = DeltaAudit(self.audit, self.config, self.secret, commitment, trace_context)
             # The gates refuse a sheared frame, with the more useful reason.
             if check_frame(parsed.frame) is None and not has_passed_audit(audit, [payload, *answers]):
                 audit.verify_answers(start_layers, parsed, answers)
 
         thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:
-            parsed = parse_payload(self.config.model, payload, self.config.recipe)
+            parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe)
             start_layers = self._gates.compute_start_layers(parsed)
             steps: list[Callable[[], object]] = [
                 audit_delta,
@@ -132,7 +135,7 @@ class RoundContext:
         self, payload: Bytes, partial_sum: PartialSum | None = None, delta_id: bytes = b"", participant: str = ""
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
-        parsed = parse_payload(self.config.model, payload, self.config.recipe)
+        parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe)
         start_layers = self._gates.compute_start_layers(parsed)
         try:
             return self._add_gated_delta(
@@ -150,7 +153,7 @@ class RoundContext:
         sign: Literal[1, -1] = 1,
     ) -> None:
         """Add an accepted delta to ``partial_sum`` without audit or gates, or remove it if ``sign`` is -1."""
-        parsed = parse_payload(self.config.model, payload, self.config.recipe)
+        parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe)
         _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
         checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum)
         if checksum != measurements.checksum:
@@ -252,4 +255,4 @@ class RoundContext:
         return Contribution(layers, measurements.weight * measurements.clip, shift, self._checksum_key, sign)
 
     def compute_outer_step(self, total_weight: int) -> OuterStep:
-        return compute_outer_step(self.config.gates, self.record, total_weight)
+        return self.rules.compute_outer_step(self.config.gates, self.record, total_weight)

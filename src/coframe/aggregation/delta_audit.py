@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from coframe.aggregation.networks import Layers
 from coframe.aggregation.payload import Payload
-from coframe.audit.verifier import verify_transcript
+from coframe.audit.scheme import AuditScheme
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.pool_config import PoolConfig
@@ -13,6 +13,7 @@ from coframe.protocol.rounds import Commitment, derive_challenge_seed
 
 
 class DeltaAudit(NamedTuple):
+    scheme: AuditScheme
     config: PoolConfig
     secret: str
     commitment: Commitment
@@ -23,7 +24,7 @@ class DeltaAudit(NamedTuple):
         config, commitment = self.config, self.commitment
         blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers[:-1]]
         seeds = [derive_challenge_seed(self.secret, commitment, blobs[:index]) for index in range(len(answers))]
-        verify_transcript(
+        self.scheme.verify_transcript(
             config.model,
             config.recipe,
             config.audit,

@@ -7,7 +7,7 @@ import statistics
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.sketches import compute_cosines
@@ -32,10 +32,8 @@ _GROUP_SHARE_DIVISOR = 20
 
 def review_round(
     limits: GateConfig, record: RoundRecord, verdicts: Mapping[str, Verdict], metrics: RoundMetrics | None
-) -> RoundReview | UnsetType:
+) -> RoundReview:
     """Return the review for the report. ``verdicts`` holds every saved delta's verdict, with its sketch, by site."""
-    if record.version == 1:
-        return UNSET
     history = record.get_history()
     if limits.review is UNSET:
         return RoundReview({}, history)

@@ -11,7 +11,6 @@ from coframe.audit.hashing import DIGEST_WORDS
 from coframe.audit.merkle import compute_trace_root
 from coframe.audit.trace import get_records_size, select_stored_layers, write_trace
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
-from coframe.audit.version1 import trace as version1
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count
@@ -33,11 +32,8 @@ class TrainedDelta:
 def get_trace_size(model: ModelConfig, recipe: Recipe, policy: AuditPolicy) -> int:
     """Return an upper bound on the bytes that `train_and_commit` and `Prover` write."""
     has_step_records = get_parameter_count(model) > MAX_REPLAYED_PARAMETER_COUNT
-    if policy.version_1_counts:
-        records_size = version1.get_records_size(model, recipe, has_step_records)
-    else:
-        stored_layers = select_stored_layers(model, recipe) if has_step_records else ()
-        records_size = get_records_size(model, recipe, frozenset(stored_layers))
+    stored_layers = select_stored_layers(model, recipe) if has_step_records else ()
+    records_size = get_records_size(model, recipe, frozenset(stored_layers))
     step_size = BATCH_SIZE * (4 * model.feature_width + 2 * model.action_feature_width + 16) + 4 * DIGEST_WORDS
     return _SMALL_FILES_SIZE + 4 * get_parameter_count(model) + recipe.local_steps * step_size + records_size
 
@@ -71,12 +67,9 @@ def train_and_commit(
     secret = derive_bytes("trace secret", secret, context)
     manifest = TraceManifest(model, recipe, policy, secret.hex(), context.hex(), has_step_records)
     trainer = create_trainer(model, recipe, start_weights, thread_count)
-    if policy.version_1_counts:
-        step_roots = version1.write_trace(files, manifest, trainer, transitions)
-    else:
-        stored_layers = select_stored_layers(model, recipe) if has_step_records else ()
-        manifest = replace(manifest, stored_layers=stored_layers, version=2)
-        step_roots = write_trace(files, manifest, trainer, transitions)
+    stored_layers = select_stored_layers(model, recipe) if has_step_records else ()
+    manifest = replace(manifest, stored_layers=stored_layers, version=2)
+    step_roots = write_trace(files, manifest, trainer, transitions)
     files.save_array("start_weights", start_weights)
     files.save_array("step_roots", step_roots)
     files.save_manifest(manifest)

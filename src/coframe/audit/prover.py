@@ -12,8 +12,6 @@ from coframe.audit.hashing import DIGEST_WORDS
 from coframe.audit.responder import Responder
 from coframe.audit.trace import DirectoryTrace, Trace
 from coframe.audit.trace_directory import TraceDirectory
-from coframe.audit.version1.responder import Responder as Version1Responder
-from coframe.audit.version1.trace import open_trace
 from coframe.model.layout import get_parameter_count
 from coframe.model.trainer import Trainer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -62,6 +60,4 @@ class Prover:
         step_roots = files.map_array("step_roots", np.uint32, (recipe.local_steps, DIGEST_WORDS))
         run = CommittedRun(model, recipe, manifest.policy, secret, context, start_weights, step_roots)
         arguments = files, manifest, run, self._create_trainer, self._thread_count
-        if counts := manifest.policy.version_1_counts:
-            return Version1Responder(run, counts, open_trace(*arguments))
         return self._create_responder(run, DirectoryTrace(*arguments))

@@ -15,7 +15,6 @@ from coframe.audit.merkle import get_level_offsets
 from coframe.audit.plan import MOMENTS_PER_STRIP, OUTLIER_TIE_DIVISOR
 from coframe.audit.seed_trees import OPENING_WORDS
 from coframe.audit.transcript import HEADER_SIZE, AuditBounds
-from coframe.audit.version1 import sizes as version1
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -26,8 +25,6 @@ def _count_rice_words(row_count: int, row_length: int, bit_count: int) -> int:
 
 @lru_cache(maxsize=64)
 def compute_audit_bounds(model: ModelConfig, recipe: Recipe, policy: AuditPolicy) -> AuditBounds:
-    if counts := policy.version_1_counts:
-        return version1.compute_audit_bounds(model, recipe, counts)
     layout = build_trace_layout(model)
     matmuls, tensors = layout.matmuls.values(), layout.tensors.values()
     circuits = compile_circuits(model, dict.fromkeys(layout.matmuls, ACCUMULATOR_BITS)).values()

@@ -20,7 +20,6 @@ from coframe.audit.plan import BIAS_KEY, CheckPlan, OpeningChoice
 from coframe.audit.seed_trees import OPENING_WORDS, SeedTrees
 from coframe.audit.short_calls import serialize_short_calls
 from coframe.audit.transcript import AnswerReader, AuditError
-from coframe.audit.version1 import verifier as version1
 from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, Int64Array
 from coframe.model.rounding import Codes
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
@@ -46,9 +45,6 @@ def verify_transcript(
     if len(answers) != EXCHANGE_COUNT:
         raise AuditError("format", f"the transcript has {len(answers)} answers, expected {EXCHANGE_COUNT}")
     claim = DeltaClaim(model, recipe, start_layers, delta, trace_root, context)
-    if counts := policy.version_1_counts:
-        version1.verify_answers(claim, counts, seeds, answers)
-        return
     readers = [AnswerReader(2, index, answer) for index, answer in enumerate(answers)]
     with serialize_short_calls():
         verifier = _Verifier(claim, Challenge(model, recipe, policy, seeds[0]))

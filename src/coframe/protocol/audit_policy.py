@@ -1,9 +1,8 @@
 """The public parameters of the audit."""
 
-from typing import Annotated, NamedTuple
+from typing import Annotated
 
 import msgspec
-from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Message
 
@@ -12,19 +11,17 @@ EXCHANGE_COUNT = 3
 CheckCount = Annotated[int, msgspec.Meta(ge=1, le=1 << 16)]
 
 
-class Version1Counts(NamedTuple):
-    """The policy of a pool in format version 1."""
-
-    uniform_step_count: int = 34
-    weighted_step_count: int = 4
-    output_checks_per_step: int = 2
-    input_checks_per_step: int = 2
-    history_blocks_per_layer: int = 2
-    gradient_check_count: int = 208
-    strip_ties_per_matmul: int = 28
-    moment_check_count: int = 104
-    uniform_circuit_count: int = 76
-    weighted_circuit_count: int = 8
+class Version1AuditPolicy(Message, frozen=True):
+    uniform_step_count: CheckCount = 34
+    weighted_step_count: CheckCount = 4
+    output_checks_per_step: CheckCount = 2
+    input_checks_per_step: CheckCount = 2
+    history_blocks_per_layer: CheckCount = 2
+    gradient_check_count: CheckCount = 208
+    strip_ties_per_matmul: CheckCount = 28
+    moment_check_count: CheckCount = 104
+    uniform_circuit_count: CheckCount = 76
+    weighted_circuit_count: CheckCount = 8
 
 
 class AuditPolicy(Message, frozen=True, kw_only=True):
@@ -43,33 +40,19 @@ class AuditPolicy(Message, frozen=True, kw_only=True):
     block_check_count: CheckCount = 40  # Each checks one layer's block of 4 x 4 weights in one step.
     outlier_check_count: CheckCount = 12  # Further gradient checks, only of history entries that are outliers.
 
-    # A policy of format version 1 has all of these fields, and none of those above.
-    uniform_step_count: CheckCount | UnsetType = UNSET
-    weighted_step_count: CheckCount | UnsetType = UNSET
-    output_checks_per_step: CheckCount | UnsetType = UNSET
-    input_checks_per_step: CheckCount | UnsetType = UNSET
-    history_blocks_per_layer: CheckCount | UnsetType = UNSET
-    gradient_check_count: CheckCount | UnsetType = UNSET
-    strip_ties_per_matmul: CheckCount | UnsetType = UNSET
-    moment_check_count: CheckCount | UnsetType = UNSET
-    uniform_circuit_count: CheckCount | UnsetType = UNSET
-    weighted_circuit_count: CheckCount | UnsetType = UNSET
 
-    def __post_init__(self) -> None:
-        names = [name for name in Version1Counts._fields if getattr(self, name) is not UNSET]
-        if 0 < len(names) < len(Version1Counts._fields):
-            raise ValueError(f"{names[0]} belongs to format version 1, expected only {', '.join(_VERSION_2_FIELDS)}")
-        for name in _VERSION_2_FIELDS if names else ():
-            msgspec.structs.force_setattr(self, name, UNSET)  # A version 1 policy must encode to its original bytes.
-
-    @property
-    def version_1_counts(self) -> Version1Counts | None:
-        """None in format version 2."""
-        if self.uniform_step_count is UNSET:
-            return None
-        return Version1Counts(*(getattr(self, name) for name in Version1Counts._fields))
+AUDIT_POLICY_TYPES: dict[int, type[Message]] = {1: Version1AuditPolicy, 2: AuditPolicy, 3: AuditPolicy}
+"""By format version."""
+# For tests of the protocol around the audit.
+MINIMAL_AUDIT_POLICY = AuditPolicy(**dict.fromkeys(AuditPolicy.__struct_fields__, 2))
 
 
-_VERSION_2_FIELDS = [name for name in AuditPolicy.__struct_fields__ if name not in Version1Counts._fields]
-VERSION_1_AUDIT_POLICY = AuditPolicy(**Version1Counts()._asdict())
-MINIMAL_AUDIT_POLICY = AuditPolicy(**dict.fromkeys(_VERSION_2_FIELDS, 2))  # For tests of the protocol around the audit.
+def convert_audit_policy(policy: object, version: int) -> Message:
+    """Return ``policy``, a decoded table or a message, in the type of ``version``. Raises ``ValueError``."""
+    policy_type = AUDIT_POLICY_TYPES[version]
+    if type(policy) is policy_type:
+        return policy
+    try:
+        return msgspec.convert(policy, policy_type)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"the audit policy is not one of format version {version}: {error}") from error

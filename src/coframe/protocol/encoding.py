@@ -5,20 +5,23 @@ A message is JSON with sorted keys, no white space and no floating-point numbers
 
 from contextlib import suppress
 from functools import cache
-from typing import Annotated, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from blake3 import blake3
 
 from coframe.protocol.errors import Reason, RefusalError
 
-FORMAT_VERSION = 2  # The newest. Each record type lists the versions that it has.
+FORMAT_VERSION = 3  # The newest. Each record type lists the versions that it has.
+DEFAULT_FORMAT_VERSION: "RoundVersion" = 2  # Of a new pool, and of an upgraded one.
 MAX_INTEGER = (1 << 53) - 1
 
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 """A BLAKE3 hash, an Ed25519 public key or another 32-byte value, in lowercase hexadecimal."""
 Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
 PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_INTEGER)]
+RoundVersion = Literal[1, 2, 3]
+"""The version of a round's configuration. A field that a later version added is UNSET, and so not encoded."""
 Bytes = bytes | bytearray | memoryview
 
 T = TypeVar("T")

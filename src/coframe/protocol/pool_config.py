@@ -1,12 +1,13 @@
 """The pool configuration that each round record names."""
 
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import force_setattr
 
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import convert_audit_policy
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Count, Message, PositiveCount
+from coframe.protocol.encoding import Count, Message, PositiveCount, RoundVersion
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -26,12 +27,15 @@ class RoundPolicy(Message, frozen=True):
 class PoolConfig(Message, frozen=True):
     model: ModelConfig
     recipe: Recipe
-    audit: AuditPolicy
+    audit: Any  # AUDIT_POLICY_TYPES[version]. msgspec decodes no union of untagged types.
     gates: GateConfig
     rounds: RoundPolicy
     assets: BlobRef  # The stem, the probes and the public validation episodes.
-    version: Literal[1, 2] = 1  # Also the version of the records, reports and results of its rounds.
+    version: RoundVersion = 1  # Also the version of the records, reports and results of its rounds.
     delta_access: DeltaAccess | UnsetType = UNSET  # Version 2. UNSET means "restricted".
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "audit", convert_audit_policy(self.audit, self.version))
 
     @property
     def has_open_deltas(self) -> bool:

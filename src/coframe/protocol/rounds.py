@@ -7,7 +7,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, derive_bytes, hash_message
+from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, RoundVersion, derive_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
 from coframe.protocol.hash_tree import HashTree
@@ -15,9 +15,6 @@ from coframe.protocol.members import MemberName, Standing
 from coframe.protocol.signatures import Signed
 
 ZERO_DIGEST = "0" * 64
-
-RoundVersion = Literal[1, 2]
-"""The version of a round's configuration. A field that version 2 added is UNSET in version 1, and so not encoded."""
 
 
 class Revision(Message, frozen=True):

@@ -8,8 +8,8 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, TypeVar
 
-from coframe.aggregation.base_weights import needs_conversion
 from coframe.concurrency.tasks import map_concurrently
+from coframe.formats.version1.base_weights import needs_conversion
 from coframe.protocol.blobs import BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError

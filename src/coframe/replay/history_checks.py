@@ -5,8 +5,9 @@ from contextlib import contextmanager
 
 from msgspec import UNSET
 
-from coframe.aggregation.base_weights import needs_conversion
 from coframe.aggregation.review import update_penalties
+from coframe.formats import get_round_format
+from coframe.formats.version1.base_weights import needs_conversion
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
@@ -23,7 +24,6 @@ from coframe.protocol.rounds import (
     hash_round_secret,
 )
 from coframe.protocol.signatures import Signed, verify_message
-from coframe.protocol.standings import update_standings
 from coframe.replay.pool_history import PoolHistory, is_round_lost
 
 
@@ -134,8 +134,8 @@ def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
     elif record.best_revision != record.base_revision:
         require_equal("the best revision", record.best_revision, previous.best_revision if previous else 0)
     _check_gate_history(record, previous)
-    standings = update_standings(
-        previous.standings if previous else {}, record.round_number, report.submissions, version=record.version
+    standings = get_round_format(record.version).records.update_standings(
+        previous.standings if previous else {}, record.round_number, report.submissions
     )
     for name in sorted(standings.keys() | report.standings.keys()):
         require_equal(f"the standing of site {name!r}", report.standings.get(name), standings.get(name))

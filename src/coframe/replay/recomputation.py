@@ -7,10 +7,10 @@ from functools import partial
 from typing import NamedTuple, Self, TypeVar
 
 from coframe.aggregation.context import FinishedRevision, RoundContext
-from coframe.aggregation.loading import BlobReader, ContextLoader
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.resources import count_available_cores, get_available_memory
 from coframe.concurrency.tasks import TaskCache
+from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.rounds import RoundReport, Submission, Verdict, select_accepted

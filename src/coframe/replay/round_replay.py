@@ -6,8 +6,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from coframe.aggregation.review import review_round
-from coframe.aggregation.update import apply_update
+from coframe.formats import get_round_format
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import IntegrityError, Reason
@@ -64,6 +63,7 @@ async def recompute_header(recomputer: Recomputer, report: RoundReport) -> None:
     require_equal("the total weight", report.metrics.total_weight, total_weight)
     base_weights = np.frombuffer(await recomputer.read_cached_blob(record.base_weights), "<i4")
     update = await recomputer.read_blob(update_blob)
+    apply_update = get_round_format(record.version).combining.apply_update
     weights = (await recomputer.run_in_thread(partial(apply_update, base_weights, update))).data.cast("B")
     weights_blob = describe_blob(BlobKind.REVISION, record.round_number, weights)
     require_equal("the revision", report.revision, build_revision(record, accepted, update_blob, weights_blob))
@@ -102,7 +102,9 @@ async def _recompute_revision(
 
 def _check_review(computation: RoundComputation, report: RoundReport, recomputed: Mapping[str, Verdict]) -> None:
     verdicts = {entry.participant: recomputed.get(entry.participant, entry.verdict) for entry in report.submissions}
-    review = review_round(computation.context.config.gates, report.record, verdicts, report.metrics)
+    review = get_round_format(report.record.version).combining.review_round(
+        computation.context.config.gates, report.record, verdicts, report.metrics
+    )
     require_equal("the review", report.review, review)
 
 

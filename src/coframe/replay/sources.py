@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from coframe.aggregation.loading import BlobReader
+from coframe.formats.loading import BlobReader
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Message

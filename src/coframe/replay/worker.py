@@ -18,9 +18,9 @@ import structlog
 import uvloop
 
 from coframe.aggregation.context import RoundContext
-from coframe.aggregation.loading import BlobReader, ContextLoader
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.processes import build_module_command
+from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError

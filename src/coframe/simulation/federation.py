@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import numpy as np
-from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -14,10 +13,9 @@ from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.aggregation.payload import build_payload
-from coframe.aggregation.review import review_round
 from coframe.alignment import IDENTITY, Rotation, fold_rotation
 from coframe.concurrency.resources import count_available_cores
+from coframe.formats.loading import create_round_context
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
@@ -55,7 +53,7 @@ class TrainingSite:
         start_weights, transitions = self.prepare_training(context, seed)
         delta = train(config.model, config.recipe, start_weights, transitions, thread_count=self.thread_count)
         delta -= start_weights
-        payload = build_payload(config, context.assets, self.frame, start_weights, delta)
+        payload = context.rules.build_payload(config, context.assets, self.frame, start_weights, delta)
         return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed))
 
 
@@ -128,9 +126,9 @@ class Federation:
             deadline_ms=policy.deadline_ms,
             secret_hash=hash_round_secret(secret),
             version=self.config.version,
-            history=UNSET if self.config.version == 1 else self.review.history,
+            history=self.review.history,
         )
-        return RoundContext(self.config, self.assets, record, secret, base.weights, best.weights)
+        return create_round_context(self.config, self.assets, record, secret, base.weights, best.weights)
 
     def assign_partial_sums(self, context: RoundContext, site_count: int) -> list[PartialSum]:
         """Return the sum that each site adds to."""
@@ -160,7 +158,8 @@ class Federation:
             verdicts = list(executor.map(submit_delta, range(len(sites))))
         result = self._end_round(context, partial_sums, verdicts)
         verdicts_by_site = dict(zip(map(get_participant, seeds), verdicts, strict=True))
-        self.review = review_round(self.config.gates, context.record, verdicts_by_site, result.metrics) or self.review
+        review = context.rules.review_round(self.config.gates, context.record, verdicts_by_site, result.metrics)
+        self.review = review or self.review
         return result
 
     def _end_round(

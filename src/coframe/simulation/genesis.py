@@ -20,9 +20,16 @@ from coframe.model.layout import get_parameter_count, initialize_weights, split_
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import AUDIT_POLICY_TYPES
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.encoding import decode_message, derive_bytes, encode_message, hash_bytes
+from coframe.protocol.encoding import (
+    DEFAULT_FORMAT_VERSION,
+    RoundVersion,
+    decode_message,
+    derive_bytes,
+    encode_message,
+    hash_bytes,
+)
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
@@ -53,6 +60,7 @@ _CACHE_SOURCES = (
     "model/*.py",
     "alignment/*.py",
     "aggregation/*.py",
+    "formats/*.py",
     *(f"protocol/{name}.py" for name in ("audit_policy", "gate_config", "model_config", "pool_config")),
     *(f"simulation/{name}.py" for name in ("calibration", "federation", "genesis", "public_data", "warehouse")),
 )
@@ -67,6 +75,7 @@ class _Request(NamedTuple):
     public: PublicData | None
     progress: StageCallback
     thread_count: int
+    format_version: RoundVersion
 
 
 def get_cache_directory() -> Path:
@@ -74,10 +83,12 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "coframe"
 
 
-def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes = b"") -> PoolConfig:
-    """Return a version 2 configuration before calibration: gates without limits, and a quorum of 1.
+def create_open_config(
+    model: ModelConfig, recipe: Recipe, assets_bytes: bytes = b"", format_version: RoundVersion = DEFAULT_FORMAT_VERSION
+) -> PoolConfig:
+    """Return a configuration before calibration: gates without limits, and a quorum of 1.
 
-    An architecture or a delta encoding that is UNSET takes its version 2 default.
+    An architecture or a delta encoding that is UNSET takes its default.
     """
     try:
         model = replace(model, architecture=model.architecture or Architecture())
@@ -86,7 +97,14 @@ def create_open_config(model: ModelConfig, recipe: Recipe, assets_bytes: bytes =
     recipe = replace(recipe, delta_encoding=recipe.delta_encoding or "compact")
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe)
     return PoolConfig(
-        model, recipe, AuditPolicy(), gates, RoundPolicy(quorum=1), assets, version=2, delta_access="restricted"
+        model,
+        recipe,
+        AUDIT_POLICY_TYPES[format_version](),
+        gates,
+        RoundPolicy(quorum=1),
+        assets,
+        format_version,
+        delta_access="restricted",
     )
 
 
@@ -123,15 +141,15 @@ def _check_memory(weight_count: int) -> None:
 
 
 def _compute_tensors(request: _Request) -> Tensors:
-    model, recipe, seed, public, progress, thread_count = request
+    model, recipe, seed, public, progress, thread_count, format_version = request
     _check_memory(get_parameter_count(model))
-    site_count, round_count = choose_calibration_size(create_open_config(model, recipe))
+    site_count, round_count = choose_calibration_size(create_open_config(model, recipe, format_version=format_version))
     progress("Preparing public episodes", 0, 1)
     split = split_public_data(public, site_count) if public else generate_public_split(model, site_count)
     progress("Preparing public episodes", 1, 1)
     genesis = pretrain_genesis(model, split.pretraining, seed, thread_count, progress)
     assets_bytes = encode_assets(build_assets(model, split.stem, split.validation, genesis))
-    definition = PoolDefinition(create_open_config(model, recipe, assets_bytes), assets_bytes, genesis)
+    definition = PoolDefinition(create_open_config(model, recipe, assets_bytes, format_version), assets_bytes, genesis)
     gates, *ratios = calibrate_gates(definition, split.sites, round_count, seed, thread_count, progress)
     return {
         "genesis": definition.genesis_weights,
@@ -145,7 +163,10 @@ def _derive_cache_key(request: _Request) -> str:
     """Hash the arguments, and the code that the result depends on."""
     package = Path(__file__).parent.parent
     sources = sorted(path for pattern in _CACHE_SOURCES for path in package.glob(pattern))
-    parts = [encode_message([request.model, request.recipe, str(request.seed)]), *map(Path.read_bytes, sources)]
+    parts = [
+        encode_message([request.model, request.recipe, request.format_version, str(request.seed)]),
+        *map(Path.read_bytes, sources),
+    ]
     if request.public:
         stem, episodes = request.public
         arrays = [*stem.to_tensors().values(), episodes.frame_features, episodes.action_features]
@@ -178,13 +199,14 @@ def create_pool_definition(
     thread_count: int | None = None,
     cache_directory: Path | None = None,
     require_improvement: bool = True,
+    format_version: RoundVersion = DEFAULT_FORMAT_VERSION,
 ) -> PoolDefinition:
     """Pre-train a genesis and calibrate the gates on ``public``, or on synthetic warehouses if it is None.
 
     Raises ``CalibrationError`` if the simulated pool does not improve. Speed benchmarks, whose sites train too few
     steps to learn, pass ``require_improvement=False``. The result does not depend on ``thread_count``.
     """
-    requested = create_open_config(model, recipe)
+    requested = create_open_config(model, recipe, format_version=format_version)
     request = _Request(
         requested.model,
         requested.recipe,
@@ -192,6 +214,7 @@ def create_pool_definition(
         public,
         progress or (lambda *_: None),
         thread_count or count_available_cores(),
+        format_version,
     )
     if cache_directory is None:
         tensors = _compute_tensors(request)

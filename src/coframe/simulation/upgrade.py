@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import decode_assets, encode_assets
-from coframe.aggregation.conversion import convert_weights, split_validation
 from coframe.aggregation.definition import PoolDefinition
 from coframe.concurrency.resources import count_available_cores
+from coframe.formats.version1.conversion import convert_weights, split_validation
 from coframe.model.extension import extend_episodes, extend_model, extend_stem
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import CoframeError

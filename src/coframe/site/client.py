@@ -9,9 +9,8 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from coframe.aggregation.payload import get_payload_size
-from coframe.audit.commitment import get_trace_size
 from coframe.audit.disclosure import DisclosureError
+from coframe.formats import get_round_format
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.encoding import Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -111,8 +110,9 @@ class SiteClient(PoolFollower):
         record, config, credentials = current.record, current.config, self.pool.credentials
         contributor = contributor or self.contributor
         commitment_times_ms = self._check_commitment_limits(current)
-        trace_size = get_trace_size(config.model, config.recipe, config.audit)
-        self.check_disk_limit(record.base_weights.size + get_payload_size(config.model, config.recipe) + trace_size)
+        round_format = get_round_format(record.version)
+        trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
+        self.check_disk_limit(record.base_weights.size + round_format.get_payload_size(config) + trace_size)
         await self.synchronize_weights(record.base_weights)
         job = TrainingJob(
             record,

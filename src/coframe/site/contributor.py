@@ -9,11 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.payload import build_payload
 from coframe.alignment.frames import fold_rotation
 from coframe.alignment.procrustes import IDENTITY
-from coframe.audit.commitment import TrainedDelta, train_and_commit
+from coframe.audit.commitment import TrainedDelta
 from coframe.audit.prover import Prover
+from coframe.formats import get_round_format
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.encoding import Bytes, derive_bytes
@@ -50,14 +50,15 @@ class Contributor:
         self.source = source
         self.frame = frame
         self.thread_count = thread_count
-        self.train_and_commit: Callable[..., TrainedDelta] = train_and_commit
+        self.train_and_commit: Callable[..., TrainedDelta] | None = None  # Replaces that of the round's format.
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
         frame, start_weights = IDENTITY, job.base_weights
         if self.frame is not None:
             frame, start_weights = self.frame, fold_rotation(job.config.model, job.base_weights, self.frame)
         trained = self.train_delta(job, start_weights)
-        payload = build_payload(job.config, job.assets, frame, start_weights, trained.delta)
+        rules = get_round_format(job.config.version).combining
+        payload = rules.build_payload(job.config, job.assets, frame, start_weights, trained.delta)
         return Contribution(payload, trained.trace_root)
 
     def sample_transitions(self, job: TrainingJob) -> Transitions:
@@ -66,7 +67,8 @@ class Contributor:
 
     def train_delta(self, job: TrainingJob, start_weights: NDArray[np.int32]) -> TrainedDelta:
         config = job.config
-        return self.train_and_commit(
+        train_and_commit = self.train_and_commit or get_round_format(config.version).get_prover().train_and_commit
+        return train_and_commit(
             config.model,
             config.recipe,
             config.audit,

@@ -34,7 +34,7 @@ class Evidence(Message, frozen=True):
     receipt: Signed[Receipt] | None = None
     result: Signed[RoundResult] | None = None
     report: RoundReport | None = None
-    version: Literal[1, 2] = 1
+    version: Literal[1, 2, 3] = 1
     proof: ReportProof | UnsetType = UNSET  # Version 2, in place of ``report``.
 
 

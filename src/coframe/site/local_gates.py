@@ -1,7 +1,6 @@
 """Predicts the pool's verdict by running its gates on the public data."""
 
-from coframe.aggregation.gates import Gates
-from coframe.aggregation.payload import parse_payload
+from coframe.formats import get_round_format
 from coframe.protocol.encoding import Bytes, derive_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, Measurements
@@ -13,8 +12,9 @@ WARNING_FRACTION = 0.75
 
 
 def predict_refusal(job: TrainingJob, payload: Bytes) -> Refusal | None:
-    gates = Gates(job.config, job.assets, job.base_weights, derive_bytes("local gates", job.context))
-    parsed = parse_payload(job.config.model, payload, job.config.recipe)
+    rules = get_round_format(job.config.version).combining
+    gates = rules.gates_type(job.config, job.assets, job.base_weights, derive_bytes("local gates", job.context))
+    parsed = rules.parse_payload(job.config.model, payload, job.config.recipe)
     try:
         verdict = gates.check_delta(parsed, gates.compute_start_layers(parsed)).verdict
     except RefusalError as error:

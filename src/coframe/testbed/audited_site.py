@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
-from coframe.aggregation.payload import build_payload
 from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -52,7 +51,7 @@ class AuditedSite(TrainingSite):
                 directory,
                 self.thread_count,
             )
-            payload = build_payload(config, context.assets, self.frame, start_weights, trained.delta)
+            payload = context.rules.build_payload(config, context.assets, self.frame, start_weights, trained.delta)
             if self.tamper is not None:
                 self.tamper(payload)
             commitment = Commitment(

@@ -14,6 +14,7 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config
+from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import MODEL_PRESETS
@@ -60,6 +61,7 @@ def create_workload_pool(
         progress=lambda stage, completed, total: on_progress(StageProgress(stage.lower(), completed, total)),
         cache_directory=get_cache_directory(),
         require_improvement=False,
+        format_version=spec.format_version or DEFAULT_FORMAT_VERSION,
     )
     gates = convert_config({**msgspec.to_builtins(definition.config.gates), **spec.gates}, GateConfig, "pool.gates")
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))

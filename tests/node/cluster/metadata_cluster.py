@@ -27,7 +27,7 @@ TIMEOUT_S = 90
 
 def build_untrained_definition() -> PoolDefinition:
     assets = describe_blob(BlobKind.RECORD, 0, b"assets")
-    config = PoolConfig(MODEL_PRESETS["small"], Recipe(), AuditPolicy(), GateConfig(), RoundPolicy(1), assets)
+    config = PoolConfig(MODEL_PRESETS["small"], Recipe(), AuditPolicy(), GateConfig(), RoundPolicy(1), assets, 2)
     return PoolDefinition(config, b"assets", np.zeros(16, np.int32))
 
 

@@ -2,7 +2,7 @@
 
 from dataclasses import replace as replace_dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from coframe.aggregation.definition import PoolDefinition
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config, read_toml, suggest_nearest
-from coframe.protocol.encoding import Count, Message, PositiveCount
+from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, Count, Message, PositiveCount
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_config import DeltaAccess, PoolConfig, RoundPolicy
@@ -34,6 +34,7 @@ class PoolPlan(Message, frozen=True):
     logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read ``public_logs``.
     site_count: PositiveCount | None = None
     seed: Count = 1
+    format_version: Literal[2, 3] | None = None  # Sites of release 0.2.0 can join only a pool of version 2.
     delta_access: DeltaAccess = "restricted"
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
     # The tables of ``pool configure``, which ``apply_changes`` validates.
@@ -75,10 +76,13 @@ def load_plan(path: Path | None, overrides: dict[str, Any]) -> PoolPlan:
 def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
     model = plan.model or MODEL_PRESETS[plan.preset]
     # Validates every table before the slow part starts.
-    requested = plan.apply_tables(replace(create_open_config(model, Recipe()), rounds=RoundPolicy(DEFAULT_QUORUM)))
+    config = create_open_config(model, Recipe(), format_version=plan.format_version or DEFAULT_FORMAT_VERSION)
+    requested = plan.apply_tables(replace(config, rounds=RoundPolicy(DEFAULT_QUORUM)))
     public = None
     if plan.public_logs is not None:
         model, stem, episodes = read_public_data(open_logs(plan.public_logs, plan.logs), requested.model, progress)
         public = PublicData(stem, episodes)
-    definition = create_pool_definition(model, requested.recipe, requested.rounds, plan.seed, public, progress)
+    definition = create_pool_definition(
+        model, requested.recipe, requested.rounds, plan.seed, public, progress, format_version=config.version
+    )
     return replace_dataclass(definition, config=plan.apply_tables(definition.config))

@@ -4,12 +4,10 @@ import shutil
 from pathlib import Path
 
 from coframe.admin.ports import is_local
-from coframe.aggregation.payload import get_payload_size
-from coframe.audit.sizes import get_answer_size_limit
 from coframe.cli.addresses import parse_hosts
 from coframe.cli.pool.plan import PoolPlan
+from coframe.formats import get_round_format
 from coframe.model.layout import get_parameter_count
-from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import Message
 from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.blobs import Redundancy
@@ -27,10 +25,8 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
     majority, site_count = node_count // 2 + 1, plan.site_count or config.rounds.quorum
     node_share = majority / node_count if storage.redundancy is Redundancy.FULL_COPIES else 1 / majority
     revision_bytes = get_parameter_count(config.model) * (32 + config.gates.update_bits) // 8
-    site_bytes = get_payload_size(config.model, config.recipe)
-    site_bytes += sum(
-        get_answer_size_limit(config.model, config.recipe, config.audit, index) for index in range(EXCHANGE_COUNT)
-    )
+    round_format = get_round_format(config.version)
+    site_bytes = round_format.get_payload_size(config) + sum(round_format.get_answer_size_limits(config))
     round_bytes = round(site_count * site_bytes * node_share) + revision_bytes
     capacity_bytes: int | None = storage.capacity_bytes or None
     if capacity_bytes is None and is_local(parse_hosts(plan.hosts)):

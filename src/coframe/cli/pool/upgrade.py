@@ -12,7 +12,7 @@ from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.cli.progress import show_stages
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
 from coframe.protocol.pool_config import PoolConfig
 from coframe.simulation.upgrade import derive_upgrade
 from coframe.site.transport import PoolClient
@@ -24,7 +24,7 @@ def upgrade_pool(credentials: Path, as_json: bool) -> None:
     async def set_upgraded_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
         nonlocal upgraded
         config = await client.download_message(settings.config, PoolConfig)
-        if config.version == FORMAT_VERSION:
+        if config.version >= DEFAULT_FORMAT_VERSION:
             return settings
         assets = bytes(await client.download_blob(config.assets))
         # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
@@ -38,12 +38,13 @@ def upgrade_pool(credentials: Path, as_json: bool) -> None:
 
     update_settings(credentials, set_upgraded_config)
     if as_json:
-        print_json({"version": FORMAT_VERSION, "is_changed": upgraded is not None})
+        print_json({"version": DEFAULT_FORMAT_VERSION, "is_changed": upgraded is not None})
     elif upgraded is None:
-        click.echo(f"The pool already has format version {FORMAT_VERSION}.")
+        click.echo(f"The pool already has format version {DEFAULT_FORMAT_VERSION}.")
     else:
         click.echo(
-            f"The next round has format version {FORMAT_VERSION}, and starts from converted weights. A round that is "
-            f"open now ends as usual.\nThe deadline is {upgraded.rounds.deadline_ms / 1000:g} s, the audit has its new "
+            f"The next round has format version {DEFAULT_FORMAT_VERSION}, and starts from converted weights. "
+            "A round that is open now ends as usual.\n"
+            f"The deadline is {upgraded.rounds.deadline_ms / 1000:g} s, the audit has its new "
             "defaults, and the gates were calibrated again. Every site needs this release to take part."
         )

@@ -12,8 +12,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from coframe.aggregation.payload import check_payload_size, get_payload_size
-from coframe.audit.sizes import get_answer_size_limit
+from coframe.formats import get_round_format
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.permits import PermitQueue
 from coframe.node.runtime import NodeRuntime
@@ -171,7 +170,7 @@ class Admission:
                 raise RefusalError(Reason.CONFLICT, message)
             if slot.is_pending and exchange_index == len(slot.answers):
                 config = await self._records.get_config(state.require_record().config)
-                size = require_size(get_answer_size_limit(config.model, config.recipe, config.audit, exchange_index))
+                size = require_size(get_round_format(config.version).get_answer_size_limits(config)[exchange_index])
                 answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
                 await self._store_answer(slot, answer, body)
                 reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
@@ -296,10 +295,11 @@ class Admission:
                 f"but round {round_number} has {record_hash}",
             )
         config = await self._records.get_config(record.config)
-        if commitment.payload_size > (limit := get_payload_size(config.model, config.recipe)):
+        round_format = get_round_format(config.version)
+        if commitment.payload_size > (limit := round_format.get_payload_size(config)):
             message = f"payload_size is {commitment.payload_size}, expected {limit} at most"
             raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
-        check_payload_size(config.model, config.recipe, commitment.payload_size)
+        round_format.combining.check_payload_size(config.model, config.recipe, commitment.payload_size)
 
     def _check_upload(self, commitment: Commitment, body: RequestBody, byte_count: int) -> None:
         participant, limit = commitment.participant, UPLOAD_LIMIT_FACTOR * commitment.payload_size

@@ -3,9 +3,11 @@
 import asyncio
 
 from coframe.aggregation.assets import decode_assets
+from coframe.formats import get_round_format
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
+from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, Member, MemberName
 from coframe.protocol.pool_config import PoolConfig
@@ -108,6 +110,10 @@ async def put_assets(call: Call, _: Member) -> BlobRef:
 
 async def _validate_config(call: Call, config: PoolConfig) -> None:
     """The model and the assets change only in an upgrade, which cannot be undone."""
+    try:
+        get_round_format(config.version).check_config(config)
+    except ConfigError as error:
+        raise RefusalError(Reason.MALFORMED_REQUEST, str(error)) from error
     current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
     if config.version > current.version:
         return

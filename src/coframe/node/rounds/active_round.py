@@ -8,10 +8,10 @@ from dataclasses import dataclass
 
 import structlog
 
-from coframe.aggregation.loading import ContextLoader
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.formats.loading import ContextLoader
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.audit_processes import AuditProcesses
 from coframe.node.rounds.clock import RoundClock

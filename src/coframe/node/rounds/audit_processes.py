@@ -18,9 +18,9 @@ from multiprocessing.connection import Connection, Pipe
 import numpy as np
 
 from coframe.aggregation.delta_audit import DeltaAudit
-from coframe.aggregation.payload import parse_payload
 from coframe.alignment.frames import fold_layers
 from coframe.concurrency.processes import build_module_command
+from coframe.formats import get_round_format
 from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count, split_layers
 from coframe.protocol.encoding import Bytes
@@ -124,7 +124,7 @@ def _serve_requests(
         payload, *answers = (blobs_memory.get_view()[span] for span in _list_spans(sizes))
         base_layers = split_layers(model, np.frombuffer(weights_memory.get_view(), "<i4", get_parameter_count(model)))
         with suppress(RefusalError):
-            parsed = parse_payload(model, payload, audit.config.recipe)
+            parsed = get_round_format(audit.config.version).combining.parse_payload(model, payload, audit.config.recipe)
             audit.verify_answers(fold_layers(model, base_layers, parsed.frame), parsed, answers)
             has_passed = True
             del parsed  # Frees its buffer for the next request.

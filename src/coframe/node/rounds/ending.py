@@ -7,6 +7,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
+from coframe.formats import get_round_format
 from coframe.node.state.ledger import Ledger, RoundState, Slot, list_submissions
 from coframe.node.state.records import Records
 from coframe.protocol.encoding import Message
@@ -14,7 +15,6 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import RoundMetrics, RoundReview
 from coframe.protocol.report_proofs import build_round_result
 from coframe.protocol.rounds import Refusal, RefusedAttempt, Revision, RoundReport, RoundResult, Submission, Verdict
-from coframe.protocol.standings import update_standings
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -43,6 +43,7 @@ async def commit_report(
 ) -> RoundState | None:
     """End the sealed round. Return the new state, or None if another attempt won."""
     record, revision = state.require_record(), combination.revision
+    rules = get_round_format(record.version).records
     report = RoundReport(
         record,
         state.secret or "",
@@ -51,7 +52,7 @@ async def commit_report(
         combination.skip,
         combination.metrics,
         revision.number if revision is not None and combination.is_new_best else record.best_revision,
-        update_standings(await records.get_standings(state), record.round_number, submissions, version=record.version),
+        rules.update_standings(await records.get_standings(state), record.round_number, submissions),
         record.version,
     )
     if record.version >= 2:

@@ -9,9 +9,8 @@ from collections.abc import Callable
 import structlog
 from msgspec.structs import replace
 
-from coframe.aggregation.payload import get_payload_size
-from coframe.audit.sizes import get_answer_size_limit
 from coframe.concurrency.tasks import run_until_first
+from coframe.formats import get_round_format
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
@@ -21,14 +20,13 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.round_budget import compute_round_budget, describe_shortening
+from coframe.protocol.round_budget import describe_shortening
 from coframe.protocol.rounds import RoundRecord, hash_round_secret
 from coframe.protocol.standings import is_suspended
 from coframe.storage.clock import get_unix_time_ms
@@ -165,7 +163,7 @@ class Opener:
             config=settings.config,
             roster=roster_blob,
             quorum=config.rounds.quorum,
-            deadline_ms=compute_round_budget(config.rounds).deadline_ms,
+            deadline_ms=get_round_format(config.version).compute_round_budget(config.rounds).deadline_ms,
             secret_hash=hash_round_secret(secret),
             version=config.version,
         )
@@ -189,8 +187,6 @@ def _is_enrolled_site(member: Member) -> bool:
 
 
 def _get_site_bytes(config: PoolConfig) -> int:
-    limits = (
-        get_answer_size_limit(config.model, config.recipe, config.audit, index) for index in range(EXCHANGE_COUNT)
-    )
+    round_format = get_round_format(config.version)
     # An honest transcript takes less than half of its worst-case limit. Larger ones use the storage reserve.
-    return get_payload_size(config.model, config.recipe) + sum(limits) // 2
+    return round_format.get_payload_size(config) + sum(round_format.get_answer_size_limits(config)) // 2

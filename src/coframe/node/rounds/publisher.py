@@ -9,8 +9,8 @@ from typing import TypeVar
 
 import structlog
 
-from coframe.aggregation.review import review_round
 from coframe.concurrency.tasks import run_until_first, start_task
+from coframe.formats import get_round_format
 from coframe.node.control import ControlClient
 from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.ending import Combination, commit_report, end_aborted_round
@@ -58,6 +58,7 @@ class Publisher:
         else:
             combination = await self._combine_deltas(active, accepted)
         verdicts = {submission.participant: submission.verdict for submission in submissions}
+        review_round = get_round_format(record.version).combining.review_round
         review = await asyncio.to_thread(review_round, active.config.gates, record, verdicts, combination.metrics)
         ended = await commit_report(
             self._ledger, self._records, state, submissions, await attempts, combination, review

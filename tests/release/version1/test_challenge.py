@@ -2,13 +2,13 @@ import numpy as np
 import pytest
 
 from coframe.audit.layout import LATENT_COPY
-from coframe.audit.version1.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
-from coframe.audit.version1.circuit_proof import View
-from coframe.protocol.audit_policy import Version1Counts
+from coframe.formats.version1.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
+from coframe.formats.version1.circuit_proof import View
+from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
 from tests.audit.runs import derive_seeds
 
-POLICY, SEEDS = Version1Counts(), derive_seeds("challenge")
+POLICY, SEEDS = Version1AuditPolicy(), derive_seeds("challenge")
 
 
 def build_plan(step_count: int, outlier_step: int | None = None) -> CheckPlan:

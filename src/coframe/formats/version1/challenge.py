@@ -25,11 +25,11 @@ from coframe.audit.layout import (
     build_trace_layout,
     get_steps,
 )
-from coframe.audit.version1.circuit_proof import View
-from coframe.audit.version1.circuits import Circuit, compile_circuits
+from coframe.formats.version1.circuit_proof import View
+from coframe.formats.version1.circuits import Circuit, compile_circuits
 from coframe.model.formats import BIAS_INPUT, Int32Array, Int64Array
 from coframe.model.layout import LATENT_WIDTH, get_layer_shapes
-from coframe.protocol.audit_policy import Version1Counts
+from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -84,7 +84,7 @@ class CircuitChecks:
         return self.keys + (tensor.leaf_offset - self.group.leaf_offset)
 
 
-def get_input_checks_per_step(policy: Version1Counts, matmul: MatmulLayout) -> int:
+def get_input_checks_per_step(policy: Version1AuditPolicy, matmul: MatmulLayout) -> int:
     """A forger can fit a mixture to any outputs by changing as many entries as there are outputs."""
     return -(-policy.input_checks_per_step * max(matmul.operand_width, matmul.width) // matmul.width)
 
@@ -92,7 +92,7 @@ def get_input_checks_per_step(policy: Version1Counts, matmul: MatmulLayout) -> i
 class Challenge:
     """The first seed selects the weights whose gradient histories are sent, and the coefficients of the mixtures."""
 
-    def __init__(self, model: ModelConfig, recipe: Recipe, policy: Version1Counts, seed: bytes) -> None:
+    def __init__(self, model: ModelConfig, recipe: Recipe, policy: Version1AuditPolicy, seed: bytes) -> None:
         self.model, self.policy, self.seed = model, policy, seed
         self.layout, self.step_count = build_trace_layout(model, 1), recipe.local_steps
         shapes = np.array(get_layer_shapes(model))

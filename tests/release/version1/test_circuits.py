@@ -5,8 +5,8 @@ import pytest
 
 from coframe.audit.gate_builder import ACCUMULATOR_BITS
 from coframe.audit.transcript import AnswerReader, encode_answer
-from coframe.audit.version1.circuit_proof import CircuitProver, View, find_inconsistent_view
-from coframe.audit.version1.circuits import compile_circuits
+from coframe.formats.version1.circuit_proof import CircuitProver, View, find_inconsistent_view
+from coframe.formats.version1.circuits import compile_circuits
 from coframe.model.formats import STEM_LIMIT
 from coframe.model.step_table import BATCH_SIZE, STEM_NAMES, Elementwise, build_step_table
 from tests.audit.runs import CONTEXT, SECRET, VERSION_1_MODEL

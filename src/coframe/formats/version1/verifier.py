@@ -10,18 +10,34 @@ from coframe.audit.layout import MatmulLayout, TensorLayout, get_steps
 from coframe.audit.leaves import hash_strips
 from coframe.audit.short_calls import serialize_short_calls
 from coframe.audit.transcript import AnswerReader, AuditError
-from coframe.audit.version1.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
-from coframe.audit.version1.circuit_proof import COMMITMENT_SHAPE, View, find_inconsistent_view
-from coframe.audit.version1.shares import Shares, compute_product_terms, expand_seeds
-from coframe.model.formats import BIAS_INPUT, Int16Array
-from coframe.protocol.audit_policy import Version1Counts
+from coframe.formats.version1.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
+from coframe.formats.version1.circuit_proof import COMMITMENT_SHAPE, View, find_inconsistent_view
+from coframe.formats.version1.shares import Shares, compute_product_terms, expand_seeds
+from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array
+from coframe.model.rounding import Codes
+from coframe.protocol.audit_policy import EXCHANGE_COUNT, Version1AuditPolicy
 from coframe.protocol.encoding import Bytes
+from coframe.protocol.model_config import ModelConfig, Recipe
 
 
-def verify_answers(claim: DeltaClaim, counts: Version1Counts, seeds: Sequence[bytes], answers: Sequence[Bytes]) -> None:
+def verify_transcript(
+    model: ModelConfig,
+    recipe: Recipe,
+    policy: Version1AuditPolicy,
+    start_layers: Sequence[Int32Array],
+    delta: Codes,
+    trace_root: str,
+    context: bytes,
+    seeds: Sequence[bytes],
+    answers: Sequence[Bytes],
+) -> None:
+    """Raise `AuditError` unless the transcript passes every check."""
+    if len(answers) != EXCHANGE_COUNT:
+        raise AuditError("format", f"the transcript has {len(answers)} answers, expected {EXCHANGE_COUNT}")
+    claim = DeltaClaim(model, recipe, start_layers, delta, trace_root, context)
     readers = [AnswerReader(1, index, answer) for index, answer in enumerate(answers)]
     with serialize_short_calls():
-        verifier = _Verifier(claim, Challenge(claim.model, claim.recipe, counts, seeds[0]))
+        verifier = _Verifier(claim, Challenge(model, recipe, policy, seeds[0]))
         verifier.read_claims(readers[0], seeds[1])
         verifier.read_announcements(readers[1])
         verifier.read_shares(readers[2], seeds[2])

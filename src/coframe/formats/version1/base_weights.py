@@ -5,8 +5,8 @@ from collections.abc import Callable
 import numpy as np
 
 from coframe.aggregation.assets import decode_assets
-from coframe.aggregation.conversion import convert_weights
-from coframe.aggregation.loading import BlobReader
+from coframe.formats.loading import BlobReader
+from coframe.formats.version1.conversion import convert_weights
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.pool_config import PoolConfig

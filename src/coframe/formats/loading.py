@@ -7,6 +7,8 @@ import numpy as np
 
 from coframe.aggregation.assets import PoolAssets, decode_assets
 from coframe.aggregation.context import RoundContext
+from coframe.aggregation.rules import Weights
+from coframe.formats import get_round_format
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.pool_config import PoolConfig
@@ -14,6 +16,20 @@ from coframe.protocol.rounds import RoundRecord
 
 BlobReader = Callable[[BlobRef], Awaitable[Bytes]]
 """Returns a blob's content after it has checked the hash."""
+
+
+def create_round_context(
+    config: PoolConfig,
+    assets: PoolAssets,
+    record: RoundRecord,
+    secret: str,
+    base_weights: Weights,
+    best_weights: Weights,
+) -> RoundContext:
+    round_format = get_round_format(record.version)
+    return RoundContext(
+        round_format.combining, round_format.audit, config, assets, record, secret, base_weights, best_weights
+    )
 
 
 class ContextLoader:
@@ -35,5 +51,5 @@ class ContextLoader:
         if record.best_weights != record.base_weights:
             best_weights = np.frombuffer(await self._read_blob(record.best_weights), "<i4")
         return await self._run_in_thread(
-            partial(RoundContext, config, assets, record, secret, base_weights, best_weights)
+            partial(create_round_context, config, assets, record, secret, base_weights, best_weights)
         )

@@ -20,7 +20,7 @@ from coframe.audit import _native
 from coframe.audit.gate_builder import Wires, slice_bits
 from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS, Words, hash_rows
 from coframe.audit.transcript import AnswerReader
-from coframe.audit.version1.circuits import Circuit
+from coframe.formats.version1.circuits import Circuit
 from coframe.model.formats import Int64Array
 from coframe.protocol.encoding import derive_bytes
 

@@ -1,1 +1,0 @@
-"""The audit of format version 1, with two shares for each column. It serves rounds that precede `pool upgrade`."""

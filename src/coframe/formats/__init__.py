@@ -1,0 +1,15 @@
+"""The format versions. ``get_round_format`` is the only switch between them."""
+
+from coframe.formats.round_format import RoundFormat
+from coframe.formats.version1.definition import VERSION_1
+from coframe.formats.version2 import VERSION_2
+from coframe.formats.version3 import VERSION_3
+
+__all__ = ["RoundFormat", "get_round_format"]
+
+_FORMATS: dict[int, RoundFormat] = {entry.version: entry for entry in (VERSION_1, VERSION_2, VERSION_3)}
+
+
+def get_round_format(version: int) -> RoundFormat:
+    """``version`` is that of a round's record, which equals that of its configuration."""
+    return _FORMATS[version]

@@ -1,0 +1,42 @@
+"""Everything that depends on the format version of a round."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from coframe.aggregation.rules import CombiningRules
+from coframe.audit.scheme import AuditScheme, ProverScheme
+from coframe.protocol.encoding import RoundVersion
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.record_rules import RecordRules
+from coframe.protocol.round_budget import RoundBudget
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundFormat:
+    version: RoundVersion
+    check_config: Callable[[PoolConfig], None]  # Raises ``ConfigError`` for a setting of another version.
+    audit: AuditScheme
+    combining: CombiningRules
+    records: RecordRules
+    compute_round_budget: Callable[[RoundPolicy], RoundBudget]
+
+    @property
+    def is_trainable(self) -> bool:
+        return self.audit.prover is not None
+
+    def get_prover(self) -> ProverScheme:
+        if self.audit.prover is None:
+            raise CoframeError(
+                f"the pool has format version {self.version}, which this release verifies but does not train; "
+                "its administrator must run `coframe pool upgrade`"
+            )
+        return self.audit.prover
+
+    def get_payload_size(self, config: PoolConfig) -> int:
+        """Return the size of an exact payload, or the limit on the size of a compact one."""
+        return self.combining.get_payload_size(config.model, config.recipe)
+
+    def get_answer_size_limits(self, config: PoolConfig) -> tuple[int, ...]:
+        """Return the limit on the size of each audit answer."""
+        return self.audit.compute_bounds(config.model, config.recipe, config.audit).answer_sizes

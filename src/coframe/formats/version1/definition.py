@@ -1,0 +1,32 @@
+"""The ``RoundFormat`` of version 1."""
+
+from dataclasses import replace
+from functools import partial
+
+from msgspec import UNSET
+
+from coframe.aggregation.rules import VERSION_2_COMBINING
+from coframe.audit.scheme import AuditScheme
+from coframe.formats.round_format import RoundFormat
+from coframe.formats.version1.sizes import compute_audit_bounds
+from coframe.formats.version1.verifier import verify_transcript
+from coframe.formats.version2 import VERSION_2
+from coframe.protocol.config_files import ConfigError
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.record_rules import VERSION_2_RECORDS
+from coframe.protocol.standings import update_standings
+
+
+def check_config(config: PoolConfig) -> None:
+    if config.model.architecture is not UNSET:
+        raise ConfigError("model.architecture is set, but format version 1 has no such setting")
+
+
+VERSION_1: RoundFormat = replace(
+    VERSION_2,
+    version=1,
+    check_config=check_config,
+    audit=AuditScheme(verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, prover=None),
+    combining=replace(VERSION_2_COMBINING, review_round=lambda *_: UNSET),
+    records=replace(VERSION_2_RECORDS, update_standings=partial(update_standings, version=1)),
+)

@@ -1,0 +1,17 @@
+"""Format version 3, of release 0.3.0."""
+
+from coframe.aggregation.rules import VERSION_3_COMBINING
+from coframe.audit.scheme import VERSION_3_AUDIT
+from coframe.formats.round_format import RoundFormat
+from coframe.formats.version2 import check_config
+from coframe.protocol.record_rules import VERSION_3_RECORDS
+from coframe.protocol.round_budget import compute_round_budget
+
+VERSION_3 = RoundFormat(
+    version=3,
+    check_config=check_config,
+    audit=VERSION_3_AUDIT,
+    combining=VERSION_3_COMBINING,
+    records=VERSION_3_RECORDS,
+    compute_round_budget=compute_round_budget,
+)
