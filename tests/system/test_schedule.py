@@ -19,3 +19,9 @@ def test_slow_and_silent_sites_and_a_flapping_node_delay_no_opening(tmp_path: Pa
     assert summary.groups["silent_after_challenge"].refusals == {"audit_timeout": 2}
     for earlier, later in pairwise(summary.rounds):
         assert 0.9 * INTERVAL_S <= later.opened_s - earlier.opened_s <= 1.1 * INTERVAL_S
+
+
+def test_straggler_that_pauses_past_an_opening_holds_back_no_other_site(tmp_path: Path) -> None:
+    groups = (Group(behavior=Behavior.STRAGGLER, count=1, strength=40),)
+    workload = build_workload(4, 3, groups, burst=False, quorum=2, node_count=1, deadline_s=10, interval_s=15)
+    assert run_workload(workload, tmp_path).groups["honest"].accepted_count == 9

@@ -93,6 +93,7 @@ def check_history(observations: Observations, state: FinalState) -> list[Violati
             "quorum": _check_quorum(ended.report),
             "privacy": _check_disclosure(observations, ended.report, state),
             "inclusion": _check_inclusion(observed, ended, profiles),
+            "schedule": _check_attendance(observations, ended.report, profiles),
         }
         violations += [Violation(promise, number, message) for promise, items in messages.items() for message in items]
     return violations
@@ -250,6 +251,21 @@ def _check_inclusion(observed: RoundObservations, ended: EndedRound, profiles: d
             is_timely = refusal.reason in TIMEOUT_REASONS and _has_answered_in_time(site, submission, timeout_s)
             if is_timely or refusal.reason in (*FORGERY_REASONS, Reason.EVALUATION_FAILED):
                 yield f"the honest site {name} was refused with {refusal.reason}: {refusal.message}"
+
+
+def _check_attendance(
+    observations: Observations, report: RoundReport, profiles: dict[str, SiteProfile]
+) -> Iterator[str]:
+    """An honest site that finished the previous round in time asks for this one. Otherwise the run held it back."""
+    number, deadline_s = report.record.round_number, report.record.deadline_ms / 1000
+    if (previous := observations.rounds.get(number - 1)) is None:
+        return
+    for name, held_s in previous.held_s.items():
+        if profiles[name].behavior not in HONEST_BEHAVIORS or name in observations.rounds[number].record_readers:
+            continue
+        has_asked = any(held_s <= time_s <= held_s + deadline_s for time_s in observations.round_request_times[name])
+        if held_s < previous.ended_s + deadline_s and not has_asked:
+            yield f"{name} missed the round: it was idle at {held_s:.1f} s, and did not ask within {deadline_s:g} s"
 
 
 def _has_answered_in_time(site: SiteRound, submission: Submission, timeout_s: float) -> bool:

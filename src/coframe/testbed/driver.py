@@ -195,7 +195,6 @@ class Simulation:
             self.barrier.set_value(Stage.RELEASED.format_key(number), 1)
         while (outcome := await self.client.get_outcome(pool_round, MAX_WAIT_MS)) is None:
             pass
-        await self._wait_for_sites(Stage.FINISHED.format_key(number))
         return outcome.result.message
 
     async def _wait_for_sites(self, counter: str) -> None:

@@ -71,6 +71,7 @@ class RoundObservations:
     released_s: float | None = None
     ended_s: float = math.inf  # When any client first received the result.
     held_s: dict[str, float] = field(default_factory=dict)
+    record_readers: set[str] = field(default_factory=set)  # The clients that received the record.
     sites: defaultdict[str, SiteRound] = field(default_factory=lambda: defaultdict(SiteRound))
 
 
@@ -81,6 +82,7 @@ class Observations:
         self.revisions: defaultdict[int, set[Signed[Revision]]] = defaultdict(set)
         self.held_revisions: defaultdict[str, list[RevisionHeld]] = defaultdict(list)
         self.head_reads: defaultdict[str, list[tuple[float, float, int]]] = defaultdict(list)  # Start, end, number.
+        self.round_request_times: defaultdict[str, list[float]] = defaultdict(list)  # Of GET /v1/round, by client.
         self.canaries: dict[str, tuple[bytes, ...]] = {}
         self.failures: list[SiteFailed] = []
         self.faults: list[FaultChanged] = []
@@ -119,6 +121,8 @@ class Observations:
         if event.reply != NO_BODY and event.status is not None:
             reply_type = _REPLY_TYPES[target["endpoint"]] if event.status < 300 else Refusal
             reply = msgspec.json.decode(event.reply, type=reply_type)
+        if target["endpoint"] == "round":
+            self.round_request_times[event.client].append(event.started_s)
         if target["round"] is None:
             self._add_chain_reply(event, reply)
             return
@@ -135,6 +139,7 @@ class Observations:
         if isinstance(reply, RoundStatus) and reply.record is not None:
             observed = self.rounds[reply.record.message.round_number]
             observed.record_hashes.add(hash_message(reply.record.message))
+            observed.record_readers.add(event.client)
             observed.opened_s = min(observed.opened_s, event.time_s)
             if reply.phase == "open" and reply.remaining_ms > 0:
                 observed.deadline_s = min(observed.deadline_s, event.time_s + reply.remaining_ms / 1000)
