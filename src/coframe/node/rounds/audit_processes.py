@@ -7,9 +7,9 @@ failing child can cost time but never changes a verdict.
 import ctypes
 import mmap
 import os
-import queue
 import subprocess
 import sys
+from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import accumulate, pairwise
@@ -23,10 +23,12 @@ from coframe.concurrency.processes import build_module_command
 from coframe.formats import get_round_format
 from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count, split_layers
+from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import RefusalError
 
 BLOB_ALIGNMENT = 64
+VERIFICATION_TIMEOUT_S = 5 * FAILURE_TIMEOUT_S
 _MFD_CLOEXEC = 1
 
 
@@ -36,9 +38,7 @@ class AuditProcesses:
     def __init__(self, process_count: int) -> None:
         self._weights_descriptor = _create_memory_file("base-weights")
         self._children = [_Child(self._weights_descriptor) for _ in range(process_count)]
-        self._idle_children: queue.LifoQueue[_Child] = queue.LifoQueue()
-        for child in self._children:
-            self._idle_children.put(child)
+        self._idle_children = deque(self._children)  # The most recently successful is last.
 
     def start_round(self, base_weights: Int32Array) -> None:
         _write_fully(self._weights_descriptor, 0, base_weights.view(np.uint8).data)
@@ -47,13 +47,18 @@ class AuditProcesses:
 
     def has_passed(self, audit: DeltaAudit, blobs: Sequence[Bytes]) -> bool:
         """``blobs`` are the payload, whose frame the caller has checked, and the answers."""
-        child = self._idle_children.get()
+        child, has_replied = self._idle_children.pop(), False
         try:
-            return child.verify_audit(audit, blobs)
+            has_passed, has_replied = child.verify_audit(audit, blobs), True
         except (OSError, EOFError):
             return False
         finally:
-            self._idle_children.put(child)
+            if has_replied:
+                self._idle_children.append(child)
+            else:
+                child.replace_process()
+                self._idle_children.appendleft(child)
+        return has_passed
 
 
 class _Child:
@@ -73,11 +78,22 @@ class _Child:
                 command = build_module_command(__name__, *map(str, descriptors))
                 self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=descriptors)
 
+    def replace_process(self) -> None:
+        """A late reply of the old process must not read as the reply to the next request."""
+        if self._process is not None:
+            self._connection.close()
+            self._process.kill()
+            self._process.wait()
+        with suppress(OSError):  # The next request fails on the closed connection, and tries again.
+            self.start_process()
+
     def verify_audit(self, audit: DeltaAudit, blobs: Sequence[Bytes]) -> bool:
         sizes = [len(blob) for blob in blobs]
         for span, blob in zip(_list_spans(sizes), blobs, strict=True):
             _write_fully(self._blobs_descriptor, span.start, memoryview(blob))
         self._connection.send((audit, sizes))
+        if not self._connection.poll(VERIFICATION_TIMEOUT_S):
+            raise TimeoutError(f"the audit process did not reply within {VERIFICATION_TIMEOUT_S:g} s")
         return self._connection.recv() is True
 
 
