@@ -217,3 +217,19 @@ def test_delta_that_waits_for_its_evaluation_never_times_out(timer):
 @pytest.mark.parametrize(("age_s", "expected"), [(300, 120), (420, 0), (421, 0), (5000, 0)])
 def test_late_round_delays_the_next_opening_only_by_its_lateness(age_s, expected):
     assert compute_opening_delay_s(POLICY, age_s) == expected
+
+
+@pytest.mark.parametrize("second_worker_index", [0, 1])
+def test_delays_of_successive_requests_to_one_node_add_up(timer, second_worker_index):
+    timer.record_slot(SAVED, 80)
+    for started_at, worker_index in ((80, 0), (140, second_worker_index)):
+        for waited_s in range(1, 61):
+            timer.record_transfers(0, {"slow": 1000 * waited_s}, started_at + waited_s, worker_index)
+    assert (list_reasons(timer, 219.9), list_reasons(timer, 220)) == ([], [Reason.AUDIT_TIMEOUT])
+
+
+def test_delay_of_an_earlier_step_is_given_back_only_once(timer):
+    timer.record_transfers(0, {"slow": 15_000}, 95)
+    timer.record_slot(SAVED, 95)
+    timer.record_transfers(0, {"slow": 15_000}, 112)
+    assert list_reasons(timer, 115) == [Reason.AUDIT_TIMEOUT]

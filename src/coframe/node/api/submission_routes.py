@@ -42,7 +42,7 @@ async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
         message = f"the commitment names round {signed.message.round_number}, but the path names {round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
     async with call.context.admission.record_refusal(member.name, round_number):
-        with call.context.transfers.track_transfer(call.request, member.name, upload_round=round_number):
+        with call.context.transfers.track_transfer(call.request, member.name, round_number):
             return await call.context.admission.pin_commitment(signed)
 
 
@@ -51,17 +51,21 @@ async def put_payload(call: Call, member: Member) -> SubmissionStatus:
     async with context.admission.record_refusal(member.name, round_number):
         with (
             RequestBody(call.request) as body,
-            context.transfers.track_transfer(call.request, member.name, body, round_number),
+            context.transfers.track_transfer(call.request, member.name, round_number, body),
         ):
             size = call.request.content_length
             return await context.admission.save_payload(member.name, round_number, offset, size, body)
 
 
 async def put_answer(call: Call, member: Member) -> SubmissionStatus:
-    with RequestBody(call.request) as body, call.context.transfers.track_transfer(call.request, member.name, body):
+    round_number = call.get_count("round_number")
+    with (
+        RequestBody(call.request) as body,
+        call.context.transfers.track_transfer(call.request, member.name, round_number, body, is_audit=True),
+    ):
         return await call.context.admission.record_answer(
             member.name,
-            call.get_count("round_number"),
+            round_number,
             call.get_count("exchange_index"),
             call.require_body_hash(),
             call.require_body_size,
@@ -81,7 +85,9 @@ def _get_round_number(call: Call) -> int:
 
 
 async def get_submission(call: Call, member: Member) -> SubmissionStatus:
-    return await call.context.admission.get_status(member.name, call.get_count("round_number"))
+    round_number = call.get_count("round_number")
+    with call.context.transfers.track_transfer(call.request, member.name, round_number, is_audit=True):
+        return await call.context.admission.get_status(member.name, round_number)
 
 
 async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response:

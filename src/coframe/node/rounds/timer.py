@@ -55,6 +55,7 @@ class RoundTimer:
         self._stall_s = 0.0
         self._disturbed_until = -math.inf
         self._disturbed_s = 0.0  # The total length of the disturbances, up to ``_disturbed_until``.
+        self._reported_delays_ms: dict[tuple[int, int, str], int] = {}  # By node, worker and participant.
         self._uploads: dict[str, _Step] = {}
         self._challenges: dict[str, _Step] = {}  # The oldest is first.
 
@@ -68,14 +69,22 @@ class RoundTimer:
             steps = self._challenges if slot.is_saved else self._uploads
             steps[slot.participant] = _Step(slot, now, self._get_disturbed_time(now), site_time_s)
 
-    def record_transfers(self, node_index: int, delays_ms: Mapping[str, int], now: float) -> None:
-        """The sites in ``delays_ms`` are sending to ``node_index``, and have waited for it for that long."""
+    def record_transfers(
+        self, node_index: int, delays_ms: Mapping[str, int], now: float, worker_index: int = 0
+    ) -> None:
+        """The sites in ``delays_ms`` are sending to one worker of ``node_index``, and have waited for it that long.
+
+        A lower delay than in the worker's previous report has restarted from 0.
+        """
         for participant, delay_ms in delays_ms.items():
+            previous_ms = self._reported_delays_ms.get((node_index, worker_index, participant), 0)
+            self._reported_delays_ms[node_index, worker_index, participant] = delay_ms
             if step := self._uploads.get(participant) or self._challenges.get(participant):
                 transfer = step.transfers.setdefault(node_index, _Transfer(now, now))
                 transfer.reported_at = now
-                # A delayed report may describe the site's previous step.
-                transfer.delay_s = max(transfer.delay_s, min(delay_ms / 1000, now - step.started_at))
+                increase_s = (delay_ms - previous_ms if delay_ms >= previous_ms else delay_ms) / 1000
+                # The increase may include part of the site's previous step.
+                transfer.delay_s = min(transfer.delay_s + increase_s, now - step.started_at)
 
     def record_disturbance(self, now: float) -> None:
         """Some node is failing now, so any site may need ``FAILOVER_S`` to reach another."""
