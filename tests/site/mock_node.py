@@ -31,6 +31,7 @@ class MockNode:
         self.is_cut_off = False  # Reports that it is not ready, and answers nothing else.
         self.is_busy = False  # Reports that it is ready, and answers nothing else.
         self.corrupts_blobs = False
+        self.proxy_status: int | None = None  # Of an HTML page that replaces the reply to each PUT.
         self.revision_count_limit: int | None = None
         self.uploads: dict[int, bytearray] = defaultdict(bytearray)
         self.targets: list[str] = []
@@ -57,6 +58,7 @@ class MockNode:
                 web.post("/v1/rounds/{round}/commitment", self._pin_commitment),
                 web.put("/v1/rounds/{round}/payload", self._receive_payload),
                 web.put("/v1/rounds/{round}/answers/{index}", self._receive_answer),
+                web.get("/v1/rounds/{round}/submission", self._get_submission),
                 web.get("/v1/rounds/{round}/outcome", self._get_outcome),
                 web.get("/v1/blobs/{kind}/{round}/{digest}/{size}", self._send_blob),
             ]
@@ -104,6 +106,9 @@ class MockNode:
             return await handler(request)
         self.targets.append(request.raw_path)
         await self._pass_point("request", request)
+        if self.proxy_status is not None and request.method == "PUT":
+            await request.read()
+            return web.Response(status=self.proxy_status, text="<html></html>")
         try:
             header = request.headers["Authorization"]
             _, body_hash = verify_authorization(header, self.pool.key.public_key, request.method, request.raw_path)
@@ -200,6 +205,9 @@ class MockNode:
         if index == len(self.pool.slots[number].answers):
             self.pool.slots[number].answers.append(answer)
         return build_reply(self.pool.get_status(number))
+
+    async def _get_submission(self, request: web.Request) -> web.Response:
+        return build_reply(self.pool.get_status(int(request.match_info["round"])))
 
     async def _get_outcome(self, request: web.Request) -> web.Response:
         number = int(request.match_info["round"])

@@ -37,6 +37,10 @@ _ADVICE = {
     Reason.RESIDUAL_LIMIT: _CHECK_LOGS,
     Reason.VALIDATION_LIMIT: _CHECK_LOGS,
     Reason.ROUND_LOST: "The pool was restored from a backup that predates this round. No action is needed.",
+    Reason.REQUEST_TOO_LARGE: (
+        "Raise the body size limit of the proxy in front of the nodes (in nginx, client_max_body_size). Unanswered "
+        "audits suspend the site."
+    ),
     Reason.UPLOAD_LIMIT: "The upload restarted too often. Check the network path and the proxy's limits.",
     Reason.CONFLICTING_COMMITMENT: "Another process has this site's key. Stop it, or run `coframe site rotate-key`.",
     DISCLOSURE_LIMIT_CODE: "Review `coframe site disclosure` before you raise any limit in site.toml.",

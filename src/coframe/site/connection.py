@@ -7,6 +7,7 @@ import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from typing import Any, TypeVar
 
 import aiohttp
@@ -214,6 +215,11 @@ class Attempt:
             exchange.reply = decode_message(content, request.reply_type if is_success else Refusal)
         except RefusalError as error:
             # A proxy or a load balancer can answer in place of the node.
+            if response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+                raise _ProxyLimitError(
+                    f"a proxy refused a body of {memoryview(request.body).nbytes} bytes with HTTP status 413; "
+                    "raise its body size limit"
+                ) from error
             raise UnavailableError(f"unexpected reply with HTTP status {response.status}: {error.message}") from error
         if isinstance(exchange.reply, Refusal):
             raise RefusalError(exchange.reply.reason, exchange.reply.message)
@@ -247,6 +253,10 @@ class _StallError(UnavailableError):
 
 class _IdleConnectionError(_StallError):
     """The node is ready, but a firewall or a proxy may have dropped the connection without closing it."""
+
+
+class _ProxyLimitError(UnavailableError):
+    """The same request cannot succeed on this node, but another node may be behind another proxy."""
 
 
 class Connection:
@@ -325,6 +335,8 @@ class Connection:
                 if not error.reason.is_retryable:
                     raise
                 errors[attempt.node_url] = failure = error
+            if all(isinstance(errors.get(url), _ProxyLimitError) for url in self.node_urls):
+                raise RefusalError(Reason.REQUEST_TOO_LARGE, failure.message)
             first_failure_at = first_failure_at or time.monotonic()
             self._check_retry_timeout(time.monotonic() - first_failure_at, failure, errors)
             failure_count += 1
@@ -361,7 +373,7 @@ class Connection:
             self.monitor.suspect_node(node_index)
             return True
         is_refused_by_node = failure.reason in (Reason.NODE_BUSY, Reason.STORAGE_FULL)
-        if isinstance(failure, _StallError) or is_refused_by_node or node_failure_count >= 2:
+        if isinstance(failure, _StallError | _ProxyLimitError) or is_refused_by_node or node_failure_count >= 2:
             return True
         return failure.__cause__ is None and await self.monitor.detect_failure(node_index)
 

@@ -99,11 +99,25 @@ class PoolClient:
         return self._verify_status(await self.connection.run_operation(upload_remainder))
 
     async def send_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> SubmissionStatus:
+        """After a failure, the answer is sent again only while its challenge is open."""
         request = Request("PUT", f"/v1/rounds/{round_number}/answers/{exchange_index}", SubmissionStatus, body=answer)
-        return self._verify_status(await self._send_request(request))
+        is_retry = False
+
+        async def send_while_open(attempt: Attempt) -> SubmissionStatus:
+            nonlocal is_retry
+            status: SubmissionStatus
+            if is_retry:
+                status = await attempt.send_request(_build_status_request(round_number))
+                if status.receipt and (status.challenge is None or status.challenge.exchange_index > exchange_index):
+                    return status
+            is_retry = True
+            status = await attempt.send_request(request)
+            return status
+
+        return self._verify_status(await self.connection.run_operation(send_while_open))
 
     async def get_submission(self, round_number: int) -> SubmissionStatus:
-        return self._verify_status(await self.request("GET", f"/v1/rounds/{round_number}/submission", SubmissionStatus))
+        return self._verify_status(await self._send_request(_build_status_request(round_number)))
 
     async def get_outcome(self, round_number: int, wait_ms: int = 0) -> RoundOutcome | None:
         """Return None if the round has not ended within ``wait_ms``."""
@@ -261,3 +275,7 @@ class PoolClient:
 
 def _build_commitment_request(commitment: Signed[Commitment]) -> Request:
     return Request("POST", f"/v1/rounds/{commitment.message.round_number}/commitment", SubmissionStatus, commitment)
+
+
+def _build_status_request(round_number: int) -> Request:
+    return Request("GET", f"/v1/rounds/{round_number}/submission", SubmissionStatus)
