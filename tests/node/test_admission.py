@@ -149,7 +149,10 @@ async def test_late_and_silent_sites_get_their_own_reasons(tmp_path, node_count)
         outcome = await pool.wait_for_outcome(silent, 1)
         assert outcome.submission.verdict.refusal.reason == Reason.AUDIT_TIMEOUT
         assert (await silent.send_answer(1, 0, b"too late")).challenge is None
-        with expect_refusal(Reason.LATE):
+        with expect_refusal(Reason.LATE, r"arrived at .* UTC, [0-9.]+ s after round 1 opened.*deadline was 6 s"):
+            await late.submit_payload(late_commitment, PAYLOAD)
+        await pool.open_round()
+        with expect_refusal(Reason.LATE, "round 1 closed .* s after round 2 opened.*deadline was 6 s"):
             await late.submit_payload(late_commitment, PAYLOAD)
         assert (await late.get_outcome(1)).submission is None
 

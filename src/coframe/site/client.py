@@ -27,7 +27,7 @@ from coframe.site.payload_file import load_payload, write_payload
 from coframe.site.reports import check_outcome
 from coframe.site.state import HistoryEntry, PendingSubmission
 from coframe.site.transport import UploadHook
-from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
 
 __all__ = ["PreparedSubmission", "Round", "SiteClient", "SiteOptions"]
@@ -97,7 +97,12 @@ class SiteClient(PoolFollower):
             message = f"the site's key is not on the roster of round {current.record.round_number}"
             raise RefusalError(Reason.NOT_ON_ROSTER, message)
         elif not current.is_open:
-            raise RefusalError(Reason.LATE, f"round {current.record.round_number} closed before the site saw it")
+            raise RefusalError(
+                Reason.LATE,
+                f"round {current.record.round_number} had closed when the site saw it, at "
+                f"{format_time(get_unix_time_ms() / 1000)}; its deadline was {current.record.deadline_ms / 1000:g} s "
+                "after it opened",
+            )
         else:
             logger.info("training", round=current.record.round_number, base_revision=current.record.base_revision)
             submission = await self.prepare_submission(current)

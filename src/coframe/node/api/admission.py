@@ -28,6 +28,7 @@ from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.round_budget import compute_round_budget
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, RefusedAttempt, Verdict, derive_challenge_seed
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times the payload's size from one site in one round.
@@ -106,7 +107,7 @@ class Admission:
                 f"which {participant!r} pinned in round {round_number}; the limit is one a round",
             )
         if slot is None or not (slot.is_saved or _is_open(state, round_number)):
-            raise _build_late_error(state, round_number)
+            raise await self._build_late_error(state, round_number)
         if not slot.is_saved:  # The site has already waited, here or on another node.
             is_first = self._get_site(participant).take_priority()
             await self.upload_permits.reserve_permit(participant, commitment.payload_size, is_first)
@@ -141,7 +142,7 @@ class Admission:
                 return await self._build_status(state, saved)
             state, slot = await self._require_slot(round_number, participant)
         if not slot.is_saved:
-            raise _build_late_error(state, round_number)
+            raise await self._build_late_error(state, round_number)
         return await self._build_status(state, slot)
 
     async def record_answer(
@@ -246,7 +247,7 @@ class Admission:
             return state, slot
         if _is_open(state, round_number):
             raise RefusalError(Reason.NOT_FOUND, f"{participant!r} has pinned no commitment in round {round_number}")
-        raise _build_late_error(state, round_number)
+        raise await self._build_late_error(state, round_number)
 
     async def _recall_slot(self, round_number: int, participant: str, progress: int) -> tuple[RoundState, Slot]:
         """Like ``_require_slot``, but the slot may be stale if it has ``progress``. A conditional write must follow."""
@@ -259,6 +260,18 @@ class Admission:
         if slot is not None and is_usable and progress <= EXCHANGE_COUNT and _is_open(state, round_number):
             return state, slot
         return await self._require_slot(round_number, participant)
+
+    async def _build_late_error(self, state: RoundState, round_number: int) -> RefusalError:
+        arrival = f"{format_time(get_unix_time_ms() / 1000)}, {self._view.round_age_s:.1f} s"
+        newest_round, record = self._view.state.round_number, state.require_record()
+        if record.round_number != round_number:
+            record = (await self._records.get_ended_round(state, round_number)).report.record
+        return RefusalError(
+            Reason.LATE,
+            f"round {round_number} closed before the delta was saved: this request arrived at {arrival} after round "
+            f"{newest_round} opened, and the deadline was {record.deadline_ms / 1000:g} s after round {round_number} "
+            "opened",
+        )
 
     def _get_site(self, participant: str) -> _SiteState:
         if self._sites_round != self._view.state.round_number:
@@ -338,8 +351,3 @@ class Admission:
 
 def _is_open(state: RoundState, round_number: int) -> bool:
     return state.phase == "open" and state.round_number == round_number
-
-
-def _build_late_error(state: RoundState, round_number: int) -> RefusalError:
-    message = f"round {round_number} closed before the delta was saved; round {state.round_number} is {state.phase}"
-    return RefusalError(Reason.LATE, message)
