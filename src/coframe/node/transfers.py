@@ -35,6 +35,13 @@ class TransferReport(Message, frozen=True):
     is_stalled: bool = False  # As in a heartbeat, which the node does not send while its core worker is down.
 
 
+def get_interim_interval(request: web.Request) -> int | None:
+    """Return the seconds between interim replies, or None if the peer on this connection did not ask for any."""
+    is_direct = INTERIM_INTERVAL_HEADER.lower() in request.headers.get("Connection", "").lower()
+    interval = request.headers.get(INTERIM_INTERVAL_HEADER, "")
+    return int(interval) if is_direct and re.fullmatch("[1-9][0-9]?", interval) else None
+
+
 @dataclass(eq=False)
 class _Transfer:
     """A request in progress."""
@@ -99,8 +106,7 @@ class TransferMonitor:
         now = time.monotonic()
         if (site := self._sites.get(participant)) is None or site.round_number != round_number:
             site = self._sites[participant] = _SiteDelay(round_number)
-        interval = request.headers.get(INTERIM_INTERVAL_HEADER, "")
-        interval_s = int(interval) if re.fullmatch("[1-9][0-9]?", interval) else math.inf
+        interval_s = get_interim_interval(request) or math.inf
         transfer = _Transfer(now, self._lag_s, body, request, interval_s, now)
         site.end_backoff(now)
         site.transfers.add(transfer)

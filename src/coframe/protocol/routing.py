@@ -9,6 +9,11 @@ AVOID_NODES_HEADER = "Coframe-Avoid-Nodes"
 INTERIM_INTERVAL_HEADER = "Coframe-Interim-Interval"
 
 
+def build_interim_headers(interval_s: int) -> dict[str, str]:
+    """The header is hop-by-hop, so no interim reply goes to a reverse proxy: nginx takes one for the final reply."""
+    return {INTERIM_INTERVAL_HEADER: str(interval_s), "Connection": f"keep-alive, {INTERIM_INTERVAL_HEADER}"}
+
+
 def format_node_indices(node_indices: Iterable[int]) -> str:
     return ",".join(map(str, sorted(node_indices)))
 

@@ -19,7 +19,7 @@ from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import Refusal
-from coframe.protocol.routing import INTERIM_INTERVAL_HEADER
+from coframe.protocol.routing import build_interim_headers
 from coframe.site.credentials import Credentials
 from coframe.site.http_session import NETWORK_ERRORS, create_session, measure_receive_idle_time, socket_observer
 from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES, Link
@@ -145,7 +145,7 @@ class Attempt:
         body_hash = hash_bytes(body) if request.is_body_signed and request.method != "GET" else None
         claim = RequestClaim(credentials.identity.public_key, request.method, request.target, body_hash)
         headers = {"Authorization": build_authorization(credentials.key, claim)}
-        headers[INTERIM_INTERVAL_HEADER] = str(max(1, int(self._connection.idle_timeout_s / 3)))
+        headers |= build_interim_headers(max(1, int(self._connection.idle_timeout_s / 3)))
         if request.range_start:
             headers["Range"] = f"bytes={request.range_start}-"
         data: bytes | AsyncIterator[memoryview] | None
