@@ -52,7 +52,9 @@ async def run_core_worker(node_directory: Path) -> None:
             report = decode_message(await request.read(), TransferReport)
             queues.record_report(report, time.monotonic())
             if (active := follower.active) is not None:
-                active.timer.record_transfers(report.node_index, report.delays_ms, active.clock.get_time())
+                active.timer.record_transfers(
+                    report.node_index, report.delays_ms, active.clock.get_time(), report.worker_index
+                )
                 if report.is_stalled:
                     active.clock.record_stalled_transfer()
                 if report.has_failed:
