@@ -105,14 +105,13 @@ class PoolClient:
 
         async def send_while_open(attempt: Attempt) -> SubmissionStatus:
             nonlocal is_retry
-            status: SubmissionStatus
             if is_retry:
-                status = await attempt.send_request(_build_status_request(round_number))
+                status: SubmissionStatus = await attempt.send_request(_build_status_request(round_number))
                 if status.receipt and (status.challenge is None or status.challenge.exchange_index > exchange_index):
                     return status
             is_retry = True
-            status = await attempt.send_request(request)
-            return status
+            reply: SubmissionStatus = await attempt.send_request(request)
+            return reply
 
         return self._verify_status(await self.connection.run_operation(send_while_open))
 
