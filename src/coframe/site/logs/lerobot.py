@@ -13,7 +13,16 @@ import pyarrow.parquet as parquet
 from coframe.site.logs.lerobot_reader import LeRobotReader, Location, VideoLocation, read_footer, read_rows
 from coframe.site.logs.naming import VectorKind, choose_action_keys, choose_cameras, choose_state_keys
 from coframe.site.logs.options import LogOptions
-from coframe.site.logs.reader import Columns, EpisodeProblem, LogEpisode, LogError, Recording, Values, attribute_errors
+from coframe.site.logs.reader import (
+    Columns,
+    EpisodeProblem,
+    LogEpisode,
+    LogError,
+    Recording,
+    Values,
+    attribute_errors,
+    describe_lfs_pointer,
+)
 from coframe.site.logs.tabular import ColumnMasks, select_columns
 
 _INDEX_KEYS = ("timestamp", "frame_index", "episode_index", "index", "task_index")
@@ -133,6 +142,7 @@ class _DataFiles:
 def _add_episodes(recording: Recording, locations: Iterator[Location], frame_period_s: float) -> None:
     root = recording.path
     is_file = lru_cache(16)(lambda path: (root / path).is_file())  # In v3, consecutive episodes share their files.
+    describe_pointer = lru_cache(16)(lambda path: describe_lfs_pointer(root / path))
     unlisted_paths = set(_list_data_paths(root))
     for location in locations:
         unlisted_paths.discard(location.data_path)
@@ -140,9 +150,18 @@ def _add_episodes(recording: Recording, locations: Iterator[Location], frame_per
         paths += [video.path for video in location.videos if video]
         if absent_paths := [path for path in paths if not is_file(path)]:
             recording.missing.append(EpisodeProblem(name, f"{root / absent_paths[0]} does not exist"))
+        elif cause := next(filter(None, map(describe_pointer, paths)), None):
+            recording.unreadable.append(EpisodeProblem(name, cause))
         else:
             recording.episodes.append(LogEpisode(name, str(root), location.frame_count, frame_period_s, location))
     recording.notes += [f"{root / path} is not read: the metadata lists no episode in it" for path in unlisted_paths]
+
+
+def _has_video(root: Path, locations: Iterator[Location]) -> bool:
+    with suppress(LogError):  # The metadata of a v3 data set can lack the camera's columns.
+        paths = (root / video.path for location in locations for video in location.videos if video)
+        return any(path.is_file() and not describe_lfs_pointer(path) for path in paths)
+    return False
 
 
 def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
@@ -156,9 +175,19 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
     features = {key: feature for key, feature in info.features.items() if key not in _INDEX_KEYS}
     available_cameras = [key for key, feature in features.items() if feature.is_camera]
     keys = [key for key, feature in features.items() if feature.dtype.startswith(("float", "int", "uint", "bool"))]
-    cameras = choose_cameras(root, options, available_cameras, allow_any_camera)
+    candidates = available_cameras
+    if options.camera is None and len(candidates) > 1:  # A partial download often has only one camera's files.
+        candidates = [
+            key
+            for key in candidates
+            if features[key].dtype == "image" or _has_video(root, list_locations(root, info, [key]))
+        ] or candidates
+    cameras = choose_cameras(root, options, candidates, allow_any_camera)
     action_keys, state_keys = choose_action_keys(root, options, keys), choose_state_keys(root, options, keys)
     recording = Recording(root, f"lerobot_{info.codebase_version}", available_cameras, cameras)
+    recording.notes += [
+        f"the camera {key} of {root} has no video" for key in available_cameras if key not in candidates
+    ]
     video_keys = [camera if features[camera].dtype == "video" else None for camera in cameras]
     _add_episodes(recording, list_locations(root, info, video_keys), 1 / info.fps)
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from coframe.site.logs.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
 _IMAGES_PER_BATCH = 16
+_INITIAL_SEEK_DISTANCE_S = 0.1
 
 
 class VideoLocation(NamedTuple):
@@ -100,15 +102,29 @@ def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRow
         return EpisodeRows(rows.tolist(), {key: _convert_column(table, key)[rows] for key in keys})
 
 
+def _seek_frames(container: av.container.InputContainer, time_s: float) -> Iterator[av.VideoFrame]:
+    """Return the frames from a keyframe at or before `time_s`, if there is one.
+
+    A seek goes by decoding order. In an open GOP, as x265 writes by default, it can therefore reach a keyframe that is
+    shown after the requested frame, and the decoder discards the frames that precede that keyframe.
+    """
+    stream, distance_s = container.streams.video[0], 0.0
+    while True:
+        container.seek(max(0, int((time_s - distance_s) / (stream.time_base or 1))), stream=stream)
+        frames = container.decode(stream)
+        first_frames = list(islice(frames, 1))
+        if distance_s >= time_s or (first_frames and (first_frames[0].time or 0) <= time_s):
+            return chain(first_frames, frames)
+        distance_s = max(_INITIAL_SEEK_DISTANCE_S, 2 * distance_s)
+
+
 def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float, on_frame: FrameHandler) -> None:
     """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
     with attribute_errors(path), path.open("rb") as file, av.open(file, "r") as container:
-        stream = container.streams.video[0]
-        stream.codec_context.thread_count = 1
+        container.streams.video[0].codec_context.thread_count = 1
         for times in time_ranges:
-            container.seek(max(0, int((times[0] + tolerance_s) / (stream.time_base or 1))), stream=stream)
             index = 0
-            for frame in container.decode(stream):
+            for frame in _seek_frames(container, times[0] + tolerance_s):
                 while index < len(times) and abs(frame.time - times[index]) <= tolerance_s:
                     on_frame(np.asarray(frame.to_ndarray(format="rgb24"), np.uint8))
                     index += 1

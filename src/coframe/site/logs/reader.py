@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -15,6 +15,9 @@ from coframe.protocol.errors import CoframeError
 Frame = NDArray[np.uint8]  # [height, width, 3], RGB
 Values = NDArray[np.float64]
 FrameHandler = Callable[[Frame], None]
+
+_LFS_PREFIX = b"version https://git-lfs.github.com/spec/"
+_MAX_LFS_POINTER_SIZE = 1024  # By the specification of Git LFS.
 
 
 class LogError(CoframeError):
@@ -83,6 +86,14 @@ class Recording:
     notes: list[str] = field(default_factory=list)
 
 
+def describe_lfs_pointer(path: Path) -> str | None:
+    """Return a message if `path` is the text file that a clone without Git LFS has instead of the content."""
+    with suppress(OSError):
+        if path.is_file() and path.stat().st_size < _MAX_LFS_POINTER_SIZE and path.read_bytes().startswith(_LFS_PREFIX):
+            return f"{path} is a Git LFS pointer, expected the file's content; run `git lfs pull` in its repository"
+    return None
+
+
 @contextmanager
 def attribute_errors(path: Path | str) -> Iterator[None]:
     """Report a failure to read `path` as a LogError. The format libraries raise many types on corrupt input."""
@@ -91,4 +102,4 @@ def attribute_errors(path: Path | str) -> Iterator[None]:
     except LogError:
         raise
     except Exception as error:
-        raise LogError(f"{path}: {type(error).__name__}: {error}") from error
+        raise LogError(describe_lfs_pointer(Path(path)) or f"{path}: {type(error).__name__}: {error}") from error

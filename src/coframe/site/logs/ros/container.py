@@ -16,6 +16,15 @@ BLOCK_TYPE = np.dtype([(name, np.int64) for name in ("first_time", "last_time", 
 UNCHUNKED_BLOCK_SIZE = 1 << 20
 
 
+def estimate_period(times: Times) -> float:
+    """Return the mean interval between `times`, without the intervals in which frames were lost."""
+    intervals = np.diff(times)
+    if len(intervals) == 0:
+        return 0.0
+    # The upper quartile, unlike the median, is a whole period or more even if frames arrive in pairs.
+    return float(intervals[intervals <= 1.5 * np.quantile(intervals, 0.75)].mean())
+
+
 class Channel(NamedTuple):
     """One publisher's messages on a topic."""
 

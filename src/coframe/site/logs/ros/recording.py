@@ -29,7 +29,7 @@ from coframe.site.logs.reader import (
 )
 from coframe.site.logs.ros.bag import BagIndex, get_format, index_bag
 from coframe.site.logs.ros.camera import Camera
-from coframe.site.logs.ros.container import Channel, Times
+from coframe.site.logs.ros.container import Channel, Times, estimate_period
 from coframe.site.logs.ros.signals import Signal, choose_timeout, find_expired_frames, survey_topic
 from coframe.site.logs.ros.topics import is_camera, is_command, is_joint_state
 
@@ -63,15 +63,6 @@ def _find_nearest(times: Times, targets: Times) -> Times:
     after = np.searchsorted(times, targets).clip(max=len(times) - 1)
     before = (after - 1).clip(min=0)
     return times[np.where(targets - times[before] <= times[after] - targets, before, after)]
-
-
-def _estimate_period(times: Times) -> float:
-    """Return the mean interval in nanoseconds, without the intervals in which frames were lost."""
-    intervals = np.diff(times)
-    if len(intervals) == 0:
-        return 0.0
-    # The upper quartile, unlike the median, is a whole period or more even if frames arrive in pairs.
-    return float(intervals[intervals <= 1.5 * np.quantile(intervals, 0.75)].mean())
 
 
 class _EpisodeFinder:
@@ -138,23 +129,30 @@ class _EpisodeFinder:
         rows = [self._times]
         for name in self._recording.cameras[1:]:
             rows.append(_find_nearest(self._bag.times[name], self._times))
-            period = max(_estimate_period(self._times), _estimate_period(self._bag.times[name]))
+            period = max(estimate_period(self._times), estimate_period(self._bag.times[name]))
             tolerance = min(0.75 * period, self._options.maximum_gap_ms * _NS_PER_MS)
             self.drop_frames(np.abs(rows[-1] - self._times) > tolerance, f"{name} has no frame at the same time")
         return np.stack(rows)
 
     def list_episode_times(self, cameras: Sequence[Camera]) -> list[Times]:
-        camera_times, indices = self._pair_cameras(), np.flatnonzero(self._is_usable)
+        camera_times = self._pair_cameras()
+        videos = {row: camera.video for row, camera in enumerate(cameras) if camera.video is not None}
+        for row, video in videos.items():
+            is_damaged = np.zeros(len(self._times), bool)
+            for interval in video.list_damaged_intervals(self._bag.times[video.topic.name]):
+                is_damaged[slice(*np.searchsorted(camera_times[row], interval))] = True
+            self.drop_frames(is_damaged, f"{video.topic.name} lost a message, and has had no keyframe since")
+        indices = np.flatnonzero(self._is_usable)
         is_boundary = (np.diff(indices) > 1) | (
             np.diff(self._times[indices]) > self._options.maximum_gap_ms * _NS_PER_MS
         )
         episodes = []
         for times in np.split(camera_times[:, indices], np.flatnonzero(is_boundary) + 1, axis=1):
-            for row, camera in enumerate(cameras):
+            for row, video in videos.items():
                 if times.size:
-                    start_time = camera.find_first_decodable_time(int(times[row, 0]), int(times[row, -1]))
+                    start_time = video.find_first_decodable_time(int(times[row, 0]), int(times[row, -1]))
                     start = int(np.searchsorted(times[row], start_time))
-                    self._count_dropped(start, f"{camera.topic.name} has had no keyframe in the episode")
+                    self._count_dropped(start, f"{video.topic.name} has had no keyframe in the episode")
                     times = times[:, start:]
             if times.shape[1] > 1:
                 episodes.append(times)
@@ -197,7 +195,7 @@ def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, al
     file_stem = Path(path.stem).stem if path.suffix.lower() in (".zstd", ".zst", ".active") else path.stem
     for index, times in enumerate(runs):
         name = file_stem if len(runs) == 1 else f"{file_stem}:{index}"
-        recording.episodes.append(LogEpisode(name, str(path), times.shape[1], _estimate_period(times[0]) / 1e9, times))
+        recording.episodes.append(LogEpisode(name, str(path), times.shape[1], estimate_period(times[0]) / 1e9, times))
     if not runs:
         recording.notes.append(f"{path} has no episode, because {' or '.join(recording.dropped_frames)}")
 
