@@ -4,7 +4,7 @@ import asyncio
 
 import structlog
 
-from coframe.node.etcd.cluster_lock import ClusterLock
+from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -32,9 +32,8 @@ async def defragment_if_sparse(gateway: EtcdGateway, node_index: int) -> bool:
     free_bytes = int(status["dbSize"]) - used_bytes
     if free_bytes < max(MIN_FREE_BYTES_TO_DEFRAGMENT, used_bytes):
         return False
-    lock = ClusterLock(EtcdStore(gateway), node_index)
-    await lock.acquire()
-    await gateway.call_once("maintenance/defragment", {}, DEFRAGMENTATION_TIMEOUT_S)
-    await lock.release()
+    # The stalled member cannot renew the lock, so its timeout covers the whole call.
+    async with ClusterLock(EtcdStore(gateway), node_index, DEFRAGMENTATION_TIMEOUT_S + TAKEOVER_TIMEOUT_S).hold():
+        await gateway.call_once("maintenance/defragment", {}, DEFRAGMENTATION_TIMEOUT_S)
     log.info("etcd_defragmented", used_bytes=used_bytes, freed_bytes=free_bytes)
     return True

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Callable
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing
 
 import structlog
 from msgspec import UNSET
@@ -178,11 +178,10 @@ class EtcdMember:
         state.member = MemberStatus("joining", state.member.run_id)
         _, peer_index = max((item.is_leader, index) for index, item in enumerate(statuses) if item and item.has_quorum)
         gateway = EtcdGateway.connect_tls(node_set.nodes[peer_index].supervisor_url, state.ssl_context)
-        async with aclosing(gateway):
-            changes, store = MemberChanges(gateway, self._settings.node_index), EtcdStore(gateway)
-            await changes.lock.acquire()
+        changes, store = MemberChanges(gateway, self._settings.node_index), EtcdStore(gateway)
+        # A member change that has timed out can still commit, so after an error the other nodes wait for the expiry.
+        async with aclosing(gateway), changes.lock.hold(releases_after_error=False):
             if state.adopt_node_set(await fetch_node_set(store)):
-                await changes.lock.release()
                 raise UnavailableError(f"generation {node_set.generation} of the node set is no longer current")
             epoch = await fetch_epoch(store)
             reach_crash_point(RejoinStep.AFTER_LOCK_ACQUIRED)
@@ -196,18 +195,16 @@ class EtcdMember:
             process = await stack.enter_async_context(self._start_etcd(peer_urls))
             reach_crash_point(RejoinStep.AFTER_LEARNER_STARTED)
             async with asyncio.timeout(PROMOTION_TIMEOUT_S):
-                await process.run_while_alive(changes.lock.renew_periodically(), changes.promote_learner(learner))
+                await process.run_while_alive(changes.promote_learner(learner))
                 reach_crash_point(RejoinStep.AFTER_LEARNER_PROMOTED)
                 try:
                     async with asyncio.timeout(ANNOUNCEMENT_TIMEOUT_S):
-                        await process.run_while_alive(changes.lock.renew_periodically(), wait_for_quorum(self._gateway))
+                        await process.run_while_alive(wait_for_quorum(self._gateway))
                 except TimeoutError:
                     await stack.aclose()
                     process = await stack.enter_async_context(self._start_etcd(peer_urls))
-                    await process.run_while_alive(changes.lock.renew_periodically(), wait_for_quorum(self._gateway))
+                    await process.run_while_alive(wait_for_quorum(self._gateway))
             reach_crash_point(RejoinStep.AFTER_MEMBER_CAUGHT_UP)
-            with suppress(UnavailableError):  # The lock then expires.
-                await changes.lock.release()
         return process
 
     async def _monitor_member(self) -> None:

@@ -27,7 +27,7 @@ async def list_members(gateway: EtcdGateway) -> list[EtcdMembership]:
 
 
 class MemberChanges:
-    """The caller acquires ``lock`` first."""
+    """The caller holds ``lock``."""
 
     def __init__(self, gateway: EtcdGateway, node_index: int) -> None:
         self.lock = ClusterLock(EtcdStore(gateway), node_index)

@@ -134,14 +134,10 @@ class Resizer:
             await self._commit_step(node_set, step.node_set)
             return
         changes = MemberChanges(self._gateway, self._state.settings.node_index)
-        await changes.lock.acquire()
-        try:
+        async with changes.lock.hold():
             if not node_set.list_replaced_indices():
                 await self._prepare_members(self._gateway, changes, node_set, step.node_set, statuses)
             await self._commit_step(node_set, step.node_set)
-        finally:
-            if not (task := asyncio.current_task()) or not task.cancelling():
-                await changes.lock.release()
 
     async def _prepare_members(
         self, gateway: EtcdGateway, changes: MemberChanges, previous: NodeSet, node_set: NodeSet, statuses: Statuses
