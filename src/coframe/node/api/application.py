@@ -16,7 +16,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.http_buffers import build_reply
 from coframe.node.rate_limits import MemberLimits
 from coframe.protocol.authorization import verify_authorization
-from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
@@ -112,6 +112,8 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
     async def handle_readiness(request: web.Request) -> web.Response:
         guard.record_request(request)
         context.view.require_contact()
+        if (failure := await context.runtime.metadata.find_write_failure()) is not None:
+            raise UnavailableError(failure)
         return web.Response(text="ready\n")
 
     application = web.Application(middlewares=[translate_errors])

@@ -73,6 +73,8 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     notices = _list_notices(settings, policy.quorum, site_counts["active"], nodes)
     if is_paused:
         notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
+    if (failure := await context.runtime.metadata.find_write_failure()) is not None:
+        notices.append(f"The pool is stalled: {failure}.")
     if (reason := await context.ledger.get_read_only_reason()) is not None:
         notices.append(f"The pool is read-only: {reason}")
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step) is not None:

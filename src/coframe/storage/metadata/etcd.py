@@ -7,12 +7,15 @@ from contextlib import aclosing, suppress
 from itertools import groupby
 from typing import Any, NamedTuple
 
+from coframe.concurrency.tasks import TaskCache
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway, Reply
 from coframe.storage.metadata.store import KeyRange, MetadataStore, Transaction, WatchEvent, compute_prefix_range
 
 PAGE_SIZE = 2000
 WATCH_RECONNECT_DELAY_S = 0.05
+STATUS_TIMEOUT_S = 1.0
+SPACE_ALARM = "NOSPACE"
 
 
 def _build_range(key_range: KeyRange) -> dict[str, Any]:
@@ -35,6 +38,11 @@ def _decode_event(event: Reply) -> tuple[str, bytes | None]:
     return key, None if event.get("type") == "DELETE" else value
 
 
+def has_space_alarm(status: Reply) -> bool:
+    """``status`` is a reply to ``maintenance/status``."""
+    return any(SPACE_ALARM in error for error in status.get("errors", ()))
+
+
 class _Snapshot(NamedTuple):
     cluster_id: str
     revision: int
@@ -49,6 +57,7 @@ class _Snapshot(NamedTuple):
 class EtcdStore(MetadataStore):
     def __init__(self, gateway: EtcdGateway) -> None:
         self._gateway = gateway
+        self._write_failures: TaskCache[int, str | None] = TaskCache(1)
 
     async def get(self, key: str) -> bytes | None:
         records = (await self._gateway.call("kv/range", {"key": key.encode()})).get("kvs")
@@ -96,6 +105,22 @@ class EtcdStore(MetadataStore):
                         for _, events in groupby(result.get("events", ()), lambda event: event["kv"]["mod_revision"]):
                             yield False, dict(map(_decode_event, events))
             await asyncio.sleep(WATCH_RECONNECT_DELAY_S)
+
+    async def find_write_failure(self) -> str | None:
+        # /ready needs no credentials, so its callers share one request to etcd for each STATUS_TIMEOUT_S.
+        period = int(asyncio.get_running_loop().time() / STATUS_TIMEOUT_S)
+        return await self._write_failures.get_result(period, self._fetch_write_failure)
+
+    async def _fetch_write_failure(self) -> str | None:
+        with suppress(UnavailableError):  # A member that does not answer fails reads too.
+            # The status lists the whole cluster's alarms, and needs no Raft entry.
+            status = await self._gateway.call_once("maintenance/status", {}, STATUS_TIMEOUT_S)
+            if has_space_alarm(status):
+                return (
+                    f"etcd's database of {int(status['dbSize']) / 1e6:.1f} MB has exceeded its quota, so etcd refuses "
+                    "every write and no round advances until the nodes have compacted it"
+                )
+        return None
 
     async def close(self) -> None:
         await self._gateway.aclose()

@@ -64,6 +64,10 @@ class MetadataStore(ABC):
     def watch(self, prefix: str) -> AsyncGenerator[WatchEvent, None]:
         """Yield a snapshot of ``prefix``, then each transaction's changes in order. A new snapshot follows any gap."""
 
+    async def find_write_failure(self) -> str | None:
+        """Return why the store refuses every write although it answers reads, or None if it does not."""
+        return None
+
     @abstractmethod
     async def close(self) -> None:
         """Release the connections."""

@@ -1,0 +1,46 @@
+"""etcd refuses every write once its database exceeds the quota, and keeps doing so until its alarm is deactivated."""
+
+import aiohttp
+import pytest
+
+from coframe.node.etcd.defragmentation import recover_from_full_quota
+from coframe.protocol.errors import UnavailableError
+from coframe.protocol.status import STATUS_PATH, PoolStatus
+from coframe.storage.metadata.etcd import EtcdStore
+from coframe.storage.metadata.gateway import EtcdGateway
+from tests.node.api_pool import start_api_pool
+from tests.node.cluster.metadata_cluster import wait_until
+from tests.node.cluster.standalone_etcd import run_standalone_etcd
+
+
+async def test_writes_resume_once_the_records_fit_the_quota(pool_path):
+    async with run_standalone_etcd(pool_path, {"quota-backend-bytes": 1_000_000}) as gateway:
+        store = EtcdStore(gateway)
+        assert not await recover_from_full_quota(gateway)
+        with pytest.raises(UnavailableError, match="space exceeded"):
+            for index in range(1000):
+                await gateway.call_once("kv/put", {"key": b"slots/%d" % index, "value": bytes(100_000)})
+                await gateway.call_once("maintenance/hash", {})  # Commits the backend, whose size the quota limits.
+        assert "quota" in await store.find_write_failure()
+        await store.transact({}, {}, ["slots/"])
+        assert await recover_from_full_quota(gateway)
+        assert await EtcdStore(gateway).find_write_failure() is None
+        assert await store.transact({"key": None}, {"key": b"value"})
+
+
+async def test_readiness_and_status_name_a_full_quota(pool_path):
+    async with start_api_pool(pool_path, 3, tls=False) as pool, aiohttp.ClientSession() as session:
+        gateway = EtcdGateway.connect_socket(pool.cluster.get_node_directory(0).etcd_socket_path)
+        pool.stack.push_async_callback(gateway.aclose)
+        member_id = (await gateway.call("maintenance/status", {}))["header"]["member_id"]
+
+        async def is_reported() -> bool:
+            # The nodes deactivate the alarm, because their databases are small.
+            await gateway.call("maintenance/alarm", {"action": "ACTIVATE", "memberID": member_id, "alarm": "NOSPACE"})
+            status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
+            async with session.get(pool.administrator.credentials.identity.node_urls[1] + "/ready") as response:
+                is_unready = response.status == 503 and "quota" in await response.text()
+            return is_unready and any("quota" in notice for notice in status.notices)
+
+        await wait_until(is_reported)
+        await pool.enroll_members("site")
