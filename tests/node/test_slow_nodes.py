@@ -9,8 +9,8 @@ import pytest
 from coframe.node.api import permits
 from coframe.node.api.permits import IN_FLIGHT_BYTES, MIN_PERMIT_COUNT, PermitQueue
 from coframe.node.rounds import peers
+from coframe.node.rounds.director import assign_participants
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
-from coframe.node.rounds.publisher import assign_participants
 from coframe.node.transfers import TransferReport, UploadQueues
 from coframe.protocol.errors import Reason
 from coframe.storage.blobs.lag import SLOW_DIRECTORY_NAME

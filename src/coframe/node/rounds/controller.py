@@ -15,14 +15,12 @@ from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
 from coframe.node.rounds.peers import Peers
-from coframe.node.rounds.progress import RoundTimes
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
+from coframe.node.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.rounds import Verdict
-from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 logger = structlog.get_logger()
@@ -49,25 +47,6 @@ class Controller:
         self._due_since: dict[str, float] = {}
 
     async def run(self) -> None:
-        await run_until_first(self._advance_rounds(), self._restore_sums())
-
-    async def estimate_round_times(self) -> RoundTimes:
-        opening_s = await self._opener.get_opening_delay()
-        state, active = self._view.state, self._follower.active
-        closing_s = ending_s = None
-        if state.phase != "ended" and active is not None and active.record == state.record:
-            now = active.clock.get_time()
-            ending_s = active.timer.budget.total_ms / 1000 - now
-            closing_s = active.timer.get_closing_time(now) - now if state.phase == "open" else None
-        if opening_s is not None and closing_s is not None:
-            opening_s = max(opening_s, closing_s)
-
-        def convert_delay(delay_s: float | None) -> int | None:
-            return None if delay_s is None else get_unix_time_ms() + round(1000 * delay_s)
-
-        return RoundTimes(state.round_number, *map(convert_delay, (closing_s, ending_s, opening_s)))
-
-    async def _advance_rounds(self) -> None:
         while True:
             self._due_since.clear()
             # An attempt that a slow node is still making ends as soon as another node has made the transition.
@@ -129,21 +108,3 @@ class Controller:
             return False
         now = time.monotonic()
         return now >= self._due_since.setdefault(action, now) + rank * STAGGER_S + extra_delay_s
-
-    async def _restore_sums(self) -> None:
-        """Rebuild what the working nodes' sums lack."""
-        while True:
-            active, node_indices = self._follower.active, self._peers.select_connected_nodes()
-            accepted_count = 0 if active is None else active.table.accepted_count
-            await asyncio.sleep(REPORT_LIFETIME_S)  # The heartbeats then include all of these deltas.
-            # A node that was only paused returns with its partial sum.
-            is_recent = any(time.monotonic() - lost_at < FAILURE_TIMEOUT_S for lost_at in self._peers.lost_at.values())
-            is_stable = not is_recent and node_indices == self._peers.select_connected_nodes()
-            heartbeats = [item for index, item in self._peers.get_available_nodes().items() if index in node_indices]
-            is_missing = sum(item.progress.contributor_count for item in heartbeats) < accepted_count
-            is_idle_leader = self._peers.get_rank() == 0 and not self._peers.is_publishing
-            if is_stable and is_missing and is_idle_leader and active is not None and active is self._follower.active:
-                try:
-                    await self._publisher.restore_sums(active, node_indices)
-                except CoframeError as error:
-                    logger.info("partial_sums_not_restored", round=active.record.round_number, error=str(error))

@@ -1,0 +1,21 @@
+"""When the current round is expected to close and end, for the pool's status."""
+
+from coframe.node.rounds.active_round import ActiveRound
+from coframe.node.rounds.progress import RoundTimes
+from coframe.node.state.ledger import RoundState
+from coframe.storage.clock import get_unix_time_ms
+
+
+def estimate_round_times(state: RoundState, active: ActiveRound | None, opening_delay_s: float | None) -> RoundTimes:
+    closing_s = ending_s = None
+    if state.phase != "ended" and active is not None and active.record == state.record:
+        now = active.clock.get_time()
+        ending_s = active.timer.budget.total_ms / 1000 - now
+        closing_s = active.timer.get_closing_time(now) - now if state.phase == "open" else None
+    if opening_delay_s is not None and closing_s is not None:
+        opening_delay_s = max(opening_delay_s, closing_s)
+    return RoundTimes(state.round_number, *map(_convert_delay, (closing_s, ending_s, opening_delay_s)))
+
+
+def _convert_delay(delay_s: float | None) -> int | None:
+    return None if delay_s is None else get_unix_time_ms() + round(1000 * delay_s)
