@@ -58,11 +58,11 @@ def vector_assets():
 def test_conversion_test_vector(vector_assets, thread_count):
     """The vector of docs/formats/aggregation.md."""
     new_config = create_open_config(MODEL, Recipe())
-    weights = convert_weights(CONFIG, vector_assets, new_config, initialize_weights(MODEL, 1), thread_count)
+    weights = convert_weights(CONFIG, vector_assets, new_config.model, initialize_weights(MODEL, 1), thread_count)
     assert hash_bytes(weights.tobytes())[:16] == "c1ea9ffcf56f2ad6"
 
 
 def test_conversion_to_other_widths_is_refused(vector_assets):
     new_config = create_open_config(replace(MODEL, hidden_width=128), Recipe())
     with pytest.raises(CoframeError, match="expected"):
-        convert_weights(CONFIG, vector_assets, new_config, initialize_weights(MODEL, 1))
+        convert_weights(CONFIG, vector_assets, new_config.model, initialize_weights(MODEL, 1))

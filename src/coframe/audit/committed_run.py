@@ -1,4 +1,4 @@
-"""What the responders of both format versions start from."""
+"""What a responder starts from."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence

@@ -1,4 +1,4 @@
-"""The statement that an audit checks, and the checks on values in the clear, which both format versions share.
+"""The statement that an audit checks, and the checks on values in the clear.
 
 A refusal's message is part of the verdict, so replay depends on every message here.
 """

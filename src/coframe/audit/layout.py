@@ -12,16 +12,12 @@ from numpy.typing import NDArray
 
 from coframe.audit import _native
 from coframe.model.formats import Int32Array, Int64Array
-from coframe.model.layout import LATENT_WIDTH
 from coframe.model.step_table import BATCH_SIZE, build_step_table
 from coframe.protocol.model_config import ModelConfig
 
 BLINDING_ROW_COUNT = 2  # One for each matmul that reads a tensor; `latent` feeds two.
 MAX_ROW_COUNT = 2 * BATCH_SIZE
 LEAF_MASK = (1 << 32) - 1
-
-# Format version 1 cannot check the product of a column with itself, so its moments use a second sharing of `latent`.
-LATENT_COPY = "latent_copy"
 
 # Above this ratio of inputs to outputs, most opened columns of an operand are opened without the rest of their unit.
 _SEPARATE_SECTION_RATIO = 8
@@ -54,7 +50,6 @@ class TensorLayout(LeafRange):
 
     row_count: int
     is_accumulator: bool
-    source: str  # The tensor that supplies the cells and the blinding rows: `name`, except in LATENT_COPY.
     group: str  # In each step, all columns of one unit of a group are opened with the same choice of shares.
 
     @property
@@ -135,20 +130,18 @@ class TraceLayout:
         return np.concatenate([tensor.leaf_offset + np.arange(tensor.width, dtype=np.int32) for tensor in operands])
 
 
-def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulLayout], version: int) -> Int32Array:
+def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulLayout]) -> Int32Array:
     """Order the tree by group, then unit, then leaf, because leaves that are opened together then share a path.
 
     The operands of narrowing matmuls get many checks of their own, so each is a separate section after the groups.
-    In version 2 a strip has the position of its accumulator column, because one digest covers both.
+    A strip has the position of its accumulator column, because one digest covers both.
     """
     narrowing = [item for item in matmuls.values() if item.operand_width >= _SEPARATE_SECTION_RATIO * item.width]
-    if version == 1:
-        narrowing = [item for item in matmuls.values() if item.layer is not None and item.width == LATENT_WIDTH]
     separate_names = [matmul.operands[0][0].name for matmul in narrowing]
     group_names = list(dict.fromkeys(tensor.group for tensor in tensors.values()))
     sections: list[int] = []
     units: list[int] = []
-    for name in (*tensors, *(matmuls if version == 1 else ())):
+    for name in tensors:
         is_separate = name in separate_names
         section = (
             len(group_names) + separate_names.index(name) if is_separate else group_names.index(tensors[name].group)
@@ -156,23 +149,20 @@ def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulL
         sections += [section] * tensors[name].width
         units += range(tensors[name].width)
     positions = np.argsort(np.lexsort((units, sections))).astype(np.int32)
-    shared = [positions[tensors[name].leaf_offset :][: tensors[name].width] for name in matmuls if version > 1]
+    shared = [positions[tensors[name].leaf_offset :][: tensors[name].width] for name in matmuls]
     return np.concatenate([positions, *shared])
 
 
 @cache
-def build_trace_layout(model: ModelConfig, version: int = 2) -> TraceLayout:
-    """Number the leaves: the columns of the step table, in version 1 those of LATENT_COPY, then the strips."""
+def build_trace_layout(model: ModelConfig) -> TraceLayout:
+    """Number the leaves: the columns of the step table, then the strips."""
     table = build_step_table(model)
     tensors: dict[str, TensorLayout] = {}
     groups: dict[str, TensorLayout] = {}
     leaf_count = 0
-    for name in (*table.tensors, *[LATENT_COPY] * (version == 1)):
-        source = "latent" if name == LATENT_COPY else name
-        spec = table.tensors[source]
-        group = name if name == LATENT_COPY else spec.group
-        tensors[name] = TensorLayout(name, spec.width, leaf_count, spec.row_count, name in table.matmuls, source, group)
-        groups.setdefault(group, tensors[name])
+    for name, spec in table.tensors.items():
+        tensors[name] = TensorLayout(name, spec.width, leaf_count, spec.row_count, name in table.matmuls, spec.group)
+        groups.setdefault(spec.group, tensors[name])
         leaf_count += spec.width
 
     matmuls: dict[str, MatmulLayout] = {}
@@ -197,7 +187,7 @@ def build_trace_layout(model: ModelConfig, version: int = 2) -> TraceLayout:
     activation_names = tuple(name for name in table.tensors if name not in table.matmuls)
     if readers := [name for name, matmul in matmuls.items() if matmul.blinding_index >= BLINDING_ROW_COUNT]:
         raise ValueError(f"the operand of {readers[0]} feeds more than {BLINDING_ROW_COUNT} matmuls")
-    positions = _arrange_leaves(tensors, matmuls, version)
+    positions = _arrange_leaves(tensors, matmuls)
     return TraceLayout(
         tensors,
         matmuls,

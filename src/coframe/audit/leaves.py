@@ -11,20 +11,17 @@ from coframe.model.formats import Int16Array, Int64Array
 
 @dataclass(frozen=True)
 class LeafSecrets:
-    seeds: Words  # Of share A, in format version 1.
     salts: Words
     blinding_rows: Words
 
 
 def derive_leaf_secrets(secret: bytes, keys: Int64Array) -> LeafSecrets:
     words = hash_rows(secret, keys[:, None], word_count=2 * SEED_WORDS + BLINDING_ROW_COUNT)
-    return LeafSecrets(words[:, :SEED_WORDS], words[:, SEED_WORDS : 2 * SEED_WORDS], words[:, 2 * SEED_WORDS :])
+    return LeafSecrets(words[:, SEED_WORDS : 2 * SEED_WORDS], words[:, 2 * SEED_WORDS :])
 
 
-def hash_strips(context: bytes, strips: Int16Array, salts: Words | None = None) -> Words:
-    """Return the digests of `strips`, each padded with a zero to whole words. Only format version 1 has `salts`."""
-    salts = np.empty((len(strips), 0), np.uint32) if salts is None else salts
-    messages = np.zeros((len(strips), salts.shape[1] + (strips.shape[1] + 1) // 2), np.uint32)
-    messages[:, : salts.shape[1]] = salts
-    messages[:, salts.shape[1] :].view(np.int16)[:, : strips.shape[1]] = strips
+def hash_strips(context: bytes, strips: Int16Array) -> Words:
+    """Return the digests of `strips`, each padded with a zero to whole words."""
+    messages = np.zeros((len(strips), (strips.shape[1] + 1) // 2), np.uint32)
+    messages.view(np.int16)[:, : strips.shape[1]] = strips
     return hash_rows(context, messages)

@@ -94,7 +94,7 @@ class Openings:
         actual, expected = nodes[-1].tobytes(), self._step_roots[step].tobytes()
         if actual != expected:
             raise IntegrityError(f"step {step} of the trace has the root {actual.hex()}, expected {expected.hex()}")
-        sources = [tensors.get(tensor.source, _ABSENT) for tensor in self.layout.tensors.values()]
+        sources = [tensors.get(tensor.name, _ABSENT) for tensor in self.layout.tensors.values()]
         sources += [strips[name].data if name in strips else _ABSENT for name in self.layout.matmuls]
         jobs = self._jobs[self._job_bounds[step] : self._job_bounds[step + 1]]
         _native.copy_items((nodes, blinding, *sources), jobs, self._words)

@@ -18,11 +18,11 @@ from coframe.model.trainer import Observer, Trainer
 class StepCommitter:
     """Builds the Merkle tree of a trainer's current step. Each call overwrites `nodes` and `blinding`.
 
-    `masks` is None in format version 1. The caller supplies the leaves of any tensor that `masks` lacks.
+    The caller supplies the leaves of any tensor that `masks` lacks.
     """
 
     def __init__(
-        self, layout: TraceLayout, secret: bytes, context: bytes, masks: MaskTables | None, runner: TaskRunner
+        self, layout: TraceLayout, secret: bytes, context: bytes, masks: MaskTables, runner: TaskRunner
     ) -> None:
         self.layout, self.context, self.runner, self._secret = layout, context, runner, secret
         self.nodes = allocate_tree(layout.position_count)
@@ -31,19 +31,19 @@ class StepCommitter:
         first_subtree = get_level_offsets(layout.position_count)[SUBTREE_LEVEL]
         self.subtree_slice = slice(first_subtree, first_subtree + count_subtrees(layout.position_count))
         self.subtree_roots = self.nodes[self.subtree_slice]
-        tensors = [layout.tensors[name] for name in (masks.tables if masks else layout.tensors)]
-        self._tensor_names = [tensor.source for tensor in tensors]
+        tensors = [layout.tensors[name] for name in masks.tables]
+        self._tensor_names = [tensor.name for tensor in tensors]
         self._matmul_names = [tensor.name for tensor in tensors if tensor.is_accumulator]
-        self.mask_tables = masks.tables if masks else {}
+        self.mask_tables = masks.tables
         jobs = []  # One commit_job_t of `native/kernels.h` for each tensor.
         for index, tensor in enumerate(tensors):
             strip_fields = [-1, 0, 0, 0, 0, 0]
             if matmul := layout.matmuls.get(tensor.name):
                 strip_fields = [self._matmul_names.index(matmul.name), matmul.leaf_offset, matmul.strip_word_count]
                 strip_fields += [matmul.mixture_offset, matmul.operand_width, matmul.blinding_index]
-            stride = masks.ranges[tensor.group].stride if masks else 0
-            salt_source = layout.groups[tensor.group] if masks else tensor
-            offsets = [item.leaf_offset for item in (tensor, salt_source, layout.tensors[tensor.source])]
+            stride = masks.ranges[tensor.group].stride
+            salt_source = layout.groups[tensor.group]
+            offsets = [item.leaf_offset for item in (tensor, salt_source, tensor)]
             jobs.append([index, *offsets, *strip_fields, stride])
         self._tables = (np.array(jobs, np.int32), layout.list_operand_leaves(), layout.tree_positions)
 

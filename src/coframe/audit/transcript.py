@@ -51,11 +51,6 @@ def _pad_field(field: bytes) -> bytes:
     return field + bytes(-len(field) % 4)
 
 
-def pack_rows(rows: Int16Array) -> bytes:
-    """Bit-pack each row at its own width, as format version 1 does. Zeros pad the field to whole words."""
-    return _pad_field(_native.pack_rows(np.ascontiguousarray(rows)))
-
-
 def encode_rows(rows: NDArray[np.signedinteger]) -> bytes:
     """Rice-code each row. Zeros pad the field to whole words."""
     return _pad_field(_native.encode_rice_rows(np.ascontiguousarray(rows, np.int32)))

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Literal, TypeVar
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.formats.version1.base_weights import needs_conversion
+from coframe.formats.base_weights import needs_conversion
 from coframe.protocol.blobs import BlobRef, verify_blob
 from coframe.protocol.encoding import Bytes, Digest, Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError

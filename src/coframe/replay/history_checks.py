@@ -7,7 +7,7 @@ from msgspec import UNSET
 
 from coframe.aggregation.review import update_penalties
 from coframe.formats import get_round_format
-from coframe.formats.version1.base_weights import needs_conversion
+from coframe.formats.base_weights import needs_conversion
 from coframe.protocol.encoding import Message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-from coframe.formats.version1.base_weights import load_conversion, needs_conversion
+from coframe.formats.base_weights import load_conversion, needs_conversion
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message
 from coframe.protocol.members import Roster

@@ -9,8 +9,7 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.concurrency.resources import count_available_cores
-from coframe.formats.version1.conversion import convert_weights, split_validation
-from coframe.model.extension import extend_episodes, extend_model, extend_stem
+from coframe.formats.upgrade import convert_pool
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
@@ -32,12 +31,11 @@ def derive_upgrade(
     if config.version != 1:
         raise CoframeError(f"the pool's configuration has version {config.version}, expected 1")
     progress, thread_count = progress or (lambda *_: None), count_available_cores()
-    assets, upgraded = decode_assets(assets_bytes), create_open_config(extend_model(config.model), config.recipe)
+    assets = decode_assets(assets_bytes)
     progress("Converting the weights", 0, 1)
-    weights = convert_weights(config, assets, upgraded, head_weights, thread_count)
+    model, stem, episodes, validation, weights = convert_pool(config, assets, head_weights, thread_count)
     progress("Converting the weights", 1, 1)
-    stem, episodes = extend_stem(assets.stem, upgraded.model), extend_episodes(assets.validation, upgraded.model)
-    _, validation = split_validation(episodes)
+    upgraded = create_open_config(model, config.recipe)
     assets_bytes = encode_assets(build_assets(upgraded.model, stem, validation, weights))
     upgraded = replace(upgraded, assets=describe_blob(BlobKind.RECORD, 0, assets_bytes))
     definition = PoolDefinition(upgraded, assets_bytes, weights)

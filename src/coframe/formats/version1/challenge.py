@@ -1,4 +1,4 @@
-"""What each of the three seeds selects. The prover and the verifier derive it with the same integer arithmetic."""
+"""What each of the three seeds selects."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -17,7 +17,9 @@ from coframe.audit.hashing import (
     sort_distinct,
 )
 from coframe.audit.histories import WeightCells
-from coframe.audit.layout import (
+from coframe.formats.version1.circuit_proof import View
+from coframe.formats.version1.circuits import Circuit, compile_circuits
+from coframe.formats.version1.layout import (
     LATENT_COPY,
     MAX_ROW_COUNT,
     MatmulLayout,
@@ -25,8 +27,6 @@ from coframe.audit.layout import (
     build_trace_layout,
     get_steps,
 )
-from coframe.formats.version1.circuit_proof import View
-from coframe.formats.version1.circuits import Circuit, compile_circuits
 from coframe.model.formats import BIAS_INPUT, Int32Array, Int64Array
 from coframe.model.layout import LATENT_WIDTH, get_layer_shapes
 from coframe.protocol.audit_policy import Version1AuditPolicy
@@ -94,7 +94,7 @@ class Challenge:
 
     def __init__(self, model: ModelConfig, recipe: Recipe, policy: Version1AuditPolicy, seed: bytes) -> None:
         self.model, self.policy, self.seed = model, policy, seed
-        self.layout, self.step_count = build_trace_layout(model, 1), recipe.local_steps
+        self.layout, self.step_count = build_trace_layout(model), recipe.local_steps
         shapes = np.array(get_layer_shapes(model))
         limits = shapes.repeat(policy.history_blocks_per_layer * BLOCK_SIDE // 2, axis=0) // 2
         # A block's rows and columns come in adjacent pairs, whose leaves share most of a Merkle path.

@@ -4,17 +4,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.formats.version1.extension import extend_episodes, extend_weights
 from coframe.model.data import Episodes, Transitions
-from coframe.model.extension import extend_episodes, extend_weights
 from coframe.model.formats import MASTER_LIMIT
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count, list_layers, split_layers
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.encoding import derive_bytes
-from coframe.protocol.model_config import Recipe
+from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 
-# These values are part of format version 2.
+# Replay depends on these values.
 _TRAINING_BUDGET = 2 * 10**9  # Parameters times steps.
 _MAX_STEP_COUNT = 1000
 _MAX_EPOCH_COUNT = 4  # More would overfit a small set of public episodes; see journal/upgrade-conversion.md.
@@ -30,7 +30,7 @@ def split_validation(episodes: Episodes) -> tuple[Episodes, Episodes]:
 def convert_weights(
     old_config: PoolConfig,
     old_assets: PoolAssets,
-    new_config: PoolConfig,
+    model: ModelConfig,
     weights: NDArray[np.int32],
     thread_count: int = 1,
 ) -> NDArray[np.int32]:
@@ -38,7 +38,6 @@ def convert_weights(
 
     The result does not depend on ``thread_count``.
     """
-    model = new_config.model
     converted = extend_weights(weights, old_config.model, model)
     # The whitening term held the latent near unit variance. The decoder loss converges to less than half of that RMS.
     for layer, matrix in zip(list_layers(old_config.model), split_layers(model, converted), strict=False):

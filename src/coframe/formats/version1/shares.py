@@ -1,6 +1,6 @@
 """Two-share columns: a seed expands to share A, and share B is the column minus A modulo 2**32.
 
-Either share alone is uniformly distributed. `native/trace.c` computes the same leaves for a whole step at once.
+Either share alone is uniformly distributed.
 """
 
 from dataclasses import dataclass

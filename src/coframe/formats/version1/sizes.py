@@ -3,7 +3,6 @@
 from functools import lru_cache
 
 from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS
-from coframe.audit.layout import BLINDING_ROW_COUNT, MAX_ROW_COUNT, build_trace_layout
 from coframe.audit.merkle import get_level_offsets
 from coframe.audit.transcript import HEADER_SIZE, AuditBounds
 from coframe.formats.version1.challenge import (
@@ -15,13 +14,14 @@ from coframe.formats.version1.challenge import (
 )
 from coframe.formats.version1.circuit_proof import COMMITMENT_SHAPE, get_view_size_limit
 from coframe.formats.version1.circuits import compile_circuits
+from coframe.formats.version1.layout import BLINDING_ROW_COUNT, MAX_ROW_COUNT, build_trace_layout
 from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 
 @lru_cache(maxsize=64)
 def compute_audit_bounds(model: ModelConfig, recipe: Recipe, policy: Version1AuditPolicy) -> AuditBounds:
-    layout, circuits = build_trace_layout(model, 1), compile_circuits(model).values()
+    layout, circuits = build_trace_layout(model), compile_circuits(model).values()
     drawn_step_count = policy.uniform_step_count + policy.weighted_step_count
     output_count = drawn_step_count * policy.output_checks_per_step
     history_cell_count = LAYER_COUNT * policy.history_blocks_per_layer * BLOCK_CELL_COUNT

@@ -4,14 +4,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from coframe.audit.delta_claim import DeltaClaim, check_moments, check_strip_ties, require_equal
 from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS, Words, hash_rows, multiply_rows
-from coframe.audit.layout import MatmulLayout, TensorLayout, get_steps
-from coframe.audit.leaves import hash_strips
 from coframe.audit.short_calls import serialize_short_calls
 from coframe.audit.transcript import AnswerReader, AuditError
 from coframe.formats.version1.challenge import Challenge, CheckPlan, Claim, ShareChoice, StepSample
 from coframe.formats.version1.circuit_proof import COMMITMENT_SHAPE, View, find_inconsistent_view
+from coframe.formats.version1.delta_claim import DeltaClaim, check_moments, check_strip_ties, require_equal
+from coframe.formats.version1.layout import MatmulLayout, TensorLayout, get_steps
 from coframe.formats.version1.shares import Shares, compute_product_terms, expand_seeds
 from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array
 from coframe.model.rounding import Codes
@@ -46,6 +45,12 @@ def verify_transcript(
         verifier.check_merkle_proof(readers[2])
         verifier.check_strips()
         verifier.check_terms()
+
+
+def _hash_strips(context: bytes, strips: Int16Array, salts: Words) -> Words:
+    """A zero pads each strip to whole words."""
+    padded = np.pad(strips, [(0, 0), (0, strips.shape[1] % 2)])
+    return hash_rows(context, salts, padded)
 
 
 class _Verifier:
@@ -88,7 +93,7 @@ class _Verifier:
             keys = self.plan.strip_keys[matmul.name]
             self.strips[matmul.name] = strips = reader.read_packed_rows(len(keys), matmul.strip_length)
             self.deferred_errors += self.claim.add_start_strips(matmul, keys, strips)
-            self.leaves.append(hash_strips(self.context, strips, matmul_salts))
+            self.leaves.append(_hash_strips(self.context, strips, matmul_salts))
 
     def check_merkle_proof(self, reader: AnswerReader) -> None:
         keys, leaves = self.plan.locate_opened_leaves(), np.concatenate(self.leaves)

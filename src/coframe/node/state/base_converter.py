@@ -5,7 +5,7 @@ import asyncio
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import TaskCache
-from coframe.formats.version1.base_weights import load_conversion, needs_conversion
+from coframe.formats.base_weights import load_conversion, needs_conversion
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.pool_config import PoolConfig

@@ -14,7 +14,7 @@ from coframe.protocol.rounds import Revision
 
 
 def needs_conversion(revision: Revision, config: PoolConfig) -> bool:
-    """An upgrade is the only change of a pool's model, and it adds layers."""
+    """The upgrade from format version 1 is the only change of a pool's model, and it adds layers."""
     return revision.weights.size != 4 * get_parameter_count(config.model)
 
 
@@ -27,6 +27,6 @@ async def load_conversion(
     assets, weights = await read_blob(old_config.assets), np.frombuffer(await read_blob(revision.weights), "<i4")
 
     def compute_weights(thread_count: int) -> Bytes:
-        return convert_weights(old_config, decode_assets(assets), config, weights, thread_count).data.cast("B")
+        return convert_weights(old_config, decode_assets(assets), config.model, weights, thread_count).data.cast("B")
 
     return compute_weights

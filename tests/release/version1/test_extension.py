@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from coframe.model.extension import extend_episodes, extend_model, extend_stem, extend_weights
+from coframe.formats.version1.extension import extend_episodes, extend_model, extend_stem, extend_weights
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.protocol.model_config import ModelConfig
 from coframe.simulation.warehouse import create_stem, generate_episodes

@@ -1,0 +1,28 @@
+"""What an upgrade carries over from a pool of an older format version."""
+
+from typing import NamedTuple
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.rules import Weights
+from coframe.formats.version1.conversion import convert_weights, split_validation
+from coframe.formats.version1.extension import extend_episodes, extend_model, extend_stem
+from coframe.model.data import Episodes
+from coframe.model.stem import Stem
+from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.pool_config import PoolConfig
+
+
+class ConvertedPool(NamedTuple):
+    model: ModelConfig
+    stem: Stem
+    public_episodes: Episodes
+    validation: Episodes  # The public episodes that the conversion did not train on.
+    weights: Weights
+
+
+def convert_pool(config: PoolConfig, assets: PoolAssets, weights: Weights, thread_count: int) -> ConvertedPool:
+    """Return a pool of format version 1 in the model that the later versions share."""
+    model = extend_model(config.model)
+    episodes = extend_episodes(assets.validation, model)
+    weights = convert_weights(config, assets, model, weights, thread_count)
+    return ConvertedPool(model, extend_stem(assets.stem, model), episodes, split_validation(episodes)[1], weights)

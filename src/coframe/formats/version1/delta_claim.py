@@ -1,0 +1,132 @@
+"""The statement that an audit checks, and the checks on values in the clear.
+
+A refusal's message is part of the verdict, so replay depends on every message here.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.audit.hashing import DIGEST_WORDS, Words
+from coframe.audit.histories import WeightCells
+from coframe.audit.merkle import compute_step_roots, compute_trace_root
+from coframe.audit.transcript import AnswerReader, AuditError
+from coframe.formats.version1.layout import LeafRange, MatmulLayout, TraceLayout, get_steps
+from coframe.model.formats import FORWARD_SHIFT, Int16Array, Int32Array, Int64Array, quantize_weights
+from coframe.model.optimizer import get_displacement_limits, get_step_sizes, replay_histories
+from coframe.model.rounding import Codes, DeltaLayer, split_delta
+from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
+from coframe.protocol.model_config import ModelConfig, Recipe
+
+
+def describe_leaf(leaves: LeafRange, keys: Int64Array, index: int) -> str:
+    return f"{leaves.name} unit {leaves.get_units(keys)[index]} in step {get_steps(keys)[index]}"
+
+
+def require_equal(
+    check: str, leaves: LeafRange, keys: Int64Array, actual: NDArray[Any], expected: NDArray[Any]
+) -> None:
+    for index in np.flatnonzero(actual != expected)[:1]:
+        detail = f"{describe_leaf(leaves, keys, index)} gives {actual[index]}, expected {expected[index]}"
+        raise AuditError(check, detail)
+
+
+def check_strip_ties(
+    matmul: MatmulLayout, keys: Int64Array, strips: Int16Array, cells: WeightCells, cell_weights: Int16Array
+) -> None:
+    """Compare the strips with every weight [cell, step] that a history implies."""
+    units, positions = (cells.columns, cells.rows) if matmul.has_bias else (cells.rows, cells.columns)
+    indices, cell_indices = np.nonzero(
+        matmul.get_units(keys)[:, None] == np.where(cells.layers == matmul.layer, units, -1)
+    )
+    expected = cell_weights[cell_indices, get_steps(keys)[indices]]
+    require_equal("weight", matmul, keys[indices], strips[indices, positions[cell_indices]], expected)
+
+
+def check_moments(
+    matmul: MatmulLayout, keys: Int64Array, positions: Int64Array, moments: Words, entries: Int16Array
+) -> None:
+    """Compare the `entries` at `positions` of the strips `keys` with the dot products `moments`."""
+    deviations = moments.view(np.int32) - MOMENT_TARGET * (positions == matmul.get_units(keys))
+    require_equal("moment", matmul, keys, entries, (deviations + (1 << MOMENT_SHIFT - 1)) >> MOMENT_SHIFT)
+
+
+@dataclass(frozen=True)
+class DeltaClaim:
+    """`delta` results from `recipe` on `start_layers`, by the computation that `trace_root` commits to."""
+
+    model: ModelConfig
+    recipe: Recipe
+    start_layers: Sequence[Int32Array]
+    delta: Codes
+    trace_root: str
+    context: bytes
+
+    @cached_property
+    def _displacement_limits(self) -> Int64Array:
+        return get_displacement_limits(self.model, self.recipe)
+
+    @cached_property
+    def _delta_layers(self) -> list[DeltaLayer]:
+        return split_delta(self.model, self.recipe, self.delta)
+
+    def check_histories(self, cells: WeightCells, gradients: Int32Array) -> Int16Array:
+        """Return the forward weights [cell, step] that `gradients` [step, cell] imply. They must end at the delta."""
+        start = np.empty(len(cells.layers), np.int32)
+        for layer, matrix in enumerate(self.start_layers):
+            selection = cells.layers == layer
+            start[selection] = matrix[cells.rows[selection], cells.columns[selection]]
+        weights = replay_histories(start, gradients.T, get_step_sizes(self.model, self.recipe)[cells.layers])
+        indices = cells.get_parameter_indices(self.model)
+        actual, expected = self.delta[indices], weights[:, -1].astype(np.int64) - start
+        for index in np.flatnonzero(actual != expected)[:1]:
+            cell = f"layer {cells.layers[index]}, row {cells.rows[index]}, column {cells.columns[index]}"
+            raise AuditError("delta", f"{cell} is {actual[index]}, but its gradient history gives {expected[index]}")
+        return quantize_weights(weights)
+
+    def add_start_strips(self, matmul: MatmulLayout, keys: Int64Array, strips: Int16Array) -> list[AuditError]:
+        """Turn displacements into weights, in place. Return the errors of the range check.
+
+        Each weight must be reachable from its starting value, and able to reach its final value.
+        """
+        if (layer := matmul.layer) is None:
+            return []
+        units, elapsed, errors = matmul.get_units(keys), self._displacement_limits[layer, get_steps(keys)], []
+        remaining = self._displacement_limits[layer, -1] - elapsed
+        final_strips = self._delta_layers[layer].gather_values(units, axis=int(matmul.has_bias))
+        from_end = matmul.select_strips(final_strips, np.arange(len(units)), np.int16)
+        from_end -= strips
+        # The limits allow for the roundings to Q12.
+        for name, offsets, limits in (
+            ("starting", strips, (elapsed >> FORWARD_SHIFT) + 1),
+            ("final", from_end, (remaining >> FORWARD_SHIFT) + 2),
+        ):
+            distances = np.maximum(offsets.max(axis=1), -offsets.min(axis=1).astype(np.int64))
+            for index in np.flatnonzero(distances > limits)[:1]:
+                detail = f"is {distances[index]} from the {name} weights, limit {limits[index]}"
+                errors.append(AuditError("strip range", f"{describe_leaf(matmul, keys, index)} {detail}"))
+        strips += matmul.select_strips(self.start_layers[layer], units, np.int16)
+        return errors
+
+    def check_step_roots(self, step_roots: Words) -> None:
+        if (actual := compute_trace_root(self.context, step_roots)) != self.trace_root:
+            raise AuditError("merkle", f"the step roots give the trace root {actual}, expected {self.trace_root}")
+
+    def read_merkle_proof(
+        self, reader: AnswerReader, layout: TraceLayout, positions: Int64Array, leaves: Words
+    ) -> Words:
+        """Read the rest of the last answer, and return the root of each step in `positions`."""
+        order = np.argsort(positions)
+        roots = compute_step_roots(
+            self.context,
+            positions[order],
+            leaves.take(order, axis=0),
+            layout.leaf_count,
+            lambda count: reader.read_words(count, DIGEST_WORDS),
+        )
+        reader.require_end()
+        return roots
