@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.state.ledger import Ledger
+from coframe.node.state.ledger import Ledger, Slot
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.members import Member
-from coframe.protocol.rounds import Refusal, RoundResult
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment, Refusal, RoundResult, Verdict
+from coframe.protocol.signatures import Signed
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.api_pool import expect_refusal
 from tests.release.vectors import ADMINISTRATOR, GENESIS
@@ -76,3 +77,15 @@ async def test_abort_fails_a_publication_in_progress(store):
     assert aborted.position > closed.position
     result = RoundResult(1, GENESIS.config, 1, hash_message(GENESIS), None)
     assert await ledger.end_round(closed, result, replace(GENESIS, number=1)) is None
+
+
+def build_slot(participant):
+    return Slot(Signed(Commitment(1, ZERO_DIGEST, 0, participant, ZERO_DIGEST, 1, ZERO_DIGEST), 2 * ZERO_DIGEST))
+
+
+async def test_a_verdict_is_written_once(store):
+    ledger, accepted = Ledger(store), replace(build_slot("site"), node_index=0, verdict=Verdict(None))
+    assert await ledger.swap_slot(None, accepted)
+    refused = replace(accepted, verdict=Verdict(Refusal(Reason.EVALUATION_FAILED, "failed")))
+    assert not await ledger.swap_slot(accepted, refused)
+    assert await ledger.get_slot(1, "site") == accepted

@@ -259,7 +259,12 @@ class Ledger:
         return self._watch_messages(_format_slot_key(round_number, ""), Slot)
 
     async def swap_slot(self, previous: Slot | None, slot: Slot, open_state: RoundState | None = None) -> bool:
-        """Replace ``previous`` with ``slot``. Pinning and saving also pass the ``open_state`` that they require."""
+        """Replace ``previous`` with ``slot``. Pinning and saving also pass the ``open_state`` that they require.
+
+        A slot with a verdict is never replaced: a node may have added its delta to a sum, or told the site.
+        """
+        if previous is not None and previous.verdict is not None:
+            return False
         key = _format_slot_key(slot.commitment.message.round_number, slot.participant)
         expected: dict[str, Message | None] = {key: previous}
         if open_state is not None:
