@@ -16,6 +16,7 @@ from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.rounds.audit_processes import AuditProcesses
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
+from coframe.protocol.errors import UnavailableError
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Commitment, Submission, Verdict
 from coframe.storage.blobs import BlobStore
@@ -48,6 +49,7 @@ class Accumulator:
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
         self._thread_count = thread_count
         self._is_sealed = False
+        self._is_released = False
         self._evaluate_submission: Callable[..., Verdict] = context.evaluate_submission
 
     async def use_audit_processes(self, processes: AuditProcesses) -> None:
@@ -62,6 +64,11 @@ class Accumulator:
     @property
     def is_idle(self) -> bool:
         return not self._running
+
+    def release_sum(self) -> PartialSum | None:
+        """Refuse all later work. Return the sum for reuse, unless a thread still has it."""
+        self._is_released = True
+        return self.partial_sum if self.is_idle else None
 
     async def _run_in_thread(
         self, function: Callable[[], T], on_success: Callable[[T], None] | None = None, participant: str | None = None
@@ -78,6 +85,9 @@ class Accumulator:
                 self._running.remove(participant)
                 self._changes.notify()
 
+        # A request of another node can outlive the round, whose successor may already own the sum.
+        if self._is_released:
+            raise UnavailableError("the round of this partial sum has ended")
         self._running.append(participant)
         return await asyncio.shield(start_task(run_function()))
 

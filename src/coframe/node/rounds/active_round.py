@@ -91,8 +91,8 @@ class RoundFollower:
                 self._view.changes.wait_until(lambda: self._view.state.ended_round_number >= state.round_number),
             )
         finally:
-            if self.active is not None and self.active.accumulator.is_idle:
-                self._spare_sum = self.active.accumulator.partial_sum
+            if self.active is not None:
+                self._spare_sum = self.active.accumulator.release_sum()
             self.active = None
             self._changes.notify()
 
