@@ -9,10 +9,13 @@ from typing import Any, NamedTuple
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.protocol.errors import UnavailableError
-from coframe.storage.metadata.gateway import EtcdGateway, Reply
+from coframe.storage.metadata.gateway import EtcdGateway, OversizedReplyError, Reply
 from coframe.storage.metadata.store import KeyRange, MetadataStore, Transaction, WatchEvent, compute_prefix_range
 
-PAGE_SIZE = 2000
+# etcd limits a page only by its record count, so each page's count follows from the sizes in the previous one.
+PAGE_BYTES = 2 << 20
+FIRST_PAGE_RECORD_COUNT = 500
+MAX_PAGE_RECORD_COUNT = 2000
 WATCH_RECONNECT_DELAY_S = 0.05
 STATUS_TIMEOUT_S = 1.0
 SPACE_ALARM = "NOSPACE"
@@ -67,14 +70,23 @@ class EtcdStore(MetadataStore):
         return (await self._read_snapshot(key_range)).records
 
     async def _read_snapshot(self, key_range: KeyRange) -> _Snapshot:
-        request, snapshot = _build_range(key_range) | {"limit": PAGE_SIZE}, None
+        request, snapshot = _build_range(key_range) | {"limit": FIRST_PAGE_RECORD_COUNT}, None
         while True:
-            reply = await self._gateway.call("kv/range", request)
+            try:
+                reply = await self._gateway.call("kv/range", request)
+            except OversizedReplyError:
+                if request["limit"] == 1:
+                    raise
+                request["limit"] = max(1, request["limit"] // 4)
+                continue
             snapshot = snapshot or _Snapshot(reply["header"]["cluster_id"], int(reply["header"]["revision"]), {})
             snapshot.check_cluster(reply)
-            snapshot.records.update(map(_decode_record, reply.get("kvs", ())))
+            page = dict(map(_decode_record, reply.get("kvs", ())))
+            snapshot.records.update(page)
             if not reply.get("more"):
                 return snapshot
+            page_bytes = sum(len(key) + len(value) for key, value in page.items())
+            request["limit"] = min(max(1, len(page) * PAGE_BYTES // page_bytes), MAX_PAGE_RECORD_COUNT)
             request["revision"] = snapshot.revision
             request["key"] = b64decode(reply["kvs"][-1]["key"]) + b"\0"
 

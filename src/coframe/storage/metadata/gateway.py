@@ -33,6 +33,16 @@ _TRANSPORT_ERRORS = (aiohttp.ClientError, OSError)
 Reply = dict[str, Any]
 
 
+class OversizedReplyError(UnavailableError):
+    """The same request would fail again."""
+
+
+def check_status(method: str, status: int, body: bytes) -> None:
+    if status != 200:
+        error_type = OversizedReplyError if b"received message larger than max" in body else UnavailableError
+        raise error_type(f"etcd call {method} failed with status {status}: {body[:300].decode(errors='replace')}")
+
+
 def _abandon_attempt(attempt: asyncio.Task[Reply]) -> None:
     attempt.cancel()
     attempt.add_done_callback(lambda task: task.cancelled() or task.exception())
@@ -75,9 +85,7 @@ class EtcdGateway:
                 body = await response.read()
         except _TRANSPORT_ERRORS as error:
             raise UnavailableError(f"etcd call {method} failed: {error!r}") from error
-        if response.status != 200:
-            message = body[:300].decode(errors="replace")
-            raise UnavailableError(f"etcd call {method} failed with status {response.status}: {message}")
+        check_status(method, response.status, body)
         reply: Reply = msgspec.json.decode(body)
         return reply
 
@@ -110,7 +118,8 @@ class EtcdGateway:
                     # Of two copies of a conditional write, the one that committed gives the outcome.
                     return max(replies, key=lambda reply: bool(reply.get("succeeded")))
                 if errors:
-                    failure = errors[0]
+                    if isinstance(failure := errors[0], OversizedReplyError):
+                        break
                     await asyncio.sleep(ERROR_BACKOFF_S)
                 elif remaining_s > interval_s:
                     silent_at = loop.time()

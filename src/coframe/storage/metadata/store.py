@@ -8,7 +8,7 @@ from types import MappingProxyType
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 
 MAX_OPERATION_COUNT = 4096
-MAX_TRANSACTION_BYTES = 4 << 20
+MAX_TRANSACTION_BYTES = 4_000_000  # Any one record then fits a reply, which etcd before 3.4.17 limits to 4 MiB.
 MAX_STALL_S = 20.0  # A store that neither answers nor fails counts as slow for this long, as on a saturated disk.
 
 KeyRange = tuple[bytes, bytes]
