@@ -3,15 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.state.ledger import Ledger, Slot
-from coframe.protocol.encoding import hash_message
+from coframe.node.state.ledger import Ledger, RoundState, Slot
+from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import Reason, UnavailableError
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member
-from coframe.protocol.rounds import ZERO_DIGEST, Commitment, Refusal, RoundResult, Verdict
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment, Refusal, RefusedAttempt, RoundResult, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.api_pool import expect_refusal
-from tests.release.vectors import ADMINISTRATOR, GENESIS
+from tests.release.vectors import ADMINISTRATOR, GENESIS, RECORD_2
 
 
 class RecordingStore(SqliteStore):
@@ -89,3 +90,39 @@ async def test_a_verdict_is_written_once(store):
     refused = replace(accepted, verdict=Verdict(Refusal(Reason.EVALUATION_FAILED, "failed")))
     assert not await ledger.swap_slot(accepted, refused)
     assert await ledger.get_slot(1, "site") == accepted
+
+
+async def open_round(ledger, record):
+    previous = await ledger.get_state()
+    opened = RoundState("open", previous.head, record, result=previous.result)
+    assert await ledger.open_round(previous, opened, await ledger.get_settings())
+    return opened
+
+
+async def test_a_pin_does_not_grow_with_the_penalties(store):
+    ledger, history = Ledger(store), GateHistory({f"site-{index}": 1 for index in range(1000)})
+    state = await open_round(ledger, replace(RECORD_2, history=history))
+    assert await ledger.swap_slot(None, build_slot("site"), state)
+    assert store.last_transaction.byte_count < len(encode_message(state)) / 8
+
+
+async def test_only_the_current_state_admits_a_pin_or_an_attempt(store):
+    """The rounds are skipped and open at the same time, so their states differ only in their records and results."""
+    ledger, states = Ledger(store), []
+    skip = Refusal(Reason.ROUND_ABORTED, 'aborted,"record":')
+
+    async def check_states(current):
+        states.append(current)
+        for index, state in enumerate(states):
+            assert await ledger.record_attempt(state, RefusedAttempt("site", skip, 1)) == (state is current)
+            slot = build_slot(f"site-{len(states)}-{index}")
+            assert await ledger.swap_slot(None, slot, state) == (state is current)
+        return current
+
+    await check_states(await ledger.get_state())
+    for number in (1, 2):
+        state = await check_states(await open_round(ledger, replace(RECORD_2, round_number=number)))
+        state = await check_states(await ledger.close_round(state))
+        state = await check_states(await ledger.close_round(state, skip))
+        result = RoundResult(number, GENESIS.config, 0, hash_message(GENESIS), skip)
+        await check_states(await ledger.end_round(state, result, None))

@@ -9,7 +9,7 @@ import pytest
 import pytest_asyncio
 
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
+from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, ValuePrefix
 from tests.node.cluster.metadata_cluster import MetadataCluster
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.xdist_group("metadata")]
@@ -54,6 +54,14 @@ async def test_a_failed_comparison_changes_nothing(stores, prefix, stored, expec
     comparisons = {f"{prefix}kept": b"kept", f"{prefix}key": expected}
     assert not await stores[1].transact(comparisons, {f"{prefix}new": b""}, delete_keys=[f"{prefix}kept"])
     assert await stores[0].get_prefix(prefix) == records
+
+
+@pytest.mark.parametrize("stored", [None, b"", b"a", b"aa\xff", b"ab", b"ab\0", b"ab\xff\xff", b"ac", b"b"])
+async def test_a_value_prefix_matches_exactly_the_longer_values(stores, prefix, stored):
+    if stored is not None:
+        await create_records(stores[0], {f"{prefix}key": stored})
+    await stores[1].transact({f"{prefix}key": ValuePrefix(b"ab")}, {f"{prefix}new": b"1"})
+    assert (await stores[0].get(f"{prefix}new") == b"1") == (stored in (b"ab\0", b"ab\xff\xff"))
 
 
 async def test_one_transaction_compares_puts_and_deletes(stores, prefix):

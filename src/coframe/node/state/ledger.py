@@ -27,7 +27,7 @@ from coframe.protocol.rounds import (
     Verdict,
 )
 from coframe.protocol.signatures import Signed
-from coframe.storage.metadata import MetadataStore
+from coframe.storage.metadata import MetadataStore, ValuePrefix
 
 STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
 SETTINGS_KEY = "settings"
@@ -129,6 +129,17 @@ def format_numbered_key(prefix: str, number: int) -> str:
 
 def _format_slot_key(round_number: int, participant: str) -> str:
     return f"{format_numbered_key(SLOT_PREFIX, round_number)}/{participant}"
+
+
+def _build_state_conditions(state: RoundState) -> dict[str, bytes | None]:
+    """Return small conditions that hold only while ``state``, which has committed, is current.
+
+    etcd logs every compared value, and the record can be large. The fields that sort before it include the phase and
+    the abort, and the absence of the next result bounds the round. Release 0.2.0 writes the same keys.
+    """
+    encoded = encode_message(replace(state, record=None, result=None))
+    next_result_key = format_numbered_key(RESULT_PREFIX, state.round_number + (state.phase == "ended"))
+    return {STATE_KEY: ValuePrefix(encoded[: encoded.index(b',"record":')]), next_result_key: None}
 
 
 def _advance_settings(current: PoolSettings, settings: PoolSettings) -> PoolSettings:
@@ -237,7 +248,7 @@ class Ledger:
         report_round = state.round_number + (state.phase != "open")
         age = "current" if attempt.round_number == report_round else "earlier"
         key = f"{format_numbered_key(ATTEMPT_PREFIX, report_round)}/{attempt.participant}/{age}"
-        return await self._swap_message({STATE_KEY: state}, {key: attempt})
+        return await self._metadata.transact(_build_state_conditions(state), {key: encode_message(attempt)})
 
     async def list_attempts(self, report_round: int | None = None) -> list[RefusedAttempt]:
         """Return the attempts that wait for the report of ``report_round``, or with None for any report."""
@@ -266,10 +277,9 @@ class Ledger:
         if previous is not None and previous.verdict is not None:
             return False
         key = _format_slot_key(slot.commitment.message.round_number, slot.participant)
-        expected: dict[str, Message | None] = {key: previous}
-        if open_state is not None:
-            expected[STATE_KEY] = open_state
-        return await self._swap_message(expected, {key: slot})
+        expected = {} if open_state is None else _build_state_conditions(open_state)
+        expected[key] = None if previous is None else encode_message(previous)
+        return await self._metadata.transact(expected, {key: encode_message(slot)})
 
     # The chain.
 

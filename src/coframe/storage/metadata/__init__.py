@@ -5,7 +5,8 @@ from coframe.storage.metadata.store import (
     MAX_STALL_S,
     MAX_TRANSACTION_BYTES,
     MetadataStore,
+    ValuePrefix,
     WatchEvent,
 )
 
-__all__ = ["MAX_OPERATION_COUNT", "MAX_STALL_S", "MAX_TRANSACTION_BYTES", "MetadataStore", "WatchEvent"]
+__all__ = ["MAX_OPERATION_COUNT", "MAX_STALL_S", "MAX_TRANSACTION_BYTES", "MetadataStore", "ValuePrefix", "WatchEvent"]

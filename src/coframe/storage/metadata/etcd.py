@@ -10,7 +10,14 @@ from typing import Any, NamedTuple
 from coframe.concurrency.tasks import TaskCache
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway, OversizedReplyError, Reply
-from coframe.storage.metadata.store import KeyRange, MetadataStore, Transaction, WatchEvent, compute_prefix_range
+from coframe.storage.metadata.store import (
+    KeyRange,
+    MetadataStore,
+    Transaction,
+    ValuePrefix,
+    WatchEvent,
+    compute_prefix_range,
+)
 
 # etcd limits a page only by its record count, so each page's count follows from the sizes in the previous one.
 PAGE_BYTES = 2 << 20
@@ -26,10 +33,13 @@ def _build_range(key_range: KeyRange) -> dict[str, Any]:
     return {"key": key_range[0] or b"\0", "range_end": key_range[1]}
 
 
-def _build_comparison(key: str, value: bytes | None) -> dict[str, Any]:
+def _build_comparisons(key: str, value: bytes | None) -> list[dict[str, Any]]:
     if value is None:
-        return {"key": key.encode(), "result": "EQUAL", "target": "VERSION", "version": 0}
-    return {"key": key.encode(), "result": "EQUAL", "target": "VALUE", "value": value}
+        return [{"key": key.encode(), "result": "EQUAL", "target": "VERSION", "version": 0}]
+    bounds = {"EQUAL": value}
+    if isinstance(value, ValuePrefix):  # etcd orders values by their bytes, and fails any comparison of an absent one.
+        bounds = {"GREATER": bytes(value), "LESS": value[:-1] + bytes([value[-1] + 1])}
+    return [{"key": key.encode(), "result": name, "target": "VALUE", "value": bound} for name, bound in bounds.items()]
 
 
 def _decode_record(record: Reply) -> tuple[str, bytes]:
@@ -93,7 +103,7 @@ class EtcdStore(MetadataStore):
     async def _commit_transaction(self, transaction: Transaction) -> bool:
         deleted_ranges = map(compute_prefix_range, transaction.delete_prefixes)
         request = {
-            "compare": [_build_comparison(key, value) for key, value in transaction.expected.items()],
+            "compare": [item for key, value in transaction.expected.items() for item in _build_comparisons(key, value)],
             "success": [
                 *({"request_put": {"key": key.encode(), "value": value}} for key, value in transaction.puts.items()),
                 *({"request_delete_range": _build_range(key_range)} for key_range in deleted_ranges),

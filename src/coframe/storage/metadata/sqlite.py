@@ -10,7 +10,14 @@ from typing import TypeVar
 
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory
-from coframe.storage.metadata.store import KeyRange, MetadataStore, Transaction, WatchEvent, compute_prefix_range
+from coframe.storage.metadata.store import (
+    KeyRange,
+    MetadataStore,
+    Transaction,
+    WatchEvent,
+    compute_prefix_range,
+    matches_expected,
+)
 
 SCHEMA_VERSION = 1
 BUSY_TIMEOUT_S = 10.0
@@ -93,7 +100,7 @@ def _read_revision(connection: sqlite3.Connection) -> int:
 
 
 def _apply_transaction(connection: sqlite3.Connection, transaction: Transaction) -> bool:
-    if any(_read_value(connection, key) != value for key, value in transaction.expected.items()):
+    if not all(matches_expected(_read_value(connection, key), value) for key, value in transaction.expected.items()):
         return False
     deleted_keys = {key for key in transaction.delete_keys if _read_value(connection, key) is not None}
     for prefix in transaction.delete_prefixes:

@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Collection, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from types import MappingProxyType
 
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
@@ -17,6 +18,10 @@ WatchEvent = tuple[bool, dict[str, bytes | None]]
 """``(is_snapshot, records)``. In a change, the value None means that the key was deleted."""
 
 
+class ValuePrefix(bytes):
+    """An expected value that matches every longer value that starts with it. Its last byte is below 0xFF."""
+
+
 @dataclass(frozen=True)
 class Transaction:
     expected: Mapping[str, bytes | None]
@@ -24,10 +29,17 @@ class Transaction:
     delete_prefixes: Collection[str]
     delete_keys: Collection[str]
 
-    def __post_init__(self) -> None:
-        keys = [*self.expected, *self.puts, *self.delete_prefixes, *self.delete_keys]
+    @property
+    def keys(self) -> list[str]:
+        return [*self.expected, *self.puts, *self.delete_prefixes, *self.delete_keys]
+
+    @cached_property
+    def byte_count(self) -> int:
         values = [*self.expected.values(), *self.puts.values()]
-        byte_count = sum(len(key.encode()) for key in keys) + sum(len(value or b"") for value in values)
+        return sum(len(key.encode()) for key in self.keys) + sum(len(value or b"") for value in values)
+
+    def __post_init__(self) -> None:
+        keys, byte_count = self.keys, self.byte_count
         operation_count = max(len(self.expected), len(keys) - len(self.expected))
         if operation_count > MAX_OPERATION_COUNT or byte_count > MAX_TRANSACTION_BYTES:
             raise RefusalError(
@@ -101,3 +113,9 @@ class MetadataStore(ABC):
 def compute_prefix_range(prefix: str) -> KeyRange:
     """Return the range of the keys that start with ``prefix``. UTF-8 never contains the byte 0xFF."""
     return prefix.encode(), prefix.encode() + b"\xff"
+
+
+def matches_expected(value: bytes | None, expected: bytes | None) -> bool:
+    if isinstance(expected, ValuePrefix):
+        return value is not None and len(value) > len(expected) and value.startswith(expected)
+    return value == expected
