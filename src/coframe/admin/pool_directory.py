@@ -11,6 +11,7 @@ from coframe.admin.pki import KeyPair, create_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
 from coframe.aggregation.definition import PoolDefinition
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
+from coframe.node.ownership import claim_data_directory
 from coframe.node.settings import (
     SETTINGS_FILE_NAME,
     NodeOptions,
@@ -188,6 +189,7 @@ def create_pool(
     for settings in all_settings:
         node_directory = NodeDirectory(get_node_directory(directory, settings.node_index))
         write_node_directory(node_directory, settings, record, node_secrets, authorities)
+        claim_data_directory(node_directory, settings.node_index)
         initialize_data_directory(node_directory, node_count)
         for blob, data in blobs.items():
             store_local_blob(node_directory.blobs_directory, blob, data)

@@ -17,6 +17,7 @@ from coframe.admin.pool_directory import (
     write_node_directory,
 )
 from coframe.node.node_directory import NodeDirectory, get_node_directory
+from coframe.node.ownership import claim_data_directory
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.reconciliation import RESTORE_KEY, RestoreState
@@ -111,3 +112,4 @@ def restore_pool(
     save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials.with_node_urls(node_urls))
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)
+        claim_data_directory(directory, settings.node_index)

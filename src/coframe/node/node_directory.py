@@ -102,6 +102,10 @@ class NodeDirectory:
         return self.etcd_directory / "state"
 
     @property
+    def etcd_previous_directory(self) -> Path:
+        return self.etcd_directory / "previous"
+
+    @property
     def etcd_socket_path(self) -> Path:
         """The workers' link to ``etcd_member_socket_path``. It exists only while the member has all records."""
         return self.path / "etcd.sock:0"

@@ -4,7 +4,8 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.storage.blobs import Redundancy, get_submission_directory, read_maintenance_status
+from coframe.storage.blobs import Redundancy, StorageOptions, get_submission_directory, read_maintenance_status
+from coframe.storage.blobs.directory import PieceDirectory, infer_node_indices
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
 from coframe.storage.blobs.space import measure_directory_size
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
@@ -104,6 +105,24 @@ async def test_scrubber_replaces_damaged_piece(start_cluster, redundancy, damage
     assert (status.corrupt_count, status.repaired_count) == (expected_corrupt_count, 1)
     assert path.read_bytes() == expected_content
     assert not any(pool.cluster.directory.glob("*/quarantine/*"))
+
+
+@pytest.mark.parametrize("has_old_names", [False, True])
+async def test_intact_pieces_return_from_the_quarantine(start_cluster, has_old_names):
+    pool = MaintainedCluster(await start_cluster(3))
+    await save_round_blobs(pool)
+    await pool.end_round()
+    for node in (1, 2):
+        # What an earlier release did when it started on another node's disk.
+        directory = PieceDirectory(pool.cluster.directory / str(node), 3 - node, StorageOptions())
+        assert sum(not directory.verify_piece(piece) for piece in directory.list_pieces(1)) == 3
+        for path in list(directory.quarantine_directory.iterdir()) if has_old_names else ():
+            path.rename(path.with_name("-".join(["1", *path.name.split("-")[-2:]])))
+        assert infer_node_indices(directory.path) == {node}
+    await pool.run_passes()
+    await pool.check_reads(0)
+    await pool.run_until_idle()
+    pool.check_invariant()
 
 
 async def test_loss_beyond_the_invariant_is_reported(start_cluster):

@@ -23,7 +23,6 @@ from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
 REPLAY_TIMEOUT_S = 300.0
-SNAPSHOT_PATH = Path("member", "snap")
 # Values of raftpb.EntryType and raftpb.ConfChangeType, and a field number of raftpb.ConfChange.
 MEMBERSHIP_ENTRY = 1
 ADD_MEMBER, REMOVE_MEMBER = 0, 1
@@ -37,7 +36,9 @@ def _list_member_ids(state_directory: Path, log: wal.RaftLog) -> set[int]:
     """Return every ID that the log mentions. etcd ignores the removal of one that is not a member."""
     member_ids = set()
     if log.snapshot_position != wal.EMPTY_POSITION:
-        data = (state_directory / SNAPSHOT_PATH / "{:016x}-{:016x}.snap".format(*log.snapshot_position)).read_bytes()
+        data = (
+            state_directory / wal.SNAPSHOT_PATH / "{:016x}-{:016x}.snap".format(*log.snapshot_position)
+        ).read_bytes()
         for number in CONFIGURATION_FIELD_PATH:
             data = Fields(data).get_bytes(number)
         member_ids = {int(value) for number, value in iterate_fields(data) if number in MEMBER_ID_FIELDS}
@@ -66,7 +67,7 @@ def write_standalone_copy(state_directory: Path, output_directory: Path) -> None
         (wal.STATE_RECORD, encode_fields(term, 0, last_index + len(changes))),
     ]
     output_directory.mkdir(PRIVATE_DIRECTORY_MODE)
-    shutil.copytree(state_directory / SNAPSHOT_PATH, output_directory / SNAPSHOT_PATH)
+    shutil.copytree(state_directory / wal.SNAPSHOT_PATH, output_directory / wal.SNAPSHOT_PATH)
     (output_directory / wal.WAL_PATH).mkdir()
     (output_directory / wal.WAL_PATH / f"{0:016x}-{0:016x}.wal").write_bytes(wal.encode_segment(records))
 

@@ -100,7 +100,7 @@ class LogStore:
         self._directory = directory
         self._settings = settings
         self._current_path = directory.etcd_state_directory
-        self._previous_path = directory.etcd_directory / "previous"
+        self._previous_path = directory.etcd_previous_directory
 
     def read_last_epoch(self) -> int:
         """Return the highest epoch in which this node has started a member."""

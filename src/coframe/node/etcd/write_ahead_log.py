@@ -4,6 +4,7 @@ A segment is a sequence of frames: a little-endian 64-bit length, a protobuf rec
 """
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -13,15 +14,19 @@ import google_crc32c
 from coframe.node.etcd.protobuf import Fields, encode_fields
 from coframe.protocol.errors import IntegrityError
 
-# Record types, and field numbers of walpb.Record, raftpb.Entry, raftpb.HardState and walpb.Snapshot.
+# Record types, and field numbers of walpb.Record, raftpb.Entry, raftpb.HardState, walpb.Snapshot and
+# etcdserverpb.Metadata.
 METADATA_RECORD, ENTRY_RECORD, STATE_RECORD, CRC_RECORD, SNAPSHOT_RECORD = range(1, 6)
 RECORD_TYPE, RECORD_CRC, RECORD_DATA = 1, 2, 3
 ENTRY_TYPE, ENTRY_TERM, ENTRY_INDEX, ENTRY_DATA = 1, 2, 3, 4
 STATE_COMMIT = 3
 SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
+METADATA_MEMBER_ID = 1
 
 SECTOR_SIZE = 512
 WAL_PATH = Path("member", "wal")
+SNAPSHOT_PATH = Path("member", "snap")
+DATABASE_PATH = SNAPSHOT_PATH / "db"
 
 Record = tuple[int, bytes]
 """A record's type and data."""
@@ -121,6 +126,16 @@ def read_log(state_directory: Path) -> RaftLog:
         # A snapshot from the leader also supersedes later entries of earlier terms.
         entries = [item for item in entries if item[0].entry_index > start.entry_index and item[0].term >= start.term]
     return RaftLog(start, snapshots[start], entries)
+
+
+def read_member_id(state_directory: Path) -> int | None:
+    """Return the ID of the member in ``state_directory``, or None if no segment starts with a valid one."""
+    for path in (state_directory / WAL_PATH).glob("*.wal"):
+        with suppress(IntegrityError), path.open("rb") as file:
+            for record_type, data in _read_records(file.read(SECTOR_SIZE)):
+                if record_type == METADATA_RECORD:
+                    return Fields(data).get_integer(METADATA_MEMBER_ID)
+    return None
 
 
 def read_log_position(state_directory: Path) -> LogPosition | None:

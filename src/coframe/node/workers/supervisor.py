@@ -18,10 +18,10 @@ from coframe.node.etcd.replica import MetadataReplica
 from coframe.node.etcd.supervisor_api import open_status_session
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.ownership import claim_data_directory
 from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.workers.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
 from coframe.protocol.errors import CoframeError
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
 
 WORKER_STOP_GRACE_PERIOD_S = 3.0
 MIN_RESTART_DELAY_S = 0.1
@@ -145,5 +145,5 @@ def run_node(node_directory: Path, trust_disk: bool = False) -> None:
         find_etcd_executable(settings.etcd.executable)
     worker_commands = list_worker_commands(directory, settings)
     with lock_node_directory(directory):
-        create_directory(directory.data_directory, PRIVATE_DIRECTORY_MODE)
+        claim_data_directory(directory, settings.node_index)
         asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, worker_commands, trust_disk)))

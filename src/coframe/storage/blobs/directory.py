@@ -11,6 +11,7 @@ import struct
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 
 import structlog
@@ -20,7 +21,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.storage.blobs.erasure import encode_chunks
+from coframe.storage.blobs.erasure import MAX_SHARD_COUNT, encode_chunks
 from coframe.storage.blobs.file_io import list_names, open_descriptor, read_range, write_range
 from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, Piece, count_stripes
 from coframe.storage.blobs.options import StorageOptions
@@ -30,8 +31,11 @@ from coframe.storage.crash_points import CrashPoint, reach_crash_point
 from coframe.storage.files import create_directory, fsync_directory
 
 PIECES_DIRECTORY_NAME = "pieces-v1"
+QUARANTINE_DIRECTORY_NAME = "quarantine"
+SHARD_SAMPLE_COUNT = 16
 MAX_PARTIAL_IDLE_S = 10.0
 MAX_VERIFIED_FILE_COUNT = 1024
+_KINDS = (BlobKind.SUBMISSION, BlobKind.REVISION, BlobKind.RECORD)  # By their number in a quarantined name.
 _CHECKSUM = struct.Struct("<Q")
 _PIECE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)\.k([1-4])")
 
@@ -47,6 +51,38 @@ def create_transfer_id() -> str:
     return secrets.token_hex(16)
 
 
+def _parse_piece_name(name: str, kind: BlobKind, round_number: int) -> Piece | None:
+    match = _PIECE_NAME.fullmatch(name)
+    return Piece(BlobRef(kind, round_number, match[1], int(match[2])), int(match[3])) if match else None
+
+
+def _read_chunk(path: Path, piece: Piece, stripe_index: int) -> tuple[memoryview, int | None]:
+    """Return a chunk and its stored checksum. A full copy has no checksums."""
+    chunk = allocate_buffer(piece.get_chunk_size(stripe_index))
+    read_range(path, piece.get_chunk_offset(stripe_index), chunk, is_direct=True)
+    if piece.is_full_copy:
+        return chunk, None
+    checksum = memoryview(bytearray(_CHECKSUM.size))
+    read_range(path, piece.size + stripe_index * _CHECKSUM.size, checksum)
+    return chunk, _CHECKSUM.unpack(checksum)[0]
+
+
+def infer_node_indices(blobs_directory: Path) -> set[int]:
+    """Return the nodes that wrote a sample of the shards, quarantined ones included. Changes no file."""
+    indices = set()
+    for paths in (
+        get_submission_directory(blobs_directory).glob("*/*.k[2-4]"),
+        (blobs_directory / QUARANTINE_DIRECTORY_NAME).glob("*.k[2-4]"),
+    ):
+        for path in islice(paths, SHARD_SAMPLE_COUNT):
+            # A checksum depends on the node's index, but on neither the blob's kind nor its round.
+            if piece := _parse_piece_name("-".join(path.name.split("-")[-2:]), BlobKind.SUBMISSION, 0):
+                with suppress(IntegrityError, OSError):
+                    chunk, checksum = _read_chunk(path, piece, 0)
+                    indices |= {i for i in range(MAX_SHARD_COUNT) if piece.compute_checksum(i, 0, chunk) == checksum}
+    return indices
+
+
 class PieceDirectory:
     """A piece is written under a temporary name. Its final name exists only once its content is durable."""
 
@@ -54,7 +90,7 @@ class PieceDirectory:
         self.path = path
         self.node_index = node_index
         self.partial_directory = path / "partial"
-        self.quarantine_directory = path / "quarantine"
+        self.quarantine_directory = path / QUARANTINE_DIRECTORY_NAME
         self._durable_directories: set[Path] = set()
         self._verified_files: dict[Piece, tuple[int, int, int]] = {}
         for directory in (self.partial_directory, self.quarantine_directory):
@@ -80,10 +116,10 @@ class PieceDirectory:
 
     def list_pieces(self, round_number: int) -> list[Piece]:
         return [
-            Piece(BlobRef(kind, round_number, match[1], int(match[2])), int(match[3]))
+            piece
             for kind in BlobKind
             for name in list_names(self.get_round_directory(kind, round_number))
-            if (match := _PIECE_NAME.fullmatch(name))
+            if (piece := _parse_piece_name(name, kind, round_number))
         ]
 
     def begin_piece(self, piece: Piece, transfer_id: str, may_use_reserve: bool) -> None:
@@ -158,6 +194,27 @@ class PieceDirectory:
         for name in names:
             (self.quarantine_directory / name).unlink(missing_ok=True)
 
+    def list_quarantined_pieces(self) -> set[str]:
+        return set(list_names(self.quarantine_directory))
+
+    def restore_quarantined_piece(self, name: str) -> Piece | None:
+        """Move the file ``name`` back and return its piece, if it is intact."""
+        path, fields = self.quarantine_directory / name, name.split("-")
+        # Earlier releases wrote no kind. What they quarantined by mistake were shards, and so submissions.
+        kind = _KINDS[int(fields[1]) % len(_KINDS)] if len(fields) > 3 else BlobKind.SUBMISSION
+        piece = _parse_piece_name("-".join(fields[-2:]), kind, int(fields[0]))
+        if piece is None:
+            return None
+        try:
+            self._check_file(path, piece)
+        except (IntegrityError, FileNotFoundError):
+            return None
+        self._create_round_directory(self.get_path(piece).parent)
+        path.replace(self.get_path(piece))
+        fsync_directory(self.get_path(piece).parent)
+        logger.info("piece_restored", path=str(self.get_path(piece)))
+        return piece
+
     def confirm_piece(self, piece: Piece) -> bool:
         """Return whether ``piece`` is present, intact and durable."""
         if not self.verify_piece(piece):
@@ -192,16 +249,8 @@ class PieceDirectory:
 
     def read_chunk(self, piece: Piece, stripe_index: int) -> memoryview:
         """Return one chunk. That of a shard is checked; a full copy is checked only as a whole, by its hash."""
-        chunk = allocate_buffer(piece.get_chunk_size(stripe_index))
         with self._quarantine_on_error(piece) as path:
-            read_range(path, piece.get_chunk_offset(stripe_index), chunk, is_direct=True)
-            if not piece.is_full_copy:
-                stored_checksum = memoryview(bytearray(_CHECKSUM.size))
-                read_range(path, piece.size + stripe_index * _CHECKSUM.size, stored_checksum)
-                [expected] = _CHECKSUM.unpack(stored_checksum)
-                if (actual := piece.compute_checksum(self.node_index, stripe_index, chunk)) != expected:
-                    raise IntegrityError(f"chunk {stripe_index} has checksum {actual:016x}, expected {expected:016x}")
-        return chunk
+            return self._read_checked_chunk(path, piece, stripe_index)
 
     def read_full_copy(self, blob: BlobRef) -> memoryview | None:
         """Return the verified content in private memory, or None if this node has no intact full copy."""
@@ -219,18 +268,31 @@ class PieceDirectory:
             file_version = (status.st_ino, status.st_ctime_ns, status.st_size)
             if use_cache and self._verified_files.get(piece) == file_version:
                 return True
-            hasher = blake3()
-            for stripe_index in range(count_stripes(piece.blob)):
-                chunk = self.read_chunk(piece, stripe_index)
-                if piece.is_full_copy:
-                    hasher.update(chunk)
-            if piece.is_full_copy:
-                _check_digest(piece.blob, hasher.hexdigest(), path)
+            self._check_file(path, piece)
             if len(self._verified_files) >= MAX_VERIFIED_FILE_COUNT:
                 self._verified_files.clear()
             self._verified_files[piece] = file_version
             return True
         return False
+
+    def _read_checked_chunk(self, path: Path, piece: Piece, stripe_index: int) -> memoryview:
+        chunk, expected = _read_chunk(path, piece, stripe_index)
+        if (
+            expected is not None
+            and (actual := piece.compute_checksum(self.node_index, stripe_index, chunk)) != expected
+        ):
+            raise IntegrityError(f"chunk {stripe_index} has checksum {actual:016x}, expected {expected:016x}")
+        return chunk
+
+    def _check_file(self, path: Path, piece: Piece) -> None:
+        """Raise ``IntegrityError`` unless ``path`` has this node's ``piece``."""
+        hasher = blake3()
+        for stripe_index in range(count_stripes(piece.blob)):
+            chunk = self._read_checked_chunk(path, piece, stripe_index)
+            if piece.is_full_copy:
+                hasher.update(chunk)
+        if piece.is_full_copy:
+            _check_digest(piece.blob, hasher.hexdigest(), path)
 
     @contextmanager
     def _quarantine_on_error(self, piece: Piece) -> Iterator[Path]:
@@ -243,7 +305,9 @@ class PieceDirectory:
             except IntegrityError as error:
                 logger.warning("corrupt_piece", path=str(path), cause=str(error))
                 if path.stat().st_ino == inode:
-                    path.replace(self.quarantine_directory / f"{piece.blob.round_number}-{path.name}")
+                    # The inode keeps this file from replacing an earlier one, which may prove to be intact.
+                    name = f"{piece.blob.round_number}-{_KINDS.index(piece.blob.kind)}-{inode}-{path.name}"
+                    path.replace(self.quarantine_directory / name)
                 raise RefusalError(Reason.NOT_FOUND, f"piece {path.name} is corrupt: {error}") from error
         except FileNotFoundError as error:
             raise RefusalError(Reason.NOT_FOUND, f"node {self.node_index} has no piece {path.name}") from error

@@ -14,7 +14,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.archiving import Archiver
-from coframe.storage.blobs.file_io import list_names, run_disk_task
+from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import count_tolerated_losses
 from coframe.storage.blobs.probing import RecoveryProber
 from coframe.storage.blobs.repair import Inventory, Repairer, RoundCheck
@@ -66,6 +66,7 @@ class Maintenance:
         self._stored_bytes: dict[int, int] = {}
         self._quarantined_names: set[str] = set()
         self._live_nodes: set[int] = set()
+        self._corrupt_names: set[str] = set()  # The quarantined files that have failed a second check.
         self._corrupt_count = 0
         self._collection_time = 0.0
 
@@ -172,11 +173,12 @@ class Maintenance:
         if live_nodes - self._live_nodes:
             self._retry_times.clear()
         self._live_nodes = live_nodes
-        quarantined_names = set(await run_disk_task(list_names, self._directory.quarantine_directory))
+        quarantined_names = await run_disk_task(self._directory.list_quarantined_pieces)
         for name in quarantined_names - self._quarantined_names:
             self._corrupt_count += 1
             self._schedule_check(int(name.partition("-")[0]), is_suspect=True)
         self._quarantined_names = quarantined_names
+        self._corrupt_names &= quarantined_names
         has_round_ended = previous is None or previous.ended_round_number != progress.ended_round_number
         if has_round_ended or time.monotonic() > self._collection_time:
             self._collection_time = time.monotonic() + COLLECTION_INTERVAL_S
@@ -193,6 +195,7 @@ class Maintenance:
         inventory = await self._repairer.fetch_inventory(round_number)
         listing_time_s = min(MAX_LISTING_TIME_S, time.monotonic() - start_time)
         try:
+            await self._restore_quarantined_pieces(round_number, inventory)
             if 0 < round_number <= progress.ended_round_number:
                 await self._maintain_ended_round(round_number, progress, inventory, check)
             else:
@@ -201,7 +204,7 @@ class Maintenance:
             self._stored_bytes[round_number] = sum(piece.size for piece in pieces)
             if check.is_repaired:
                 self._suspect_rounds.discard(round_number)
-                names = {name for name in self._quarantined_names if name.startswith(f"{round_number}-")}
+                names = self._list_quarantined_names(round_number)
                 await run_disk_task(self._directory.delete_quarantined_pieces, names)
                 self._quarantined_names -= names
         except RefusalError as error:
@@ -213,6 +216,18 @@ class Maintenance:
             self._pending_rounds[round_number] = check
             retry_delay_s = RETRY_DELAY_FACTOR * listing_time_s * len(self._pending_rounds)
             self._retry_times[round_number] = time.monotonic() + min(MAX_RETRY_DELAY_S, retry_delay_s)
+
+    def _list_quarantined_names(self, round_number: int) -> set[str]:
+        return {name for name in self._quarantined_names if name.startswith(f"{round_number}-")}
+
+    async def _restore_quarantined_pieces(self, round_number: int, inventory: Inventory) -> None:
+        """Move back the pieces that a read error, or another node on this disk, has quarantined although intact."""
+        for name in self._list_quarantined_names(round_number) - self._corrupt_names:
+            if piece := await run_disk_task(self._directory.restore_quarantined_piece, name):
+                inventory.add_piece(self._directory.node_index, piece)
+                self._quarantined_names.remove(name)
+            else:
+                self._corrupt_names.add(name)
 
     async def _repair_unlisted_blobs(self, round_number: int, inventory: Inventory, check: RoundCheck) -> None:
         """No report lists round 0 or an open round. A blob that cannot be rebuilt is an unacknowledged write."""

@@ -45,7 +45,10 @@ class Inventory:
         self.holdings: defaultdict[BlobRef, dict[int, set[int]]] = defaultdict(dict)
         for node_index, pieces in pieces_by_node.items():
             for piece in pieces:
-                self.holdings[piece.blob].setdefault(node_index, set()).add(piece.data_shard_count)
+                self.add_piece(node_index, piece)
+
+    def add_piece(self, node_index: int, piece: Piece) -> None:
+        self.holdings[piece.blob].setdefault(node_index, set()).add(piece.data_shard_count)
 
 
 def select_serving_holdings(holdings: Holdings, node_count: int) -> Holdings:

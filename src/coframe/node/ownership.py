@@ -1,0 +1,109 @@
+"""Keeps a node from changing a disk that belongs to another node or pool.
+
+``data/``, ``data/blobs/`` and ``data/etcd/`` can each be a volume, so each has an ``owner.json``. The owner of a
+directory without that file, such as one that an earlier release wrote, is inferred from its content.
+"""
+
+import mmap
+import re
+from collections.abc import Iterable
+from itertools import chain, islice
+from pathlib import Path
+from typing import Literal
+
+from coframe.node.etcd.write_ahead_log import DATABASE_PATH, read_member_id
+from coframe.node.node_directory import NodeDirectory
+from coframe.protocol.blobs import BlobKind
+from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
+from coframe.protocol.errors import CoframeError
+from coframe.storage.blobs.directory import PIECES_DIRECTORY_NAME, infer_node_indices
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, read_message_file, write_file_atomically
+
+OWNER_FILE_NAME = "owner.json"
+RECORD_SAMPLE_COUNT = 8
+POOL_KEY_PATTERN = rb'"pool":"([0-9a-f]{64})"'  # In every round record, and so in every report.
+MEMBER_NAME_PATTERN = rb'\{"id":%d,[^{}]*"name":"node-([0-9])"'  # In the bucket `members` of etcd's database.
+
+
+class DiskOwner(Message, frozen=True):
+    pool: Digest
+    token_hash: Digest  # Of the peer token, which a restore replaces.
+    node_index: Count
+    version: Literal[1] = 1
+
+
+class ForeignDiskError(CoframeError):
+    def __init__(self, path: Path, actual: str, expected: str) -> None:
+        super().__init__(
+            f"{path} belongs to {actual}, expected {expected}; nothing was changed. "
+            "Attach this node's own volume, or an empty one"
+        )
+
+
+def _search_files(paths: Iterable[Path], pattern: bytes) -> set[str]:
+    """Return the first match in each file. Opening a database with its own library would change its files."""
+    values = set()
+    for path in paths:
+        if path.is_file() and path.stat().st_size:
+            with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+                values |= {match[1].decode() for match in islice(re.finditer(pattern, content), 1)}
+    return values
+
+
+def _list_files_with_pool_key(directory: NodeDirectory, path: Path) -> Iterable[Path]:
+    if path == directory.blobs_directory:
+        record_paths = (path / PIECES_DIRECTORY_NAME / BlobKind.RECORD).glob("[1-9]*/*.k1")
+        return islice(record_paths, RECORD_SAMPLE_COUNT)
+    if path == directory.etcd_directory:
+        return path.glob(f"*/{DATABASE_PATH}")
+    return path.glob(f"{directory.database_path.name}*")
+
+
+def _infer_member_indices(directory: NodeDirectory) -> set[int]:
+    names = (
+        _search_files([path / DATABASE_PATH], MEMBER_NAME_PATTERN % member_id)
+        for path in (directory.etcd_previous_directory, directory.etcd_state_directory)
+        if (member_id := read_member_id(path)) is not None
+    )
+    return set(map(int, chain.from_iterable(names)))
+
+
+def _check_content(directory: NodeDirectory, path: Path, expected: DiskOwner) -> None:
+    pool_keys = _search_files(_list_files_with_pool_key(directory, path), POOL_KEY_PATTERN)
+    if pool_keys and expected.pool not in pool_keys:
+        raise ForeignDiskError(path, f"pool {min(pool_keys)}", f"pool {expected.pool}")
+    if path == directory.blobs_directory:
+        # Only a majority stores each report. Pools with the same seed share a genesis, so it is the weaker evidence.
+        digests = {item.name[:64] for item in (path / PIECES_DIRECTORY_NAME / BlobKind.REVISION).glob("0/*.k1")}
+        if not pool_keys and digests and directory.load_pool_record().genesis.weights.digest not in digests:
+            raise ForeignDiskError(path, f"pool of genesis weights {min(digests)}", f"pool {expected.pool}")
+        # The shards decide: an earlier release that ran on the wrong disk has left a member of the wrong name on it.
+        indices = infer_node_indices(path) or _infer_member_indices(directory)
+        if indices and expected.node_index not in indices:
+            raise ForeignDiskError(directory.data_directory, f"node {min(indices)}", f"node {expected.node_index}")
+
+
+def _check_owner(path: Path, expected: DiskOwner) -> None:
+    actual = read_message_file(path / OWNER_FILE_NAME, DiskOwner)
+    if actual.pool != expected.pool:
+        raise ForeignDiskError(path, f"pool {actual.pool}", f"pool {expected.pool}")
+    if actual.token_hash != expected.token_hash:
+        raise ForeignDiskError(path, "this pool before or after a `pool restore`", "the nodes of keys/secrets.json")
+    if actual.node_index != expected.node_index:
+        raise ForeignDiskError(path, f"node {actual.node_index}", f"node {expected.node_index}")
+
+
+def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
+    """Create the data directories, and record their owner. Raises ``ForeignDiskError`` before any change."""
+    token_hash = hash_bytes(directory.load_secrets().peer_token.encode())
+    owner = DiskOwner(directory.load_pool_record().identity.public_key, token_hash, node_index)
+    paths = (directory.data_directory, directory.etcd_directory, directory.blobs_directory)
+    unclaimed_paths = [path for path in paths if not (path / OWNER_FILE_NAME).exists()]
+    for path in paths:
+        if path in unclaimed_paths:
+            _check_content(directory, path, owner)
+        else:
+            _check_owner(path, owner)
+    for path in unclaimed_paths:
+        create_directory(path, PRIVATE_DIRECTORY_MODE)
+        write_file_atomically(path / OWNER_FILE_NAME, encode_message(owner))
