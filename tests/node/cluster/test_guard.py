@@ -2,13 +2,14 @@
 
 from itertools import permutations, product
 
+import google_crc32c
 import pytest
 from msgspec.structs import replace
 
 from coframe.node.etcd import write_ahead_log as wal
 from coframe.node.etcd.guard import Action, MemberStatus, choose_action, find_reason_to_stop
 from coframe.node.etcd.protobuf import encode_fields
-from coframe.node.etcd.write_ahead_log import LogPosition, encode_segment, read_log_position
+from coframe.node.etcd.write_ahead_log import LogPosition, encode_segment
 from coframe.node.settings import build_address
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.nodes import NodeSet
@@ -102,6 +103,19 @@ def build_snapshot(term: int, index: int) -> wal.Record:
     return wal.SNAPSHOT_RECORD, encode_fields(index, term)
 
 
+def read_log_position(directory) -> LogPosition | None:
+    position = wal.read_log(directory).last_position
+    return None if position == wal.EMPTY_POSITION else position
+
+
+def encode_segments(*segments: list[wal.Record]) -> list[bytes]:
+    encoded, crc = [], 0
+    for records in segments:
+        encoded.append(encode_segment(records, crc))
+        crc = google_crc32c.extend(crc, b"".join(data for _, data in records))
+    return encoded
+
+
 def write_segments(directory, *segments: bytes) -> None:
     (directory / wal.WAL_PATH).mkdir(parents=True, exist_ok=True)
     for index, segment in enumerate(segments):
@@ -122,7 +136,7 @@ def write_segments(directory, *segments: bytes) -> None:
     ],
 )
 def test_log_position(tmp_path, segments, expected):
-    write_segments(tmp_path, *(encode_segment(records) + bytes(4096) for records in segments))
+    write_segments(tmp_path, *(segment + bytes(4096) for segment in encode_segments(*segments)))
     assert read_log_position(tmp_path) == expected
 
 

@@ -9,7 +9,7 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.node.etcd.extraction import extract_records
 from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.etcd.rejoin import list_members
-from coframe.node.etcd.write_ahead_log import read_log_position
+from coframe.node.etcd.write_ahead_log import read_log
 from coframe.protocol.errors import UnavailableError
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 
@@ -127,7 +127,7 @@ async def test_the_log_position_matches_etcd_and_the_override_recovers_without_t
         async with cluster.open_gateway(leader) as gateway:
             status = await gateway.call("maintenance/status", {})
         await cluster.stop()
-        position = read_log_position(cluster.get_node_directory(leader).etcd_state_directory)
+        position = read_log(cluster.get_node_directory(leader).etcd_state_directory).last_position
         assert position == (int(status["raftTerm"]), int(status["raftIndex"]))
 
         for node_index in {A, B, C} - {leader}:

@@ -27,8 +27,8 @@ REPLAY_TIMEOUT_S = 300.0
 MEMBERSHIP_ENTRY = 1
 ADD_MEMBER, REMOVE_MEMBER = 0, 1
 CHANGE_MEMBER_ID = 3
-# snappb.Snapshot.data, raftpb.Snapshot.metadata and raftpb.SnapshotMetadata.conf_state; then voters and learners.
-CONFIGURATION_FIELD_PATH = (2, 2, 1)
+# raftpb.Snapshot.metadata and raftpb.SnapshotMetadata.conf_state; then voters and learners.
+CONFIGURATION_FIELD_PATH = (2, 1)
 MEMBER_ID_FIELDS = (1, 2)
 
 
@@ -36,9 +36,7 @@ def _list_member_ids(state_directory: Path, log: wal.RaftLog) -> set[int]:
     """Return every ID that the log mentions. etcd ignores the removal of one that is not a member."""
     member_ids = set()
     if log.snapshot_position != wal.EMPTY_POSITION:
-        data = (
-            state_directory / wal.SNAPSHOT_PATH / "{:016x}-{:016x}.snap".format(*log.snapshot_position)
-        ).read_bytes()
+        data = wal.read_snapshot(state_directory, log.snapshot_position)
         for number in CONFIGURATION_FIELD_PATH:
             data = Fields(data).get_bytes(number)
         member_ids = {int(value) for number, value in iterate_fields(data) if number in MEMBER_ID_FIELDS}

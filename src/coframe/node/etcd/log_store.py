@@ -15,7 +15,7 @@ import structlog
 
 from coframe.node.etcd.extraction import extract_records
 from coframe.node.etcd.steps import ResizingStep
-from coframe.node.etcd.write_ahead_log import EMPTY_POSITION, WAL_PATH, LogPosition, read_log_position
+from coframe.node.etcd.write_ahead_log import EMPTY_POSITION, WAL_PATH, LogPosition, check_log, read_log
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
 from coframe.node.state.initial_records import import_records
@@ -104,14 +104,19 @@ class LogStore:
 
     def read_last_epoch(self) -> int:
         """Return the highest epoch in which this node has started a member."""
-        return _read_epoch_file(self._directory.etcd_directory).epoch
+        with suppress(IntegrityError):  # The file is then like that of an empty disk.
+            return _read_epoch_file(self._directory.etcd_directory).epoch
+        return 0
 
     def _list_etcd_logs(self) -> list[StoredLog]:
         logs = []
         try:
             for path in (self._previous_path, self._current_path):
-                if (content := _read_epoch_file(path)).is_complete and (position := read_log_position(path)):
-                    logs.append(StoredLog(content.epoch, position, path))
+                if (content := _read_epoch_file(path)).is_complete and (
+                    raft_log := read_log(path)
+                ).last_position != EMPTY_POSITION:
+                    check_log(path, raft_log)
+                    logs.append(StoredLog(content.epoch, raft_log.last_position, path))
         except IntegrityError as error:
             # The other log may be old, so the disk counts as lost.
             log.error("etcd_log_damaged", error=str(error))
@@ -158,6 +163,8 @@ class LogStore:
                 preallocated_path.unlink()
         else:
             self._delete_log(self._current_path)
+            if best_log is None:  # A damaged log would make this disk count as lost at every later start.
+                self._delete_log(self._previous_path)
         _write_epoch_file(self._current_path, content)
 
     def complete_log(self, epoch: int) -> None:

@@ -22,6 +22,7 @@ ENTRY_TYPE, ENTRY_TERM, ENTRY_INDEX, ENTRY_DATA = 1, 2, 3, 4
 STATE_COMMIT = 3
 SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
 METADATA_MEMBER_ID = 1
+SNAPSHOT_FILE_CRC, SNAPSHOT_FILE_DATA = 1, 2  # snappb.Snapshot
 
 SECTOR_SIZE = 512
 WAL_PATH = Path("member", "wal")
@@ -65,8 +66,11 @@ def _has_zero_sector(segment: bytes, start: int, end: int) -> bool:
     return not all(any(segment[max(start, offset) : min(end, offset + SECTOR_SIZE)]) for offset in sector_starts)
 
 
-def _read_records(segment: bytes) -> Iterator[Record]:
-    """Yield the records up to a torn write, which etcd recognizes by an invalid record with a sector of zeros."""
+def _read_records(segment: bytes) -> Iterator[tuple[int, bytes, int]]:
+    """Yield each record's type, data and CRC, up to a zero length or a torn write.
+
+    etcd recognizes the latter by an invalid record with a sector of zeros.
+    """
     offset = crc = 0
     while length_field := int.from_bytes(segment[offset : offset + 8], "little"):
         start = offset + 8
@@ -78,18 +82,38 @@ def _read_records(segment: bytes) -> Iterator[Record]:
             record = Fields(segment[start:end])
             record_type, data = record.get_integer(RECORD_TYPE), record.get_bytes(RECORD_DATA)
             stored_crc = record.get_integer(RECORD_CRC)
-            crc = stored_crc if record_type == CRC_RECORD else _extend_crc(crc, data)
+            crc = stored_crc if record_type == CRC_RECORD and start == 8 else _extend_crc(crc, data)
             if crc != stored_crc:
                 raise IntegrityError(f"the record at offset {start} has CRC {crc}, expected {stored_crc}")
         except IntegrityError:
             if _has_zero_sector(segment, start, end):
                 return
             raise
-        yield record_type, data
+        yield record_type, data, crc
 
 
-def encode_segment(records: Iterable[Record]) -> bytes:
-    segment, crc = bytearray(), 0
+def _read_segments(state_directory: Path) -> Iterator[list[Record]]:
+    """Only the last segment can be torn: etcd fsyncs a segment and the next one's header before it names the latter.
+
+    That header repeats the last CRC, so it reveals a segment that is missing or ends early.
+    """
+    last_crc = None
+    for path in sorted((state_directory / WAL_PATH).glob("*.wal")):
+        try:
+            records = list(_read_records(path.read_bytes()))
+            if not records:
+                raise IntegrityError("it has no header")
+            if last_crc not in (None, records[0][2]):
+                raise IntegrityError(f"it continues CRC {records[0][2]}, but the previous segment ends at {last_crc}")
+        except IntegrityError as error:
+            raise IntegrityError(f"{path} is not a valid etcd log segment: {error}") from error
+        last_crc = records[-1][2]
+        yield [(record_type, data) for record_type, data, _ in records]
+
+
+def encode_segment(records: Iterable[Record], crc: int = 0) -> bytes:
+    """``crc`` is the last one of the previous segment."""
+    segment = bytearray()
     for record_type, data in ((CRC_RECORD, b""), *records):
         crc = _extend_crc(crc, data)
         record = encode_fields(record_type, crc, data)
@@ -102,25 +126,22 @@ def read_log(state_directory: Path) -> RaftLog:
     """Return the log of the member in ``state_directory``, including the entries after its commit index."""
     entries: list[tuple[LogPosition, bytes]] = []
     snapshots, start, commit_index = {EMPTY_POSITION: b""}, EMPTY_POSITION, 0
-    for path in sorted((state_directory / WAL_PATH).glob("*.wal")):
-        try:
-            last_state = b""
-            for record_type, data in _read_records(path.read_bytes()):
-                if record_type == ENTRY_RECORD:
-                    fields = Fields(data)
-                    position = LogPosition(fields.get_integer(ENTRY_TERM), fields.get_integer(ENTRY_INDEX))
-                    # A new leader's entry replaces the old one at its index, and all later ones.
-                    while entries and entries[-1][0].entry_index >= position.entry_index:
-                        entries.pop()
-                    entries.append((position, data))
-                elif record_type == SNAPSHOT_RECORD:
-                    fields = Fields(data)
-                    snapshots[LogPosition(fields.get_integer(SNAPSHOT_TERM), fields.get_integer(SNAPSHOT_INDEX))] = data
-                elif record_type == STATE_RECORD:
-                    last_state = data
-            commit_index = max(commit_index, Fields(last_state).get_integer(STATE_COMMIT))
-        except IntegrityError as error:
-            raise IntegrityError(f"{path} is not a valid etcd log segment: {error}") from error
+    for records in _read_segments(state_directory):
+        last_state = b""
+        for record_type, data in records:
+            if record_type == ENTRY_RECORD:
+                fields = Fields(data)
+                position = LogPosition(fields.get_integer(ENTRY_TERM), fields.get_integer(ENTRY_INDEX))
+                # A new leader's entry replaces the old one at its index, and all later ones.
+                while entries and entries[-1][0].entry_index >= position.entry_index:
+                    entries.pop()
+                entries.append((position, data))
+            elif record_type == SNAPSHOT_RECORD:
+                fields = Fields(data)
+                snapshots[LogPosition(fields.get_integer(SNAPSHOT_TERM), fields.get_integer(SNAPSHOT_INDEX))] = data
+            elif record_type == STATE_RECORD:
+                last_state = data
+        commit_index = max(commit_index, Fields(last_state).get_integer(STATE_COMMIT))
         # etcd ignores a snapshot until it has also recorded that the snapshot's index is committed.
         start = max(position for position in snapshots if position.entry_index <= commit_index)
         # A snapshot from the leader also supersedes later entries of earlier terms.
@@ -128,17 +149,35 @@ def read_log(state_directory: Path) -> RaftLog:
     return RaftLog(start, snapshots[start], entries)
 
 
+def read_snapshot(state_directory: Path, position: LogPosition) -> bytes:
+    """Return the ``raftpb.Snapshot`` at ``position``. etcd writes its file before the log names it."""
+    path = state_directory / SNAPSHOT_PATH / "{:016x}-{:016x}.snap".format(*position)
+    try:
+        fields = Fields(path.read_bytes())
+    except FileNotFoundError:
+        raise IntegrityError(f"the log starts at the snapshot {path}, which is missing") from None
+    data, expected = fields.get_bytes(SNAPSHOT_FILE_DATA), fields.get_integer(SNAPSHOT_FILE_CRC)
+    if not data or (actual := _extend_crc(0, data)) != expected:
+        raise IntegrityError(f"{path} has {f'CRC {actual}' if data else 'no data'}, expected CRC {expected}")
+    return data
+
+
+def check_log(state_directory: Path, log: RaftLog) -> None:
+    """Raise ``IntegrityError`` if etcd could not replay ``log`` because an entry or its snapshot is missing."""
+    for expected, (position, _) in enumerate(log.entries, log.snapshot_position.entry_index + 1):
+        if position.entry_index != expected:
+            raise IntegrityError(f"the log in {state_directory} has entry {position.entry_index}, expected {expected}")
+    if log.snapshot_position != EMPTY_POSITION:
+        read_snapshot(state_directory, log.snapshot_position)
+        if not (state_directory / DATABASE_PATH).exists():
+            raise IntegrityError(f"{state_directory / DATABASE_PATH} is missing")
+
+
 def read_member_id(state_directory: Path) -> int | None:
     """Return the ID of the member in ``state_directory``, or None if no segment starts with a valid one."""
     for path in (state_directory / WAL_PATH).glob("*.wal"):
         with suppress(IntegrityError), path.open("rb") as file:
-            for record_type, data in _read_records(file.read(SECTOR_SIZE)):
+            for record_type, data, _ in _read_records(file.read(SECTOR_SIZE)):
                 if record_type == METADATA_RECORD:
                     return Fields(data).get_integer(METADATA_MEMBER_ID)
     return None
-
-
-def read_log_position(state_directory: Path) -> LogPosition | None:
-    """Return the last entry or received snapshot of the member in ``state_directory``, or None if it has no log."""
-    position = read_log(state_directory).last_position
-    return None if position == EMPTY_POSITION else position
