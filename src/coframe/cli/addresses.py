@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from coframe.admin.ports import is_local
 from coframe.node.settings import ALL_INTERFACES, PORTS_PER_NODE, NodeOptions, build_address
 from coframe.protocol.config_files import ConfigError
-from coframe.protocol.nodes import NodeAddress
+from coframe.protocol.nodes import NodeAddress, is_valid_host
 
 DEFAULT_FIRST_PORT = 7400
 MAX_FIRST_PORT = 65536 - PORTS_PER_NODE
@@ -31,6 +31,10 @@ def parse_hosts(hosts: Sequence[str]) -> list[NodeAddress]:
     addresses: list[NodeAddress] = []
     for text in hosts:
         host, port = parse_address(text, DEFAULT_FIRST_PORT)
+        if not is_valid_host(host):
+            raise ConfigError(
+                f"invalid host {text!r}, expected an IP address, or DNS labels with single dots between them"
+            )
         if any(other.host == host and abs(other.api_port - port) < PORTS_PER_NODE for other in addresses):
             raise ConfigError(f"the ports of {text!r} overlap another node's; a node uses {PORTS_PER_NODE} ports")
         addresses.append(build_address(host, port))

@@ -1,5 +1,9 @@
 """The addresses of a pool's nodes, and the record through which they change."""
 
+import ipaddress
+import re
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import Annotated, Literal, Self
 
 import msgspec
@@ -11,11 +15,34 @@ from coframe.protocol.errors import Reason, RefusalError
 NODE_COUNTS = (1, 3, 5, 7)
 NODES_PATH = "/v1/admin/nodes"
 
+MAX_HOST_LENGTH = 253
+
+# A resolver reads a name with a numeric last label, such as 10.0.1, as an IPv4 address.
+_DNS_NAME = re.compile(r"(\w[\w-]*\.)*(?!\d+$)\w[\w-]*", re.ASCII)
+
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 
 def format_url(host: str, port: int, tls: bool = True) -> str:
     return f"{'https' if tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
+
+
+def is_valid_host(host: str) -> bool:
+    """Return whether ``host`` is a DNS name, or the IP address of one interface."""
+    with suppress(ValueError):
+        address = ipaddress.ip_address(host)
+        return not (address.is_unspecified or address.is_multicast)
+    with suppress(UnicodeError):  # Raised for an empty or long label, and for invalid Punycode.
+        return len(host.encode("idna")) <= MAX_HOST_LENGTH and bool(
+            _DNS_NAME.fullmatch(host) and host.encode().decode("idna")
+        )
+    return False
+
+
+def check_host(host: str) -> None:
+    if not is_valid_host(host):
+        message = f"the host {host!r} is invalid, expected an IP address, or DNS labels with single dots between them"
+        raise RefusalError(Reason.MALFORMED_REQUEST, message)
 
 
 class NodeAddress(Message, frozen=True):
@@ -37,6 +64,17 @@ class NodeAddress(Message, frozen=True):
     @property
     def internal_ports(self) -> tuple[int, ...]:
         return self.peer_port, self.control_port, self.supervisor_port, self.etcd_peer_port
+
+
+def check_distinct_ports(addresses: Iterable[tuple[int, NodeAddress]]) -> None:
+    """``addresses`` has each node's index and address, in which a pair may repeat."""
+    owners: dict[tuple[str, int], int] = {}
+    for index, address in dict.fromkeys(addresses):
+        for port in (address.api_port, *address.internal_ports):
+            if (endpoint := (address.host.lower(), port)) in owners:
+                message = f"node {index} would use port {port} of {address.host}, which node {owners[endpoint]} has"
+                raise RefusalError(Reason.MALFORMED_REQUEST, message)
+            owners[endpoint] = index
 
 
 class NodeSet(Message, frozen=True):
@@ -91,12 +129,9 @@ class NodeSet(Message, frozen=True):
         if len(target) not in NODE_COUNTS:
             message = f"the pool would have {len(target)} nodes, expected one of {NODE_COUNTS}"
             raise RefusalError(Reason.MALFORMED_REQUEST, message)
-        owners: dict[tuple[str, int], tuple[int, NodeAddress]] = {}
-        for index, address in (*enumerate(self.nodes), *enumerate(target)):
-            for port in (address.api_port, *address.internal_ports):
-                if (owner := owners.setdefault((address.host, port), (index, address))) != (index, address):
-                    message = f"node {index} would use port {port} of {address.host}, which node {owner[0]} has"
-                    raise RefusalError(Reason.MALFORMED_REQUEST, message)
+        for address in set(target) - {*self.nodes, *self.target}:
+            check_host(address.host)
+        check_distinct_ports([*enumerate(self.nodes), *enumerate(target)])
         if self.serving_count < len(self.nodes) and len(target) not in (len(self.target), self.serving_count):
             message = f"the change to {len(self.target)} nodes must finish before one to {len(target)} nodes"
             raise RefusalError(Reason.CONFLICT, message)

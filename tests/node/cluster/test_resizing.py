@@ -12,6 +12,7 @@ import pytest
 from click.testing import CliRunner
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
@@ -79,6 +80,8 @@ def test_any_requests_lead_to_the_last_accepted_target_in_safe_steps(requests):
         (3, ADDRESSES[:4], "would have 4 nodes"),
         (3, (*ADDRESSES[:4], build_address("node-0.example", 7402)), "node 4 would use port 7402"),
         (3, (ADDRESSES[0], *OTHER_ADDRESSES[1:3]), "one at a time"),
+        (3, (*ADDRESSES[:4], build_address("NODE-0.example", 7402)), "node 4 would use port 7402"),
+        (3, (*ADDRESSES[:4], replace(ADDRESSES[4], peer_port=7400)), "node 4 would use port 7400"),
         (1, OTHER_ADDRESSES[:1], "the only serving node"),
     ],
 )

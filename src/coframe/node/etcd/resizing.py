@@ -20,7 +20,7 @@ from coframe.node.state.ledger import STATE_KEY, RoundState
 from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import UnavailableError
-from coframe.protocol.nodes import NodeSet
+from coframe.protocol.nodes import NodeSet, is_valid_host
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -50,6 +50,10 @@ def plan_step(node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, 
     def list_unready(indices: Iterable[int]) -> list[int]:
         return [index for index in indices if not ((status := statuses[index]) and status.has_quorum)]
 
+    for index, address in enumerate(target):
+        if address not in nodes and not is_valid_host(address.host):
+            command = "replace-node" if index < len(nodes) else "add-node"
+            return Step(f"the host {address.host!r} is invalid; repeat `coframe pool {command}` with the right one")
     for index in node_set.list_replaced_indices():
         if target_statuses[index] is None:
             return Step(f"waiting for node {index} to start at {target[index].host}")

@@ -20,6 +20,8 @@ from coframe.storage.metadata.gateway import EtcdGateway
 STATUS_PATH = "/status"
 NODE_SET_PATH = "/node-set"
 STATUS_TIMEOUT_S = 1.0
+# A ValueError comes from a malformed host, which 0.2.0 accepted into the node set.
+CONNECTION_ERRORS = (aiohttp.ClientError, OSError, ValueError)
 
 
 @asynccontextmanager
@@ -73,7 +75,7 @@ async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddr
         try:
             async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(node.supervisor_url + STATUS_PATH) as response:
                 return decode_message(await response.read(), MemberStatus)
-        except (aiohttp.ClientError, OSError, RefusalError) as error:
+        except (*CONNECTION_ERRORS, RefusalError) as error:
             return error
 
     return list(await asyncio.gather(*map(fetch_reply, nodes)))
@@ -82,7 +84,7 @@ async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddr
 async def send_node_set(session: aiohttp.ClientSession, node: NodeAddress, node_set: NodeSet) -> None:
     """Try once, and ignore any failure."""
     url = node.supervisor_url + NODE_SET_PATH
-    with suppress(aiohttp.ClientError, OSError):
+    with suppress(*CONNECTION_ERRORS):
         async with asyncio.timeout(STATUS_TIMEOUT_S), session.put(url, data=encode_message(node_set)):
             pass
 
