@@ -12,7 +12,6 @@ from typing import TypeVar
 import numpy as np
 
 from coframe.aggregation.payload import build_payload
-from coframe.aggregation.update import apply_update
 from coframe.alignment import generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.model.trainer import train
@@ -56,7 +55,7 @@ def main() -> None:
     update, checksum = time_stage("Encode the update", lambda: context.combine_stripe(stripe, [export], accepted))
     weights = np.zeros_like(delta)
     time_stage("Apply and validate it", lambda: context.finish_revision(update, [checksum], accepted, weights))
-    time_stage("Apply it at a site", lambda: apply_update(weights, update, weights))
+    time_stage("Apply it at a site", lambda: context.rules.update_codec.apply_update(weights, update, weights))
 
     trimmed = TrimmedMeanFederation(definition, 1, context.config.gates, GROUP_COUNT)
     groups = trimmed.assign_partial_sums(context, GROUP_COUNT)

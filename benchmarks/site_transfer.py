@@ -22,11 +22,11 @@ import uvloop
 from aiohttp import web
 
 from coframe.admin.pki import create_authority, issue_certificate
-from coframe.aggregation.update import OuterStep, apply_update, encode_update
+from coframe.aggregation.huffman_update import HuffmanCodec
+from coframe.aggregation.update import OuterStep
 from coframe.model.layout import get_parameter_count
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, hash_bytes
-from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.protocol.signatures import SigningKey
@@ -66,9 +66,10 @@ def store_blob(directory: Path, data: Bytes) -> BlobRef:
 async def run_benchmark(directory: Path, port: int, ca_certificate: str | None) -> None:
     generator = np.random.default_rng(1)
     base = generator.integers(-(1 << 22), 1 << 22, get_parameter_count(MODEL_PRESETS["full"]), np.int32)
-    update_data = encode_update(base[::-1] >> 8, base, OuterStep(1 << 24, 0, GateConfig().update_bits))
+    codec = HuffmanCodec()
+    update_data = codec.encode_part(base[::-1] >> 8, base, OuterStep(1 << 24, 0))
     base_blob, update = store_blob(directory, base.data.cast("B")), store_blob(directory, update_data)
-    result = store_blob(directory, apply_update(base, update_data).data.cast("B"))
+    result = store_blob(directory, codec.apply_update(base, update_data).data.cast("B"))
     payload = write_payload(directory, base.data.cast("B"))
     weights_file, update_buffer = WeightsFile(directory), memoryview(bytearray(update.size))
     identity = PoolIdentity("0" * 64, (f"http{'s' if ca_certificate else ''}://127.0.0.1:{port}",), ca_certificate)
@@ -87,11 +88,11 @@ async def run_benchmark(directory: Path, port: int, ca_certificate: str | None) 
             connection.recv(4096)
 
     async def apply_to_new_array() -> None:
-        hash_bytes(apply_update(base, await client.download_blob(update)).data.cast("B"))
+        hash_bytes(codec.apply_update(base, await client.download_blob(update)).data.cast("B"))
 
     async def apply_after_download() -> None:
         await client.download_into(update, update_buffer)
-        hash_bytes(apply_update(base, update_buffer, out=base).data.cast("B"))
+        hash_bytes(codec.apply_update(base, update_buffer, out=base).data.cast("B"))
 
     async def hash_weights() -> None:
         hash_bytes(payload)
@@ -109,7 +110,7 @@ async def run_benchmark(directory: Path, port: int, ca_certificate: str | None) 
         "revision: update, into new buffers": apply_to_new_array,
         "revision: update, in place after the download": apply_after_download,
         "revision: update, in place while it arrives (product)": lambda: weights_file.download_update(
-            client, update, result
+            client, codec, update, result
         ),
         "hash of the weights alone (floor)": hash_weights,
     }

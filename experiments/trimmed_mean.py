@@ -12,7 +12,6 @@ import numpy as np
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum, add_packed_sums, split_export
-from coframe.aggregation.update import encode_update
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.rounds import Verdict
@@ -53,4 +52,5 @@ class TrimmedMeanFederation(Federation):
         kept_weights = np.diff(bounds, axis=0, prepend=trimmed_weight)
         total = (np.take_along_axis(means, order, axis=0) * kept_weights).sum(axis=0) // kept_weights.sum(axis=0)
         step = context.compute_outer_step(total_weight)
-        return encode_update(total.astype(np.int32), context.base_weights, step), checksum
+        update = context.rules.update_codec.encode_part(total.astype(np.int32), context.base_weights, step)
+        return memoryview(update), checksum

@@ -6,8 +6,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.gates import compute_weight
-from coframe.aggregation.payload import DELTA_OFFSET, build_payload, get_probe_embeddings, parse_payload
-from coframe.aggregation.update import apply_update
+from coframe.aggregation.payload import build_payload, get_delta_offset, get_probe_embeddings, parse_payload
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
 from coframe.formats.loading import create_round_context
 from coframe.model.layout import split_layers
@@ -19,6 +18,8 @@ from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import SiteResult, TrainingSite
 from coframe.testbed.audited_site import AuditedSite
 from coframe.testbed.gate_attacks import PoisonedSource, forge_probes, generate_sheared_frame
+
+DELTA_OFFSET = get_delta_offset(512)
 
 
 @pytest.fixture(scope="module")
@@ -78,7 +79,7 @@ def test_revision_is_independent_of_order_placement_and_stripes(context, submiss
     partial_sums = [sum_submissions(context, part) for part in (submissions[:1], submissions[:0:-1], [])]
     other_update, other = combine_sums(context, partial_sums, accepted[::-1], stripe_count=7)
     assert update == other_update and finished.metrics == other.metrics
-    assert np.array_equal(finished.weights, apply_update(context.base_weights, update))
+    assert np.array_equal(finished.weights, context.rules.apply_update(context.base_weights, update))
     assert decode_message(encode_message(finished.metrics), RoundMetrics) == finished.metrics
 
 
@@ -180,7 +181,7 @@ def test_harmful_update_is_halved_until_it_does_no_harm(context, submissions):
     assert finished.metrics.update_norm == pytest.approx(
         harmful.metrics.update_norm >> finished.metrics.halving_count, rel=0.01
     )
-    assert np.array_equal(finished.weights, apply_update(context.base_weights, halved))
+    assert np.array_equal(finished.weights, context.rules.apply_update(context.base_weights, halved))
     assert np.array_equal(harmful.weights, harmful_weights)
 
 

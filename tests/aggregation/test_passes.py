@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from coframe.aggregation import _native
+from coframe.aggregation.block_update import BlockCodec
 from coframe.aggregation.partial_sum import (
     Contribution,
     PartialSum,
@@ -16,19 +17,13 @@ from coframe.aggregation.partial_sum import (
     split_stripes,
 )
 from coframe.aggregation.threads import SEGMENT_LENGTH
-from coframe.aggregation.update import (
-    OuterStep,
-    apply_and_measure_update,
-    apply_update,
-    encode_update,
-    get_update_block_size,
-    get_update_size,
-)
+from coframe.aggregation.update import OuterStep
 from coframe.model.formats import MASTER_LIMIT
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError
 
+CODEC = BlockCodec()
 COUNT = 1000
 
 
@@ -118,19 +113,19 @@ def test_stripes_cover_every_weight_once(stripe_count):
 @pytest.mark.parametrize("bits", range(2, 17))
 def test_update_is_within_half_a_quantization_step(bits):
     sums, base = generate_values(3, 30_000), generate_values(4, 2**24)
-    update = encode_update(sums, base, OuterStep(5 << 24, 1 << 19, bits))
+    update = CODEC.encode_part(sums, base, OuterStep(5 << 24, 1 << 19, bits))
     expected = 5.0 * sums - base / 32
-    assert len(update) == get_update_size(COUNT, bits)
+    assert len(update) == CODEC.estimate_size(COUNT, bits)
     step = np.abs(expected).max() / (2 ** (bits - 1) - 1)
-    assert np.abs(apply_update(base, update) - base - expected).max() <= step / 2 + 2
+    assert np.abs(CODEC.apply_update(base, update) - base - expected).max() <= step / 2 + 2
 
 
 def test_update_applies_in_place_by_slices():
     base = generate_values(5, 2**24)
-    update = encode_update(generate_values(6, 1000), base, OuterStep(1 << 30, 0, 8))
-    expected, size = apply_update(base, update), get_update_block_size(COUNT, len(update))
-    apply_update(base[:512], update[: 2 * size], out=base[:512])
-    apply_update(base[512:], update[2 * size :], out=base[512:])
+    update = CODEC.encode_part(generate_values(6, 1000), base, OuterStep(1 << 30, 0, 8))
+    expected, size = CODEC.apply_update(base, update), CODEC.estimate_size(256, 8)
+    CODEC.apply_update(base[:512], update[: 2 * size], out=base[:512])
+    CODEC.apply_update(base[512:], update[2 * size :], out=base[512:])
     assert np.array_equal(base, expected)
 
 
@@ -138,24 +133,24 @@ def test_update_applies_in_place_by_slices():
 def test_update_norm_is_exact_across_segments_and_threads(bits, limit):
     sums = np.resize(generate_values(7, limit), SEGMENT_LENGTH + 300)
     base, weights = np.zeros_like(sums), np.empty_like(sums)
-    norm = apply_and_measure_update(base, encode_update(sums, base, OuterStep(1 << 24, 0, bits)), weights, 2)
+    norm = CODEC.apply_and_measure_update(base, CODEC.encode_part(sums, base, OuterStep(1 << 24, 0, bits)), weights, 2)
     assert np.abs(weights - sums).max() <= limit / (2**bits - 2) + 2
     assert norm == math.isqrt(sum(np.square(weights, dtype=np.int64).tolist()))
 
 
 def test_updated_weights_stay_in_range():
     base = np.full(COUNT, MASTER_LIMIT, np.int32)
-    update = encode_update(np.full(COUNT, 30_000, np.int32), base, OuterStep(1 << 40, 0, 8))
-    assert np.array_equal(apply_update(base, update), base)
+    update = CODEC.encode_part(np.full(COUNT, 30_000, np.int32), base, OuterStep(1 << 40, 0, 8))
+    assert np.array_equal(CODEC.apply_update(base, update), base)
 
 
 def test_update_of_wrong_size_is_an_integrity_error():
     with pytest.raises(IntegrityError, match="update has 1041 bytes"):
-        apply_update(np.zeros(COUNT, np.int32), bytes(1041))
+        CODEC.apply_update(np.zeros(COUNT, np.int32), bytes(1041))
 
 
 def test_update_test_vector():
     """The vector of docs/formats/aggregation.md."""
     sums, base = np.arange(-150, 150, dtype=np.int32), np.full(300, 3200, np.int32)
-    update = encode_update(sums, base, OuterStep(16 << 24, 1 << 19, 8))
+    update = CODEC.encode_part(sums, base, OuterStep(16 << 24, 1 << 19, 8))
     assert (len(update), update[:8].hex(), hash_bytes(update)[:16]) == (520, "1400000002080f15", "5288a17418c06080")

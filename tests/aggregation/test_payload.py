@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.aggregation.huffman import decode_section, encode_section
-from coframe.aggregation.payload import DELTA_OFFSET, build_payload, get_payload_size, parse_payload
+from coframe.aggregation.payload import build_payload, get_delta_offset, get_payload_size, parse_payload
 from coframe.alignment import IDENTITY, fold_rotation, generate_frame
 from coframe.formats.loading import create_round_context
 from coframe.model.layout import get_layer_offsets
@@ -17,6 +17,8 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+
+DELTA_OFFSET = get_delta_offset(512)
 
 
 def decode_reference(section, symbol_count):

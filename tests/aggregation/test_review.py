@@ -2,8 +2,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.review import MAX_RATE_HALVING_COUNT, review_round
-from coframe.aggregation.sketches import SketchProjection, compute_cosines
+from coframe.aggregation.review import MAX_RATE_HALVING_COUNT
+from coframe.aggregation.rules import VERSION_2_COMBINING
+from coframe.aggregation.sketches import SketchProjection, compute_cosines, stack_sketches
 from coframe.model.layout import get_parameter_count, split_layers
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason
@@ -51,13 +52,16 @@ def create_metrics(increase):
 @pytest.fixture
 def run_review(context):
     def run(verdicts, metrics=None, **history):
-        return review_round(LIMITS, replace(context.record, history=GateHistory(**history)), verdicts, metrics)
+        return VERSION_2_COMBINING.review_round(
+            LIMITS, replace(context.record, history=GateHistory(**history)), verdicts, metrics
+        )
 
     return run
 
 
 def test_sketches_estimate_the_cosine():
-    cosines = compute_cosines([compute_sketch(delta) for delta in draw_deltas(6, 0.6)]) / Q16_ONE
+    rows = stack_sketches([compute_sketch(delta) for delta in draw_deltas(6, 0.6)])
+    cosines = compute_cosines(rows, rows) / Q16_ONE
     assert np.abs(cosines - (0.6 + 0.4 * np.eye(6))).max() < 0.1
 
 

@@ -8,10 +8,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from coframe.aggregation.payload import parse_payload
-from coframe.aggregation.update import OuterStep, apply_update, encode_update
+from coframe.aggregation.update import OuterStep
 from coframe.alignment.frames import fold_layers
 from coframe.alignment.procrustes import IDENTITY
 from coframe.audit.verifier import verify_transcript
+from coframe.formats import get_round_format
 from coframe.model.layout import split_layers
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -125,8 +126,9 @@ class MockPool:
     def _create_revision(self, record: RoundRecord, submissions: tuple[Submission, ...]) -> Revision:
         base = self.get_weights(record.base_revision)
         sums = self._generator.integers(-1000, 1000, len(base), np.int32)
-        update = bytes(encode_update(sums, base, OuterStep(1 << 24, 0, 8)))
-        weights_blob = self.add_blob(apply_update(base, update).tobytes(), BlobKind.REVISION)
+        codec = get_round_format(record.version).combining.update_codec
+        update = bytes(codec.encode_part(sums, base, OuterStep(1 << 24, 0, 8)))
+        weights_blob = self.add_blob(codec.apply_update(base, update).tobytes(), BlobKind.REVISION)
         return build_revision(
             record, select_accepted(submissions), self.add_blob(update, BlobKind.REVISION), weights_blob
         )

@@ -66,8 +66,10 @@ class Backup:
         history, settings, last_report = self.manifest.history, self.manifest.settings, self.read_last_report()
         numbers = [0, self.get_base_revision().number, last_report.best_revision if last_report else 0]
         blobs = [history.revisions[number].message.weights for number in numbers]
+        if last_report and last_report.revision and last_report.revision.update:
+            blobs.append(last_report.revision.update)  # The next round's momentum.
         for config in _list_configs(history, settings):
-            blobs += [config, decode_message(self.read_blob(config), PoolConfig).assets]
+            blobs += [config, *decode_message(self.read_blob(config), PoolConfig).list_blobs()]
         return blobs + [result.message.report for result in history.results]
 
     def list_blobs(self) -> list[BlobRef]:

@@ -134,7 +134,7 @@ def build_genesis(definition: PoolDefinition) -> tuple[Revision, dict[BlobRef, B
         weights=weights,
         update=None,
     )
-    return genesis, {config: config_bytes, weights: weights_bytes, definition.config.assets: definition.assets_bytes}
+    return genesis, {config: config_bytes, weights: weights_bytes, **definition.get_blobs()}
 
 
 def build_node_settings(

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from typing import Literal, Protocol, cast
+from typing import Literal, NamedTuple, Protocol, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,12 +25,14 @@ from coframe.aggregation.partial_sum import (
     split_export,
     split_stripes,
 )
-from coframe.aggregation.result_check import AppliedRevision, References
+from coframe.aggregation.payload import Payload
+from coframe.aggregation.result_check import AppliedRevision, References, ResultCheck
 from coframe.aggregation.result_check import FinishedRevision as FinishedRevision
 from coframe.aggregation.rules import CombiningRules
 from coframe.aggregation.threads import map_in_threads
-from coframe.aggregation.update import OuterStep, apply_and_measure_update, encode_update
+from coframe.aggregation.update import CHUNK_LENGTH, OuterStep
 from coframe.audit.scheme import AuditScheme
+from coframe.model.data import Episodes
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.gate_config import Measurements
@@ -54,6 +56,14 @@ class Decided(Protocol):
     def verdict(self) -> Verdict: ...
 
 
+class ResultInputs(NamedTuple):
+    """What a revision depends on, and no verdict does."""
+
+    best_weights: NDArray[np.int32]  # Not retained.
+    withheld: Episodes | None = None  # The content of ``config.withheld``.
+    previous_update: Bytes | None = None  # The content of ``record.previous_update``.
+
+
 def _list_measurements(accepted: Sequence[Decided]) -> list[Measurements]:
     verdicts = [submission.verdict for submission in accepted]
     measurements = [verdict.measurements for verdict in verdicts if verdict.measurements and not verdict.refusal]
@@ -72,7 +82,7 @@ class RoundContext:
     """Everything that one round's verdicts and revision depend on. Thread-safe.
 
     The constructor computes the per-round references, so call ``create_round_context`` when the round opens.
-    ``best_weights`` is not retained.
+    Without ``result_inputs`` it computes only verdicts and partial sums.
     """
 
     def __init__(
@@ -84,14 +94,22 @@ class RoundContext:
         record: RoundRecord,
         secret: str,
         base_weights: NDArray[np.int32],
-        best_weights: NDArray[np.int32],
+        result_inputs: ResultInputs | None,
     ) -> None:
         self.config, self.assets, self.record, self.secret = config, assets, record, secret
         self.rules, self.audit, self.base_weights = rules, audit, base_weights
         self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
         self._gates = rules.gates_type(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
-        references = References(base_weights, best_weights, self._gates.base_embeddings)
-        self._result_check = rules.result_check_type(config, assets, record, bytes.fromhex(secret), references)
+        self._result_check: ResultCheck | None = None
+        self._previous_chunks: Sequence[Bytes] = ()
+        if result_inputs is not None:
+            best_weights, withheld, previous_update = result_inputs
+            references = References(
+                base_weights, best_weights, self._gates.base_embeddings, withheld or assets.validation
+            )
+            self._result_check = rules.result_check_type(config, assets, record, bytes.fromhex(secret), references)
+            if previous_update is not None:
+                self._previous_chunks = rules.update_codec.split_chunks(previous_update, len(base_weights))
 
     def evaluate_submission(
         self,
@@ -118,7 +136,7 @@ class RoundContext:
 
         thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:
-            parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe)
+            parsed = self._parse_payload(payload)
             start_layers = self._gates.compute_start_layers(parsed)
             steps: list[Callable[[], object]] = [
                 audit_delta,
@@ -135,7 +153,7 @@ class RoundContext:
         self, payload: Bytes, partial_sum: PartialSum | None = None, delta_id: bytes = b"", participant: str = ""
     ) -> Verdict:
         """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
-        parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe)
+        parsed = self._parse_payload(payload)
         start_layers = self._gates.compute_start_layers(parsed)
         try:
             return self._add_gated_delta(
@@ -153,7 +171,7 @@ class RoundContext:
         sign: Literal[1, -1] = 1,
     ) -> None:
         """Add an accepted delta to ``partial_sum`` without audit or gates, or remove it if ``sign`` is -1."""
-        parsed = self.rules.parse_payload(self.config.model, payload, self.config.recipe)
+        parsed = self._parse_payload(payload)
         _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
         checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum)
         if checksum != measurements.checksum:
@@ -170,7 +188,7 @@ class RoundContext:
         return PartialSum(len(self.base_weights))
 
     def split_stripes(self, count: int) -> list[Stripe]:
-        return split_stripes(len(self.base_weights), count)
+        return split_stripes(len(self.base_weights), count, self.rules.update_codec.stripe_multiple)
 
     def combine_stripe(
         self, stripe: Stripe, exported_buffers: Iterable[Bytes], accepted: Sequence[Decided]
@@ -179,11 +197,12 @@ class RoundContext:
         parts, step = stripe.split_parts(), self.compute_outer_step(_sum_weights(accepted))
         exports = [split_export(stripe, export, parts) for export in exported_buffers]
 
-        def combine_part(index: int) -> tuple[memoryview, int]:
+        def combine_part(index: int) -> tuple[Bytes, int]:
             start, end = parts[index]
             sums = add_packed_sums(parts[index], [export[index] for export in exports])
             checksum = _native.compute_checksum(sums, start, self._checksum_key)
-            return encode_update(sums, self.base_weights[start:end], step), checksum
+            previous = self._previous_chunks[start // CHUNK_LENGTH :]
+            return self.rules.update_codec.encode_part(sums, self.base_weights[start:end], step, previous), checksum
 
         updates, checksums = zip(
             *map_in_threads(combine_part, range(len(parts)), _PUBLICATION_THREAD_COUNT), strict=True
@@ -216,15 +235,12 @@ class RoundContext:
             raise IntegrityError(
                 f"the partial sums have checksum {actual}, expected {expected} from {len(accepted)} accepted verdicts"
             )
-        weights = np.empty(len(self.base_weights), np.int32) if out is None else out
-        return AppliedRevision(
-            weights, apply_and_measure_update(self.base_weights, update, weights, _PUBLICATION_THREAD_COUNT)
-        )
+        return self._apply_update(update, np.empty(len(self.base_weights), np.int32) if out is None else out)
 
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
-        return self._result_check.validate_revision(applied, _sum_weights(accepted), thread_count)
+        return self._get_result_check().validate_revision(applied, _sum_weights(accepted), thread_count)
 
     def halve_update(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
@@ -232,11 +248,22 @@ class RoundContext:
         """Return the round's final update and result. This never writes to ``finished.weights``."""
 
         def finish_update(halved: Bytes) -> FinishedRevision:
-            weights = np.empty_like(finished.weights)
-            update_norm = apply_and_measure_update(self.base_weights, halved, weights, _PUBLICATION_THREAD_COUNT)
-            return self.validate_revision(AppliedRevision(weights, update_norm), accepted)
+            return self.validate_revision(self._apply_update(halved, np.empty_like(finished.weights)), accepted)
 
-        return self._result_check.halve_harmful_update(update, finished, finish_update)
+        halve_update = self.rules.update_codec.halve_update
+        return self._get_result_check().halve_harmful_update(update, finished, halve_update, finish_update)
+
+    def _parse_payload(self, payload: Bytes) -> Payload:
+        return self.rules.parse_payload(self.config.model, payload, self.config.recipe)
+
+    def _apply_update(self, update: Bytes, out: NDArray[np.int32]) -> AppliedRevision:
+        codec, thread_count = self.rules.update_codec, self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
+        return AppliedRevision(out, codec.apply_and_measure_update(self.base_weights, update, out, thread_count))
+
+    def _get_result_check(self) -> ResultCheck:
+        if self._result_check is None:
+            raise CoframeError(f"the context of round {self.record.round_number} was created for verdicts only")
+        return self._result_check
 
     def _limit_thread_count(self, thread_count: int) -> int:
         return thread_count if len(self.base_weights) >= _MIN_THREADED_WEIGHTS else 1

@@ -33,6 +33,7 @@ class AlignedDelta(NamedTuple):
     layers: DeltaLayers  # The trained weights in the base frame, minus the base weights.
     norm: int  # Q24
     outward_product: int  # The sum over the layers of the positive dot products with the base weights.
+    inward_product: int  # The same for the negative ones, negated.
 
 
 class Extent(NamedTuple):
@@ -91,7 +92,8 @@ class DeltaAligner:
         for index in list_frame_layers(self._model):
             extents[index] = _measure_delta(layers[index], self._base_layers[index])
         norm = math.isqrt(sum(extent.squared_norm for extent in extents))
-        return AlignedDelta(alignment, layers, norm, sum(max(extent.dot_product, 0) for extent in extents))
+        outward, inward = (sum(max(sign * extent.dot_product, 0) for extent in extents) for sign in (1, -1))
+        return AlignedDelta(alignment, layers, norm, outward, inward)
 
     def check_range(self, payload: Payload, thread_count: int) -> list[Extent]:
         """Return the extent of each layer of the delta. The range check makes its sums exact."""

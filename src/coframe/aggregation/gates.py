@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.deltas import DeltaAligner
+from coframe.aggregation.deltas import AlignedDelta, DeltaAligner
 from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.sketches import SketchProjection
@@ -37,6 +37,12 @@ class GatedDelta(NamedTuple):
     aligned_layers: DeltaLayers
 
 
+class GatedValue(NamedTuple):
+    subject: str
+    gate: IncreaseGate
+    value: int
+
+
 def compute_weight(gate: IncreaseGate, increase: int) -> int:
     """Return the weight for an ``increase`` within ``gate.limit``. It is at least 1, so weights never sum to zero."""
     if increase <= gate.full_weight_limit:
@@ -60,7 +66,7 @@ def check_frame(frame: Rotation) -> Refusal | None:
 
 
 class Gates(DeltaAligner):
-    """The gates for one set of base weights and one validation sample. Thread-safe."""
+    """The gates of format versions 1 and 2 for one set of base weights and one validation sample. Thread-safe."""
 
     def __init__(
         self,
@@ -92,23 +98,47 @@ class Gates(DeltaAligner):
 
         Each ``delta_id`` gets independent random draws. ``participant`` selects the penalty.
         """
-        extents, checked_count = self.check_range(payload, thread_count), self._limits.checked_probe_count
-        if checked_count is UNSET:
-            self._check_probes(payload, start_layers, np.arange(len(self._probes)), thread_count)
-        alignment, layers, norm, outward_product = self.measure_aligned_delta(payload, start_layers, extents)
-        if checked_count is not UNSET:
-            rows = self._select_probes(payload, alignment, checked_count, delta_id)
-            self._check_probes(payload, start_layers, rows, thread_count)
-        clip = min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
-        # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
-        growth = min(MAX_RATIO, clip * outward_product // max(self.base_squared_norm, 1))
-        measurements = Measurements(
-            compute_mean_cosine(alignment.rotation), alignment.residual, norm, clip, growth=growth
-        )
+        aligned = self._align_checked_delta(payload, start_layers, delta_id, thread_count)
+        alignment, layers, measurements = aligned.alignment, aligned.layers, self._measure_geometry(aligned)
         if refusal := self._check_alignment(payload, alignment):
             return GatedDelta(Verdict(refusal, measurements), layers)
         verdict = self._validate_delta(layers, measurements, delta_id, thread_count)
         return GatedDelta(self._apply_history(verdict, layers, self._history.penalties.get(participant, 0)), layers)
+
+    def _align_checked_delta(
+        self, payload: Payload, start_layers: Layers, delta_id: bytes, thread_count: int
+    ) -> AlignedDelta:
+        """Check the range and the probes. Only version 2 has a ``checked_probe_count``."""
+        extents, checked_count = self.check_range(payload, thread_count), self._limits.checked_probe_count
+        if checked_count is UNSET:
+            self._check_probes(payload, start_layers, np.arange(len(self._probes)), thread_count)
+        aligned = self.measure_aligned_delta(payload, start_layers, extents)
+        if checked_count is not UNSET:
+            rows = self._select_probes(payload, aligned.alignment, checked_count, delta_id)
+            self._check_probes(payload, start_layers, rows, thread_count)
+        return aligned
+
+    def _measure_geometry(self, aligned: AlignedDelta) -> Measurements:
+        """Return the measurements that need no validation."""
+        (rotation, residual), norm = aligned.alignment, aligned.norm
+        clip = min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
+        # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
+        growth = self._normalize_product(aligned.outward_product, clip)
+        return Measurements(compute_mean_cosine(rotation), residual, norm, clip, growth=growth)
+
+    def _normalize_product(self, product: int, clip: int) -> int:
+        return min(MAX_RATIO, clip * product // max(self.base_squared_norm, 1))
+
+    def _list_gated_values(self, measured: Measurements) -> list[GatedValue]:
+        limits = self._limits
+        return [
+            GatedValue("the increase of the 1-step validation ratio", limits.one_step, measured.one_step_increase or 0),
+            GatedValue(
+                "the increase of the 5-step validation ratio", limits.five_step, measured.five_step_increase or 0
+            ),
+            GatedValue("the relative growth of the weights", limits.growth, measured.growth),
+            GatedValue("the relative shrinkage of the latents", limits.shrinkage, measured.shrinkage or 0),
+        ]
 
     def _apply_history(self, verdict: Verdict, layers: DeltaLayers, penalty: int) -> Verdict:
         """Weight an accepted delta by its gain and its site's penalty, and attach the sketch for the review."""
@@ -124,11 +154,7 @@ class Gates(DeltaAligner):
         return Verdict(None, measured, self._projection.compute_sketch(partial(self.gather_values, layers)))
 
     def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
-        """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret.
-
-        A forged embedding can escape only if it is as near to the base's as a true one, and so barely moves the
-        rotation.
-        """
+        """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret."""
         errors = np.square(multiply_q24(payload.probe_embeddings, alignment.rotation) - self.base_embeddings).sum(
             axis=1
         )
@@ -172,12 +198,7 @@ class Gates(DeltaAligner):
         if limits.review is not UNSET:
             measurements = replace(measurements, gain=compute_gain(base, scores) * REFERENCE_SCALE // scale)
         weight = FULL_WEIGHT
-        for subject, gate, increase in (
-            ("the increase of the 1-step validation ratio", limits.one_step, one_step),
-            ("the increase of the 5-step validation ratio", limits.five_step, five_step),
-            ("the relative growth of the weights", limits.growth, measurements.growth),
-            ("the relative shrinkage of the latents", limits.shrinkage, shrinkage),
-        ):
+        for subject, gate, increase in self._list_gated_values(measurements):
             if increase > gate.limit:
                 message = describe_excess(subject, increase, gate.limit)
                 return Verdict(Refusal(Reason.VALIDATION_LIMIT, message), measurements)

@@ -1,4 +1,4 @@
-"""Huffman coding of a payload's sections.
+"""Huffman coding of the sections of a payload or an update.
 
 Every node and every replay must agree on whether a payload is malformed. General compression libraries leave that
 to the decoder's version and the CPU, and are slower on these few symbols (``journal/compact-delta.md``).
@@ -36,7 +36,9 @@ def _compute_lengths(counts: list[int], min_count: int = 1) -> bytes:
 def encode_section(symbols: Symbols) -> bytes:
     """``symbols`` has a positive multiple of ``STREAM_COUNT`` entries."""
     parts = np.ascontiguousarray(symbols).reshape(STREAM_COUNT, -1)
-    lengths = _compute_lengths(np.sum([np.bincount(part, minlength=SYMBOL_COUNT) for part in parts], axis=0).tolist())
+    counts = np.empty(SYMBOL_COUNT, np.int64)
+    _native.count_symbols(parts, counts)
+    lengths = _compute_lengths(counts.tolist())
     buffer = np.empty(parts.shape[1] * MAX_CODEWORD_LENGTH // 8 + 8, np.uint8).data
     streams = [bytes(buffer[: _native.encode_stream(lengths, part.data, buffer)]) for part in parts]
     return b"".join([_SECTION_HEADER.pack(lengths, *map(len, streams)), *streams])
@@ -51,7 +53,7 @@ def decode_section(data: memoryview, symbols: Symbols) -> tuple[Symbols, memoryv
         raise _create_refusal(f"has {len(data)} bytes, expected {end}")
     if not _native.decode_streams(lengths, data[start:end], sizes, symbols.data):
         raise _create_refusal(f"is not a prefix coding of {symbols.size} symbols")
-    return np.flatnonzero(list(lengths)).astype(np.uint8), data[end:]
+    return np.flatnonzero(np.frombuffer(lengths, np.uint8)).astype(np.uint8), data[end:]
 
 
 def _create_refusal(detail: str) -> RefusalError:

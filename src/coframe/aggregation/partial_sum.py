@@ -11,11 +11,11 @@ from numpy.typing import NDArray
 
 from coframe.aggregation import _native
 from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
-from coframe.aggregation.update import BLOCK_LENGTH, get_block_count
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
 
+BLOCK_LENGTH = 256  # Sums that are packed to one width.
 # A contribution is below 2**18 in magnitude, so an int32 holds the sum of this many.
 MAX_CONTRIBUTION_COUNT = 1 << 13
 CHECKSUM_MODULUS = 1 << 32
@@ -46,10 +46,14 @@ class Contribution(NamedTuple):
     sign: int = 1  # -1 removes an earlier addition exactly.
 
 
-def split_stripes(parameter_count: int, stripe_count: int) -> list[Stripe]:
-    """Return ``stripe_count`` stripes of nearly equal length. Some are empty if there are too few blocks."""
-    block_count = get_block_count(parameter_count)
-    bounds = [-(-block_count * index // stripe_count) * BLOCK_LENGTH for index in range(stripe_count + 1)]
+def get_block_count(weight_count: int) -> int:
+    return -(-weight_count // BLOCK_LENGTH)
+
+
+def split_stripes(parameter_count: int, stripe_count: int, multiple: int = BLOCK_LENGTH) -> list[Stripe]:
+    """Return ``stripe_count`` nearly equal stripes, each starting at a multiple of ``multiple``. Some may be empty."""
+    unit_count = -(-parameter_count // multiple)
+    bounds = [-(-unit_count * index // stripe_count) * multiple for index in range(stripe_count + 1)]
     return [Stripe(start, max(start, min(end, parameter_count))) for start, end in pairwise(bounds)]
 
 

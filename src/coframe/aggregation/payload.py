@@ -22,7 +22,7 @@ from coframe.protocol.pool_config import PoolConfig
 _EXACT_VERSION, _COMPACT_VERSION = 1, 2
 _HEADER = struct.Struct("<4s5I40x")  # Magic, version, the three widths, probe count. 64 bytes, to align the arrays.
 _EMBEDDINGS_OFFSET = _HEADER.size + 4 * LATENT_WIDTH**2
-DELTA_OFFSET = _EMBEDDINGS_OFFSET + 2 * PROBE_COUNT * LATENT_WIDTH
+_EMBEDDING_SIZE = 2 * LATENT_WIDTH
 
 
 class Payload(NamedTuple):
@@ -34,25 +34,30 @@ class Payload(NamedTuple):
     delta_layers: list[DeltaLayer]  # Views of ``delta``, with their steps.
 
 
-def get_payload_size(model: ModelConfig, recipe: Recipe) -> int:
+def get_delta_offset(probe_count: int) -> int:
+    return _EMBEDDINGS_OFFSET + probe_count * _EMBEDDING_SIZE
+
+
+def get_payload_size(model: ModelConfig, recipe: Recipe, probe_count: int = PROBE_COUNT) -> int:
     """Return the size of an exact payload, or the limit on the size of a compact one."""
+    offset = get_delta_offset(probe_count)
     if not recipe.has_compact_delta:
-        return DELTA_OFFSET + 4 * get_parameter_count(model)
+        return offset + 4 * get_parameter_count(model)
     # A Huffman code is no longer than a fixed-width one. Half a bit covers the limit on the length of a codeword.
     half_bits = [2 * int(2 * limit).bit_length() + 1 for limit in get_rounding_grid(model, recipe).code_limits]
-    return DELTA_OFFSET + int(np.diff(get_layer_offsets(model)) @ half_bits) // 16 + (64 << 10)
+    return offset + int(np.diff(get_layer_offsets(model)) @ half_bits) // 16 + (64 << 10)
 
 
-def check_payload_size(model: ModelConfig, recipe: Recipe, size: int) -> None:
-    limit = get_payload_size(model, recipe)
-    if not (DELTA_OFFSET < size <= limit if recipe.has_compact_delta else size == limit):
-        expected = f"{DELTA_OFFSET + 1} to {limit}" if recipe.has_compact_delta else limit
+def check_payload_size(model: ModelConfig, recipe: Recipe, size: int, probe_count: int = PROBE_COUNT) -> None:
+    offset, limit = get_delta_offset(probe_count), get_payload_size(model, recipe, probe_count)
+    if not (offset < size <= limit if recipe.has_compact_delta else size == limit):
+        expected = f"{offset + 1} to {limit}" if recipe.has_compact_delta else limit
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload has {size} bytes, expected {expected}")
 
 
-def _encode_header(model: ModelConfig, recipe: Recipe) -> bytes:
+def _encode_header(model: ModelConfig, recipe: Recipe, probe_count: int) -> bytes:
     widths = model.feature_width, model.action_feature_width, model.hidden_width
-    return _HEADER.pack(b"CFPL", _COMPACT_VERSION if recipe.has_compact_delta else _EXACT_VERSION, *widths, PROBE_COUNT)
+    return _HEADER.pack(b"CFPL", _COMPACT_VERSION if recipe.has_compact_delta else _EXACT_VERSION, *widths, probe_count)
 
 
 def get_frame(buffer: Bytes) -> Rotation:
@@ -60,16 +65,18 @@ def get_frame(buffer: Bytes) -> Rotation:
 
 
 def get_probe_embeddings(buffer: Bytes) -> NDArray[np.int16]:
-    return np.frombuffer(buffer, "<i2", PROBE_COUNT * LATENT_WIDTH, _EMBEDDINGS_OFFSET).reshape(-1, LATENT_WIDTH)
+    """``buffer`` has a valid header."""
+    probe_count = _HEADER.unpack_from(buffer)[-1]
+    return np.frombuffer(buffer, "<i2", probe_count * LATENT_WIDTH, _EMBEDDINGS_OFFSET).reshape(-1, LATENT_WIDTH)
 
 
-def parse_payload(model: ModelConfig, buffer: Bytes, recipe: Recipe) -> Payload:
+def parse_payload(model: ModelConfig, buffer: Bytes, recipe: Recipe, probe_count: int = PROBE_COUNT) -> Payload:
     """Raises ``RefusalError`` if the size, the header or the compression of ``buffer`` is wrong."""
     data = np.frombuffer(buffer, np.uint8)
-    check_payload_size(model, recipe, len(data))
-    if (header := data[: _HEADER.size].tobytes()) != (expected := _encode_header(model, recipe)):
+    check_payload_size(model, recipe, len(data), probe_count)
+    if (header := data[: _HEADER.size].tobytes()) != (expected := _encode_header(model, recipe, probe_count)):
         raise RefusalError(Reason.MALFORMED_REQUEST, f"payload header is {header.hex()}, expected {expected.hex()}")
-    body = data[DELTA_OFFSET:]
+    body = data[get_delta_offset(probe_count) :]
     delta = _decode_codes(model, recipe, body.data) if recipe.has_compact_delta else body.view("<i4")
     return Payload(get_frame(buffer), get_probe_embeddings(buffer), delta, split_delta(model, recipe, delta))
 
@@ -90,8 +97,9 @@ def build_payload(
         body = np.frombuffer(b"".join(sections), np.uint8)
     else:
         body = np.ascontiguousarray(delta, "<i4").view(np.uint8)
-    buffer = np.empty(DELTA_OFFSET + len(body), np.uint8).data
-    buffer[: _HEADER.size], buffer[DELTA_OFFSET:] = _encode_header(model, recipe), body.data
+    offset = get_delta_offset(len(assets.probes))
+    buffer = np.empty(offset + len(body), np.uint8).data
+    buffer[: _HEADER.size], buffer[offset:] = _encode_header(model, recipe, len(assets.probes)), body.data
     get_frame(buffer)[:] = frame
     get_probe_embeddings(buffer)[:] = embed_probes(
         model, assets.probes, split_layers(model, start_weights), split_delta(model, recipe, codes)

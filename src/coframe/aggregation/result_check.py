@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.gates import describe_excess
 from coframe.aggregation.networks import borrow_network
-from coframe.aggregation.update import halve_update
 from coframe.aggregation.validation import (
     Scores,
     compute_significant_increases,
@@ -21,6 +20,7 @@ from coframe.aggregation.validation import (
     measure_weights,
 )
 from coframe.alignment.procrustes import ROTATION_BITS, compute_mean_cosine, solve_procrustes
+from coframe.model.data import Episodes
 from coframe.model.formats import ACTIVATION_BITS
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import Reason
@@ -47,6 +47,7 @@ class References(NamedTuple):
     base_weights: NDArray[np.int32]
     best_weights: NDArray[np.int32]
     base_embeddings: NDArray[np.int16]
+    episodes: Episodes  # The withheld ones if the pool has any, and otherwise the public ones.
 
 
 def _measure_frame_change(embeddings: NDArray[np.int16], reference: NDArray[np.int16]) -> FrameChange:
@@ -66,7 +67,7 @@ class ResultCheck:
         # The result is validated once a round, so it can afford a larger sample, which no delta was selected on.
         factor = config.gates.result_sample_factor or 2
         counts = factor * config.gates.validation_count, factor * config.gates.rollout_count
-        self._sample = draw_validation_sample(assets.validation, seed + b"result", *counts)
+        self._sample = draw_validation_sample(references.episodes, seed + b"result", *counts)
         self._best = measure_weights(self._model, self._sample, references.base_weights)
         self._base_ratios = self._best.ratios
         if record.best_weights.digest != record.base_weights.digest:
@@ -96,7 +97,11 @@ class ResultCheck:
         return FinishedRevision(weights, metrics, skip, skip is None and metrics.improves_on_best)
 
     def halve_harmful_update(
-        self, update: Bytes, finished: FinishedRevision, finish_update: Callable[[Bytes], FinishedRevision]
+        self,
+        update: Bytes,
+        finished: FinishedRevision,
+        halve_update: Callable[[Bytes, int], Bytes],
+        finish_update: Callable[[Bytes], FinishedRevision],
     ) -> tuple[Bytes, FinishedRevision]:
         """Return the round's final update and result: the arguments, unless a fraction of a harmful update does better.
 

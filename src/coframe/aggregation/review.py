@@ -1,4 +1,4 @@
-"""The review of a sealed round, which gives the history that the next round pins.
+"""The review of a sealed round of format version 2, which gives the history that the next round pins.
 
 It changes no weight of its own round, so closing a round reads no payload again.
 """
@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.aggregation.sketches import compute_cosines
+from coframe.aggregation.sketches import compute_cosines, stack_sketches
 from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import (
     Q16_ONE,
@@ -22,39 +22,35 @@ from coframe.protocol.gate_config import (
     RoundMetrics,
     RoundReview,
 )
-from coframe.protocol.rounds import RoundRecord, Verdict
+from coframe.protocol.rounds import Verdict
 
 MAX_RATE_HALVING_COUNT = 3
 MIN_COMPARED_COUNT = 3
-_MAX_MEDIAN_COSINE = Q16_ONE * 15 // 16
+MAX_MEDIAN_COSINE = Q16_ONE * 15 // 16
 _GROUP_SHARE_DIVISOR = 20
 
 
-def review_round(
-    limits: GateConfig, record: RoundRecord, verdicts: Mapping[str, Verdict], metrics: RoundMetrics | None
-) -> RoundReview:
-    """Return the review for the report. ``verdicts`` holds every saved delta's verdict, with its sketch, by site."""
-    history = record.get_history()
+def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[str, Verdict]) -> RoundReview:
+    """Compare the deltas. ``verdicts`` holds every saved delta's verdict, with its sketch, by site."""
     if limits.review is UNSET:
         return RoundReview({}, history)
-    history = _choose_remedy(limits, history, metrics)
     sketches = {site: verdict.sketch for site, verdict in sorted(verdicts.items()) if verdict.sketch is not UNSET}
     if len(sketches) < MIN_COMPARED_COUNT:
         return RoundReview({}, history)
     multiplicities = dict(zip(sketches, _count_copies(limits.review, list(sketches.values())), strict=True))
-    penalties = update_penalties(limits.review, history.penalties, multiplicities)
+    comparisons = {site: Comparison(multiplicity) for site, multiplicity in multiplicities.items()}
+    penalties = apply_comparisons(limits, history.penalties, comparisons)
     unpenalized = [
         measured
         for site in sketches
         if (measured := verdicts[site].measurements) and penalties.get(site, 0) <= limits.review.free_penalty
     ]
     if unpenalized:
-        history = _update_medians(limits.review, history, unpenalized)
-    comparisons = {site: Comparison(multiplicity) for site, multiplicity in multiplicities.items()}
+        history = update_medians(limits.review, history, unpenalized)
     return RoundReview(comparisons, replace(history, penalties=penalties))
 
 
-def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Sequence[Measurements]) -> GateHistory:
+def update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Sequence[Measurements]) -> GateHistory:
     gain = max(0, statistics.median_high(measured.gain or 0 for measured in measurements))
     history = replace(history, typical_gain=gain)
     if not policy.clips_to_median:
@@ -68,12 +64,20 @@ def _count_copies(policy: ReviewPolicy, sketches: Sequence[bytes]) -> list[int]:
     Honest deltas share a common direction, most of all in a new pool. So only the part of a cosine above the delta's
     own median counts, and a minority cannot move that median out of the majority's range.
     """
-    cosines = compute_cosines(sketches)
-    medians = np.partition(cosines, len(cosines) // 2, axis=1)[:, [len(cosines) // 2]].clip(0, _MAX_MEDIAN_COSINE)
+    rows = stack_sketches(sketches)
+    cosines = compute_cosines(rows, rows).astype(np.int64)
+    medians = np.partition(cosines, len(cosines) // 2, axis=1)[:, [len(cosines) // 2]].clip(0, MAX_MEDIAN_COSINE)
     excess = (cosines - medians) * Q16_ONE // (Q16_ONE - medians)
     width = policy.full_similarity - policy.min_similarity
     totals = (excess - policy.min_similarity).clip(0, width).sum(axis=1) * Q16_ONE // width
     return [max(Q16_ONE, total) for total in totals.tolist()]  # A zero delta has no cosine with itself.
+
+
+def compute_logarithm(value: int) -> int:
+    """Return the base-2 logarithm of ``value``, linear between the powers and at least 0. Both are Q16."""
+    value = max(Q16_ONE, value)
+    exponent = value.bit_length() - Q16_ONE.bit_length()
+    return (exponent - 1) * Q16_ONE + (value >> exponent)
 
 
 def update_penalties(
@@ -82,16 +86,22 @@ def update_penalties(
     """Give a group of copies the weight of one site, or of a twentieth of a large round. Only submitting recovers."""
     updated, shared_count = dict(penalties), max(len(multiplicities), _GROUP_SHARE_DIVISOR)
     for site, multiplicity in multiplicities.items():
-        excess = max(Q16_ONE, multiplicity * _GROUP_SHARE_DIVISOR // shared_count)
-        exponent = excess.bit_length() - Q16_ONE.bit_length()
-        logarithm = (exponent - 1) * Q16_ONE + (excess >> exponent)  # Base 2, linear between the powers.
+        logarithm = compute_logarithm(multiplicity * _GROUP_SHARE_DIVISOR // shared_count)
         updated[site] = min(max(logarithm, penalties.get(site, 0) - policy.recovery), policy.max_penalty)
     return {site: penalty for site, penalty in updated.items() if penalty}
 
 
-def _choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics | None) -> GateHistory:
+def apply_comparisons(
+    limits: GateConfig, penalties: Mapping[str, int], comparisons: Mapping[str, Comparison]
+) -> dict[str, int]:
+    """Return the next round's penalties."""
+    multiplicities = {site: comparison.multiplicity for site, comparison in comparisons.items()}
+    return update_penalties(limits.review or ReviewPolicy(), penalties, multiplicities)
+
+
+def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:
     """Go back to the best revision, at half the rate, before the head is so much worse that rounds are skipped."""
-    if metrics is None:
+    if limits.review is UNSET:
         return history
     if (metrics.regression or 0) > limits.regression_limit // 2:
         halving_count = min(history.rate_halving_count + 1, MAX_RATE_HALVING_COUNT)

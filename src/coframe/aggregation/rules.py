@@ -1,55 +1,113 @@
 """The payload, the gates, the update and the review of each format version."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
-from msgspec import UnsetType
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation import payload, review
+from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
+from coframe.aggregation.block_update import BlockCodec
 from coframe.aggregation.gates import Gates
+from coframe.aggregation.huffman_update import HuffmanCodec
 from coframe.aggregation.outer_step import compute_outer_step
-from coframe.aggregation.payload import Payload, build_payload, check_payload_size, get_payload_size, parse_payload
 from coframe.aggregation.result_check import ResultCheck
-from coframe.aggregation.review import review_round
-from coframe.aggregation.update import OuterStep, apply_update
+from coframe.aggregation.update import OuterStep, UpdateCodec
+from coframe.aggregation.version3 import config as version3_config
+from coframe.aggregation.version3 import momentum
+from coframe.aggregation.version3 import review as version3_review
+from coframe.aggregation.version3.gates import Version3Gates
+from coframe.aggregation.version3.result_check import Version3ResultCheck
 from coframe.alignment import Rotation
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.gate_config import GateConfig, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import Comparison, GateConfig, GateHistory, RoundMetrics, RoundReview
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import RoundRecord, Verdict
+from coframe.protocol.rounds import RoundRecord, RoundReport, Verdict
 
 Weights = NDArray[np.int32]
+Verdicts = Mapping[str, Verdict]
+"""Every saved delta's verdict, with its sketch, by site."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class CombiningRules:
     """The combining part of a ``RoundFormat``."""
 
-    get_payload_size: Callable[[ModelConfig, Recipe], int]
-    check_payload_size: Callable[[ModelConfig, Recipe, int], None]
-    build_payload: Callable[[PoolConfig, PoolAssets, Rotation, Weights, Weights], memoryview]
-    parse_payload: Callable[[ModelConfig, Bytes, Recipe], Payload]
+    get_probe_count: Callable[[ModelConfig], int]
+    build_payload: Callable[[PoolConfig, PoolAssets, Rotation, Weights, Weights], memoryview] = payload.build_payload
+    convert_gates: Callable[[ModelConfig, GateConfig], GateConfig]  # From a configuration of version 2.
+    withholds_episodes: bool
     gates_type: type[Gates]
     compute_outer_step: Callable[[GateConfig, RoundRecord, int], OuterStep]
-    apply_update: Callable[[Weights, Bytes], Weights]
+    keeps_momentum: Callable[[RoundMetrics], bool]  # Whether the next round may add this published result's update.
+    update_codec: UpdateCodec
     result_check_type: type[ResultCheck]
-    review_round: Callable[
-        [GateConfig, RoundRecord, Mapping[str, Verdict], RoundMetrics | None], RoundReview | UnsetType
-    ]
+    review_deltas: Callable[[GateConfig, GateHistory, Verdicts], RoundReview | UnsetType]
+    update_penalties: Callable[[GateConfig, Mapping[str, int], Mapping[str, Comparison]], dict[str, int]]
+    choose_remedy: Callable[[GateConfig, GateHistory, RoundMetrics], GateHistory]
+
+    def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
+        return payload.get_payload_size(model, recipe, self.get_probe_count(model))
+
+    def check_payload_size(self, model: ModelConfig, recipe: Recipe, size: int) -> None:
+        payload.check_payload_size(model, recipe, size, self.get_probe_count(model))
+
+    def parse_payload(self, model: ModelConfig, buffer: Bytes, recipe: Recipe) -> payload.Payload:
+        return payload.parse_payload(model, buffer, recipe, self.get_probe_count(model))
+
+    def apply_update(self, base_weights: Weights, update: Bytes) -> Weights:
+        return self.update_codec.apply_update(base_weights, update)
+
+    def select_previous_update(self, previous: RoundReport | None, record: RoundRecord) -> BlobRef | UnsetType:
+        """Return ``record.previous_update`` for a round that no administrator's revert starts."""
+        if previous is None or previous.revision is None or previous.metrics is None:
+            return UNSET
+        is_continued = previous.revision.number == record.base_revision and previous.version == record.version
+        return (is_continued and self.keeps_momentum(previous.metrics) and previous.revision.update) or UNSET
+
+    def review_result(
+        self, limits: GateConfig, deltas_review: RoundReview | UnsetType, metrics: RoundMetrics | None
+    ) -> RoundReview | UnsetType:
+        """Complete the result of ``review_deltas``, which can therefore run while the round is combined."""
+        if deltas_review is UNSET or metrics is None:
+            return deltas_review
+        return replace(deltas_review, history=self.choose_remedy(limits, deltas_review.history, metrics))
+
+    def review_round(
+        self, limits: GateConfig, record: RoundRecord, verdicts: Verdicts, metrics: RoundMetrics | None
+    ) -> RoundReview | UnsetType:
+        """Return the review for the report."""
+        return self.review_result(limits, self.review_deltas(limits, record.get_history(), verdicts), metrics)
 
 
 VERSION_2_COMBINING = CombiningRules(
-    get_payload_size=get_payload_size,
-    check_payload_size=check_payload_size,
-    build_payload=build_payload,
-    parse_payload=parse_payload,
+    get_probe_count=lambda _: PROBE_COUNT,
+    convert_gates=lambda _, gates: gates,
+    withholds_episodes=False,
     gates_type=Gates,
     compute_outer_step=compute_outer_step,
-    apply_update=apply_update,
+    keeps_momentum=lambda _: False,
+    update_codec=BlockCodec(),
     result_check_type=ResultCheck,
-    review_round=review_round,
+    review_deltas=review.review_deltas,
+    update_penalties=review.apply_comparisons,
+    choose_remedy=review.choose_remedy,
 )
-VERSION_3_COMBINING = replace(VERSION_2_COMBINING)
+VERSION_3_COMBINING = CombiningRules(
+    get_probe_count=version3_config.get_probe_count,
+    convert_gates=version3_config.convert_gates,
+    withholds_episodes=True,
+    gates_type=Version3Gates,
+    compute_outer_step=momentum.compute_outer_step,
+    keeps_momentum=momentum.keeps_momentum,
+    update_codec=HuffmanCodec(),
+    result_check_type=Version3ResultCheck,
+    review_deltas=version3_review.review_deltas,
+    update_penalties=version3_review.update_penalties,
+    choose_remedy=version3_review.choose_remedy,
+)

@@ -13,7 +13,7 @@ from coframe.protocol.gate_config import Q16_ONE, SKETCH_LENGTH
 from coframe.protocol.model_config import ModelConfig
 
 _WEIGHTS_PER_VALUE = 64
-_SKETCH_NORM = 1024  # An RMS of 32, so that int8 holds four standard deviations.
+SKETCH_NORM = 1024  # An RMS of 32, so that int8 holds four standard deviations.
 
 ValueReader = Callable[[int, NDArray[np.int64]], NDArray[np.int32]]
 """Returns a delta's values for a layer index and flat indices within that layer."""
@@ -35,12 +35,15 @@ class SketchProjection:
         values = np.concatenate([read_values(layer, indices) for layer, indices in enumerate(self._layer_indices)])
         sums = (values * self._signs).reshape(_WEIGHTS_PER_VALUE, SKETCH_LENGTH).sum(axis=0)
         norm = max(1, math.isqrt(sum(value * value for value in sums.tolist())))  # The squares can exceed int64.
-        return bytes(((sums * _SKETCH_NORM + norm // 2) // norm).clip(-127, 127).astype(np.int8).tobytes())
+        return bytes(((sums * SKETCH_NORM + norm // 2) // norm).clip(-127, 127).astype(np.int8).tobytes())
 
 
-def compute_cosines(sketches: Sequence[bytes]) -> NDArray[np.int64]:
-    """Return the Q16 cosines of all pairs. Each has a standard error of about 1/32."""
+def stack_sketches(sketches: Sequence[bytes]) -> NDArray[np.float32]:
+    return np.frombuffer(b"".join(sketches), np.int8).reshape(-1, SKETCH_LENGTH).astype(np.float32)
+
+
+def compute_cosines(left: NDArray[np.float32], right: NDArray[np.float32]) -> NDArray[np.int32]:
+    """Return the Q16 cosines of all pairs of two stacks of sketches. Each has a standard error of about 1/32."""
     # Every partial sum is an integer below 1024 * 127**2 < 2**24, so float32 is exact in any order of summation.
-    rows = np.frombuffer(b"".join(sketches), np.int8).reshape(-1, SKETCH_LENGTH).astype(np.float32)
-    cosines: NDArray[np.int64] = (rows @ rows.T).astype(np.int64) // (_SKETCH_NORM**2 // Q16_ONE)
+    cosines: NDArray[np.int32] = (left @ right.T).astype(np.int32) // (SKETCH_NORM**2 // Q16_ONE)
     return cosines

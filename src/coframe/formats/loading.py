@@ -5,10 +5,11 @@ from functools import partial
 
 import numpy as np
 
-from coframe.aggregation.assets import PoolAssets, decode_assets
-from coframe.aggregation.context import RoundContext
+from coframe.aggregation.assets import PoolAssets, decode_assets, decode_withheld_episodes
+from coframe.aggregation.context import ResultInputs, RoundContext
 from coframe.aggregation.rules import Weights
 from coframe.formats import get_round_format
+from coframe.model.data import Episodes
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
 from coframe.protocol.pool_config import PoolConfig
@@ -24,16 +25,20 @@ def create_round_context(
     record: RoundRecord,
     secret: str,
     base_weights: Weights,
-    best_weights: Weights,
+    best_weights: Weights | None,
+    withheld: Episodes | None = None,
+    previous_update: Bytes | None = None,
 ) -> RoundContext:
+    """Without ``best_weights``, the context computes only verdicts and partial sums."""
     round_format = get_round_format(record.version)
+    result_inputs = None if best_weights is None else ResultInputs(best_weights, withheld, previous_update)
     return RoundContext(
-        round_format.combining, round_format.audit, config, assets, record, secret, base_weights, best_weights
+        round_format.combining, round_format.audit, config, assets, record, secret, base_weights, result_inputs
     )
 
 
 class ContextLoader:
-    """Keeps the decoded assets from one round to the next."""
+    """Keeps the decoded assets and withheld episodes from one round to the next."""
 
     def __init__(
         self, read_blob: BlobReader, run_in_thread: Callable[[Callable[[], RoundContext]], Awaitable[RoundContext]]
@@ -41,15 +46,25 @@ class ContextLoader:
         self._run_in_thread = run_in_thread
         self._read_blob = read_blob
         self._assets: tuple[BlobRef, PoolAssets] | None = None
+        self._withheld: tuple[BlobRef, Episodes] | None = None
 
-    async def load_context(self, record: RoundRecord, secret: str) -> RoundContext:
+    async def load_context(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundContext:
+        """A context that ``is_for_verdicts`` reads only the configuration, the assets and the base weights."""
         config = decode_message(await self._read_blob(record.config), PoolConfig)
         if self._assets is None or self._assets[0] != config.assets:
             self._assets = config.assets, decode_assets(await self._read_blob(config.assets))
         _, assets = self._assets
         base_weights = best_weights = np.frombuffer(await self._read_blob(record.base_weights), "<i4")
+        create_context = partial(create_round_context, config, assets, record, secret, base_weights)
+        if is_for_verdicts:
+            return await self._run_in_thread(partial(create_context, None))
         if record.best_weights != record.base_weights:
             best_weights = np.frombuffer(await self._read_blob(record.best_weights), "<i4")
-        return await self._run_in_thread(
-            partial(create_round_context, config, assets, record, secret, base_weights, best_weights)
-        )
+        withheld = await self._load_withheld(config.withheld) if config.withheld else None
+        previous_update = await self._read_blob(record.previous_update) if record.previous_update else None
+        return await self._run_in_thread(partial(create_context, best_weights, withheld, previous_update))
+
+    async def _load_withheld(self, blob: BlobRef) -> Episodes:
+        if self._withheld is None or self._withheld[0] != blob:
+            self._withheld = blob, decode_withheld_episodes(await self._read_blob(blob))
+        return self._withheld[1]

@@ -1,11 +1,19 @@
 """Format version 3, of release 0.3.0."""
 
 from coframe.aggregation.rules import VERSION_3_COMBINING
+from coframe.aggregation.version3.config import check_gates
 from coframe.audit.scheme import VERSION_3_AUDIT
 from coframe.formats.round_format import RoundFormat
-from coframe.formats.version2 import check_config
+from coframe.formats.version2 import check_model
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.record_rules import VERSION_3_RECORDS
 from coframe.protocol.round_budget import compute_round_budget
+
+
+def check_config(config: PoolConfig) -> None:
+    check_model(config)
+    check_gates(config.gates)
+
 
 VERSION_3 = RoundFormat(
     version=3,

@@ -55,6 +55,17 @@ class ReviewPolicy(Message, frozen=True):
             raise ValueError(f"min_similarity is {self.min_similarity}, expected less than {self.full_similarity}")
 
 
+class CoalitionPolicy(Message, frozen=True):
+    """The spectral filter, which finds a group of deltas that together shift the round's mean."""
+
+    # Q16, in squared clip norms. The deltas' largest variance along one direction, beyond which a group is named.
+    variance_limit: FractionQ16 = Q16_ONE // 64
+    # Q16. The largest penalty for a member of that group; 0 only names it. A value of 3 raises what a disguised
+    # coalition leaves of the improvement. It is off because honest sites with real logs form such groups too. Turn it
+    # on if the named sites have nothing in common that explains the group; see journal/spectral-filter.md.
+    max_penalty: Count = 0
+
+
 class GateConfig(Message, frozen=True):
     """Limits and the combining rule, fixed when the pool is calibrated. The defaults set no limit."""
 
@@ -77,15 +88,19 @@ class GateConfig(Message, frozen=True):
     outer_rate: Annotated[int, msgspec.Meta(ge=1, le=2 * Q16_ONE)] = Q16_ONE * 3 // 2
     weight_decay: FractionQ16 = Q16_ONE // 48
     full_rate_revisions: PositiveCount = 16  # The outer rate is scaled by min(1, this / revision number).
-    update_bits: Annotated[int, msgspec.Meta(ge=2, le=16)] = 4  # Per weight of the blob that sites download.
+    update_bits: Annotated[int, msgspec.Meta(ge=2, le=16)] = 4  # Per weight of an update before version 3.
     # False averages unaligned deltas. It gains nothing and exists as the control in plots; see journal/alignment.md.
     is_aligned: bool = True
-    # Version 2 adds the remaining fields.
+    # Version 2 adds the next four fields.
     # Alignment prefers the declared frame, with 2**-shift of the probe latents' energy. UNSET means no preference.
     frame_prior_shift: Annotated[int, msgspec.Meta(ge=0, le=32)] | UnsetType = UNSET
     result_sample_factor: Annotated[int, msgspec.Meta(ge=1, le=4)] | UnsetType = UNSET  # Of both counts; UNSET means 2.
-    checked_probe_count: SampleCount | UnsetType = UNSET  # Embeddings that are recomputed. UNSET means all.
+    checked_probe_count: SampleCount | UnsetType = UNSET  # Only in version 2: the embeddings that are recomputed.
     review: ReviewPolicy | UnsetType = UNSET  # UNSET keeps no history: no penalties, and no remedy for a regression.
+    # Version 3 adds the remaining fields.
+    momentum: Annotated[int, msgspec.Meta(ge=0, le=Q16_ONE * 3 // 4)] | UnsetType = UNSET  # Of the previous update.
+    contraction: IncreaseGate | UnsetType = UNSET
+    coalitions: CoalitionPolicy | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if self.min_validation_scale > self.max_validation_scale:
@@ -110,6 +125,7 @@ class Measurements(Message, frozen=True):
     # Version 2. The factor in ``weight`` that comes from the site's penalty in the round's record.
     reputation: Weight | UnsetType = UNSET
     gain: SignedQ16 | UnsetType = UNSET  # Version 2. First-order decrease of the ratios, at a quarter of the delta.
+    contraction: Count | UnsetType = UNSET  # Version 3. As ``growth``, for the layers that the delta shortens.
 
     @property
     def rotation_degrees(self) -> float:
@@ -164,6 +180,16 @@ class RoundMetrics(Message, frozen=True):
         return self.ratios.total <= self.best_ratios.total and (self.regression or 0) <= 0
 
 
+class GateMedians(Message, frozen=True):
+    """The medians of a round's accepted deltas, for each ``IncreaseGate`` of the configuration. Q16, at least 0."""
+
+    one_step: Count = 0
+    five_step: Count = 0
+    growth: Count = 0
+    shrinkage: Count = 0
+    contraction: Count = 0
+
+
 class GateHistory(Message, frozen=True):
     """What the gates carry from one round to the next. The round's record pins it."""
 
@@ -173,12 +199,22 @@ class GateHistory(Message, frozen=True):
     median_norm: PositiveCount = MAX_INTEGER  # Q24, of the latest reviewed round. Longer deltas are clipped to it.
     # Q16. The median gain of that round, or 0 if most deltas had none. Then no delta loses weight for lack of gain.
     typical_gain: Count = 1
+    medians: GateMedians | UnsetType = UNSET  # Version 3. Of the latest reviewed round.
+    # Version 3. Reverts since the latest new best revision, and then rounds without one. UNSET stands for 0.
+    revert_count: PositiveCount | UnsetType = UNSET
 
 
 class Comparison(Message, frozen=True):
     """How an accepted delta relates to the others of its sealed round."""
 
     multiplicity: Count  # Q16. The number of deltas that point in its direction; 1 if it is unique.
+    # Version 3 adds the remaining fields.
+    agreement: SignedQ16 | UnsetType = UNSET  # The median of its cosines with the round's deltas.
+    filtered_share: Weight | UnsetType = UNSET  # The part of its weight that the spectral filter leaves; Q8.
+
+    @property
+    def is_in_coalition(self) -> bool:
+        return self.filtered_share is not UNSET and self.filtered_share <= FULL_WEIGHT * 3 // 4
 
 
 class RoundReview(Message, frozen=True):
@@ -186,6 +222,8 @@ class RoundReview(Message, frozen=True):
 
     comparisons: dict[MemberName, Comparison]  # Empty if too few deltas were accepted.
     history: GateHistory  # For the next round's record.
+    # Version 3. Q16: the value that ``CoalitionPolicy.variance_limit`` bounds, before the filter.
+    top_variance: SignedQ16 | UnsetType = UNSET
 
 
 def convert_cosine_to_degrees(cosine: int) -> float:

@@ -33,9 +33,14 @@ class PoolConfig(Message, frozen=True):
     assets: BlobRef  # The stem, the probes and the public validation episodes.
     version: RoundVersion = 1  # Also the version of the records, reports and results of its rounds.
     delta_access: DeltaAccess | UnsetType = UNSET  # Version 2. UNSET means "restricted".
+    # Version 3. The episodes that choose the best revision, which no site may read. If UNSET, the public ones do.
+    withheld: BlobRef | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         force_setattr(self, "audit", convert_audit_policy(self.audit, self.version))
+
+    def list_blobs(self) -> list[BlobRef]:
+        return [self.assets] if self.withheld is UNSET else [self.assets, self.withheld]
 
     @property
     def has_open_deltas(self) -> bool:

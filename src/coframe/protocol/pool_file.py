@@ -40,14 +40,17 @@ SETTINGS: dict[str, dict[str, Setting]] = {
         "clip_norm": Setting(("gates", "clip_norm"), Q24_ONE),
         **{
             f"{gate}_{limit}": Setting(("gates", gate, limit), Q16_ONE)
-            for gate in ("one_step", "five_step", "growth", "shrinkage")
+            for gate in ("one_step", "five_step", "growth", "shrinkage", "contraction")
             for limit in ("full_weight_limit", "halving_width", "limit")
         },
         "regression_limit": Setting(("gates", "regression_limit"), Q16_ONE),
         "weight_decay": Setting(("gates", "weight_decay"), Q16_ONE),
+        "momentum": Setting(("gates", "momentum"), Q16_ONE),
         "full_rate_revisions": Setting(("gates", "full_rate_revisions")),
         "no_gain_weight": Setting(("gates", "review", "no_gain_weight"), FULL_WEIGHT),
         "max_penalty": Setting(("gates", "review", "max_penalty"), Q16_ONE),
+        "coalition_variance": Setting(("gates", "coalitions", "variance_limit"), Q16_ONE),
+        "max_coalition_penalty": Setting(("gates", "coalitions", "max_penalty"), Q16_ONE),
     },
     "audit": {name: Setting(("audit", name)) for name in AuditPolicy.__struct_fields__},
 }

@@ -50,6 +50,7 @@ class RoundRecord(Message, frozen=True):
     version: RoundVersion = 1
     node_urls: tuple[str, ...] | UnsetType = UNSET  # The pool's API addresses when the round opened.
     history: GateHistory | UnsetType = UNSET
+    previous_update: BlobRef | UnsetType = UNSET  # Version 3. The update that gives this round's momentum, if any.
 
     def get_history(self) -> GateHistory:
         return GateHistory() if self.history is UNSET else self.history
@@ -144,6 +145,8 @@ class RoundReport(Message, frozen=True):
     def list_shared_blobs(self) -> list[BlobRef]:
         """Return the blobs that this report names directly and that every member may read."""
         blobs = [self.record.config, self.record.roster, self.record.base_weights, self.record.best_weights]
+        if self.record.previous_update is not UNSET:
+            blobs.append(self.record.previous_update)
         if self.revision is not None and self.revision.update is not None:
             blobs += [self.revision.weights, self.revision.update]
         return blobs

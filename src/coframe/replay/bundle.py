@@ -111,9 +111,9 @@ async def export_bundle(
     async def list_indirect_blobs(record: RoundRecord) -> list[BlobRef]:
         config, base = await save_message(record.config, PoolConfig), history.revisions[record.base_revision].message
         if not needs_conversion(base, config):
-            return [config.assets]
+            return config.list_blobs()
         genesis_config = await save_message(history.revisions[0].message.config, PoolConfig)
-        return [config.assets, base.weights, genesis_config.assets]
+        return [*config.list_blobs(), base.weights, genesis_config.assets]
 
     await map_concurrently(save_blob, list_genesis_blobs(history), DOWNLOAD_CONCURRENCY)
     for index, result in enumerate(history.results):

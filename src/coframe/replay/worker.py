@@ -161,8 +161,8 @@ class _Evaluator:
         return self._round_blobs[blob]
 
     async def start_round(self, record: RoundRecord, secret: str, blobs: dict[BlobRef, Bytes]) -> None:
-        self._round_blobs = blobs | {record.best_weights: blobs[record.base_weights]}  # No verdict uses the best.
-        self._context = await self._loader.load_context(record, secret)
+        self._round_blobs = blobs
+        self._context = await self._loader.load_context(record, secret, is_for_verdicts=True)
         self._partial_sum = self._context.create_partial_sum(self._partial_sum)
 
     async def send_verdict(self, submission: Submission) -> None:

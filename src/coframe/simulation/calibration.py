@@ -8,8 +8,10 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.formats import get_round_format
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count
+from coframe.protocol.encoding import RoundVersion
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate, Measurements, ReviewPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -46,10 +48,10 @@ def scale_weight_decay(recipe: Recipe) -> int:
     return min(decay, decay * recipe.local_steps * recipe.step_size // (default.local_steps * default.step_size))
 
 
-def create_open_gates(model: ModelConfig, recipe: Recipe) -> GateConfig:
+def create_open_gates(model: ModelConfig, recipe: Recipe, format_version: RoundVersion) -> GateConfig:
     """Return the gates of a new pool without any limit or penalty, with samples that fit the evaluation budget."""
     count = min(max(_SAMPLE_BUDGET // get_parameter_count(model), _MIN_SAMPLE_COUNT), _MAX_SAMPLE_COUNT)
-    return GateConfig(
+    gates = GateConfig(
         validation_count=count,
         rollout_count=count // 4,
         frame_prior_shift=_FRAME_PRIOR_SHIFT,
@@ -59,6 +61,7 @@ def create_open_gates(model: ModelConfig, recipe: Recipe) -> GateConfig:
         regression_limit=REGRESSION_LIMIT,
         review=ReviewPolicy(max_penalty=0),
     )
+    return get_round_format(format_version).combining.convert_gates(model, gates)
 
 
 def choose_calibration_size(config: PoolConfig) -> tuple[int, int]:

@@ -6,10 +6,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation.assets import decode_assets
+from coframe.aggregation.assets import decode_assets, decode_withheld_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.partial_sum import PartialSum
@@ -20,7 +21,7 @@ from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
-from coframe.protocol.encoding import derive_bytes, encode_message
+from coframe.protocol.encoding import Bytes, derive_bytes, encode_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateConfig, GateHistory, RoundMetrics, RoundReview
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundRecord, Verdict, hash_round_secret
@@ -83,7 +84,9 @@ def _list_accepted(verdicts: Sequence[Verdict]) -> list[SiteResult]:
 
 def create_plain_average(gates: GateConfig) -> GateConfig:
     """Return the control for ``gates``: the same outer step, with no alignment, clip, weighting or refusal."""
-    outer_step = {name: getattr(gates, name) for name in ("outer_rate", "weight_decay", "full_rate_revisions")}
+    outer_step = {
+        name: getattr(gates, name) for name in ("outer_rate", "weight_decay", "full_rate_revisions", "momentum")
+    }
     return GateConfig(**outer_step, is_aligned=False)
 
 
@@ -95,6 +98,8 @@ class Federation:
     ) -> None:
         self.config = replace(definition.config, gates=gates or definition.config.gates)
         self.assets = decode_assets(definition.assets_bytes)
+        self.withheld = decode_withheld_episodes(definition.withheld_bytes) if definition.withheld_bytes else None
+        self._momentum_update: Bytes | None = None  # Of the latest round, if the next one may add it.
         self._seed, self._thread_count = seed, thread_count or count_available_cores()
         self._round_number = 0
         self._head = self._best = _store_revision(0, definition.genesis_weights)
@@ -111,6 +116,7 @@ class Federation:
         secret = derive_bytes("federation secret", f"{self._seed} {self._round_number}".encode()).hex()
         head, best, policy = self._head, self._best, self.config.rounds
         base = best if self.review.history.reverts_to_best else head
+        update = self._momentum_update if base is head else None
         record = RoundRecord(
             pool=ZERO_DIGEST,
             round_number=self._round_number,
@@ -127,8 +133,11 @@ class Federation:
             secret_hash=hash_round_secret(secret),
             version=self.config.version,
             history=self.review.history,
+            previous_update=UNSET if update is None else describe_blob(BlobKind.REVISION, head.number, update),
         )
-        return create_round_context(self.config, self.assets, record, secret, base.weights, best.weights)
+        return create_round_context(
+            self.config, self.assets, record, secret, base.weights, best.weights, self.withheld, update
+        )
 
     def assign_partial_sums(self, context: RoundContext, site_count: int) -> list[PartialSum]:
         """Return the sum that each site adds to."""
@@ -165,14 +174,16 @@ class Federation:
     def _end_round(
         self, context: RoundContext, partial_sums: Sequence[PartialSum], verdicts: list[Verdict]
     ) -> FederatedRound:
-        accepted = _list_accepted(verdicts)
+        accepted, self._momentum_update = _list_accepted(verdicts), None
         if len(accepted) < context.record.quorum:
             message = f"{len(accepted)} deltas were accepted, below the quorum of {context.record.quorum}"
             return FederatedRound(verdicts, None, Refusal(Reason.BELOW_QUORUM, message))
         update, checksum = self.combine_sums(context, partial_sums, verdicts)
-        _, finished = context.halve_update(update, context.finish_revision(update, [checksum], accepted), accepted)
+        unhalved = context.finish_revision(update, [checksum], accepted)
+        final_update, finished = context.halve_update(update, unhalved, accepted)
         if finished.skip is None:
             self._head = _store_revision(self._head.number + 1, finished.weights)
+            self._momentum_update = final_update if context.rules.keeps_momentum(finished.metrics) else None
         if finished.is_new_best:
             self._best = self._head
         return FederatedRound(verdicts, finished.metrics, finished.skip)

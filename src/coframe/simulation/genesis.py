@@ -11,10 +11,12 @@ import safetensors.numpy
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
+from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets, encode_withheld_episodes
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.networks import embed_probes
+from coframe.aggregation.version3.config import check_withheld_episodes
 from coframe.concurrency.resources import count_available_cores, get_available_memory
+from coframe.formats import get_round_format
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import get_parameter_count, initialize_weights, split_layers
 from coframe.model.stem import Stem
@@ -42,9 +44,11 @@ from coframe.simulation.calibration import (
 )
 from coframe.simulation.public_data import (
     MAX_VALIDATION_EPISODE_COUNT,
+    MAX_WITHHELD_EPISODE_COUNT,
     PublicData,
     generate_public_split,
     split_public_data,
+    thin_episodes,
 )
 from coframe.storage.files import write_file_atomically
 
@@ -59,7 +63,7 @@ _PEAK_BYTES_PER_WEIGHT = 100  # Calibrating the `full` preset takes 2.1 GB.
 _CACHE_SOURCES = (
     "model/*.py",
     "alignment/*.py",
-    "aggregation/*.py",
+    "aggregation/**/*.py",
     "formats/*.py",
     *(f"protocol/{name}.py" for name in ("audit_policy", "gate_config", "model_config", "pool_config")),
     *(f"simulation/{name}.py" for name in ("calibration", "federation", "genesis", "public_data", "warehouse")),
@@ -95,7 +99,7 @@ def create_open_config(
     except ValueError as error:
         raise CoframeError(f"invalid model: {error}") from error
     recipe = replace(recipe, delta_encoding=recipe.delta_encoding or "compact")
-    assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe)
+    assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe, format_version)
     return PoolConfig(
         model,
         recipe,
@@ -126,10 +130,17 @@ def pretrain_genesis(
     return weights
 
 
-def build_assets(model: ModelConfig, stem: Stem, validation: Episodes, genesis: NDArray[np.int32]) -> PoolAssets:
+def build_assets(
+    model: ModelConfig, stem: Stem, validation: Episodes, genesis: NDArray[np.int32], probe_count: int = PROBE_COUNT
+) -> PoolAssets:
     frames = validation.frame_features.reshape(-1, model.feature_width)
-    probes = frames[np.linspace(0, len(frames) - 1, PROBE_COUNT, dtype=np.int64)]
+    probes = frames[np.linspace(0, len(frames) - 1, probe_count, dtype=np.int64)]
     return PoolAssets(stem, probes, embed_probes(model, probes, split_layers(model, genesis)), validation)
+
+
+def build_withheld_blob(model: ModelConfig, episodes: Episodes) -> bytes:
+    check_withheld_episodes(model, episodes)
+    return encode_withheld_episodes(thin_episodes(episodes, MAX_WITHHELD_EPISODE_COUNT))
 
 
 def _check_memory(weight_count: int) -> None:
@@ -148,13 +159,15 @@ def _compute_tensors(request: _Request) -> Tensors:
     split = split_public_data(public, site_count) if public else generate_public_split(model, site_count)
     progress("Preparing public episodes", 1, 1)
     genesis = pretrain_genesis(model, split.pretraining, seed, thread_count, progress)
-    assets_bytes = encode_assets(build_assets(model, split.stem, split.validation, genesis))
+    probe_count = get_round_format(format_version).combining.get_probe_count(model)
+    assets_bytes = encode_assets(build_assets(model, split.stem, split.validation, genesis, probe_count))
     definition = PoolDefinition(create_open_config(model, recipe, assets_bytes, format_version), assets_bytes, genesis)
     gates, *ratios = calibrate_gates(definition, split.sites, round_count, seed, thread_count, progress)
     return {
         "genesis": definition.genesis_weights,
         "assets": np.frombuffer(definition.assets_bytes, np.uint8),
         "config": np.frombuffer(encode_message(replace(definition.config, gates=gates)), np.uint8),
+        "withheld": np.frombuffer(encode_withheld_episodes(split.withheld), np.uint8),
         "ratios": np.array(ratios),
     }
 
@@ -200,12 +213,17 @@ def create_pool_definition(
     cache_directory: Path | None = None,
     require_improvement: bool = True,
     format_version: RoundVersion = DEFAULT_FORMAT_VERSION,
+    withheld: Episodes | None = None,
 ) -> PoolDefinition:
     """Pre-train a genesis and calibrate the gates on ``public``, or on synthetic warehouses if it is None.
 
     Raises ``CalibrationError`` if the simulated pool does not improve. Speed benchmarks, whose sites train too few
     steps to learn, pass ``require_improvement=False``. The result does not depend on ``thread_count``.
+    ``withheld`` chooses the best revision, in place of the part of ``public`` that the pool does not publish.
     """
+    withholds_episodes = get_round_format(format_version).combining.withholds_episodes
+    if withheld is not None and not withholds_episodes:
+        raise CoframeError(f"format version {format_version} has no withheld validation episodes, expected version 3")
     requested = create_open_config(model, recipe, format_version=format_version)
     request = _Request(
         requested.model,
@@ -236,4 +254,10 @@ def create_pool_definition(
             f"expected a decrease of at least {_MIN_IMPROVEMENT:.1%}"
         )
     config = replace(decode_message(tensors["config"].tobytes(), PoolConfig), rounds=round_policy)
-    return PoolDefinition(config, tensors["assets"].tobytes(), tensors["genesis"])
+    withheld_bytes = None
+    if withholds_episodes:
+        withheld_bytes = (
+            tensors["withheld"].tobytes() if withheld is None else build_withheld_blob(config.model, withheld)
+        )
+        config = replace(config, withheld=describe_blob(BlobKind.RECORD, 0, withheld_bytes))
+    return PoolDefinition(config, tensors["assets"].tobytes(), tensors["genesis"], withheld_bytes)

@@ -14,12 +14,16 @@ from coframe.simulation.warehouse import create_stem, generate_episodes, generat
 # A site that trains on a small validation set scores well enough to hide harm; see journal/combining-rule.md.
 MAX_VALIDATION_EPISODE_COUNT = 8192
 VALIDATION_SITE_COUNT = 512
+MAX_WITHHELD_EPISODE_COUNT = 4096
+WITHHELD_SITE_COUNT = 256
 MIN_PUBLIC_EPISODE_COUNT = 32
 MIN_SITE_EPISODE_COUNT = 32
 MAX_SITE_EPISODE_COUNT = 2048
 
 # Far above the site seeds of any workload, and disjoint from each other.
-_PRETRAINING_SEED, _VALIDATION_SEED, _CALIBRATION_SEED, _HELD_OUT_SEED = (index << 60 for index in range(4, 8))
+_WITHHELD_SEED, _PRETRAINING_SEED, _VALIDATION_SEED, _CALIBRATION_SEED, _HELD_OUT_SEED = (
+    index << 60 for index in range(3, 8)
+)
 
 
 class PublicData(NamedTuple):
@@ -34,6 +38,7 @@ class PublicSplit(NamedTuple):
     pretraining: Episodes
     validation: Episodes
     sites: list[Episodes]
+    withheld: Episodes  # The pool publishes none of these, and its genesis is not trained on them.
 
 
 def _list_site_sizes(smallest: int, largest: int, site_count: int) -> list[int]:
@@ -43,6 +48,16 @@ def _list_site_sizes(smallest: int, largest: int, site_count: int) -> list[int]:
 def generate_held_out_episodes(stem: Stem) -> Episodes:
     """Return episodes of warehouses that neither a pool's creation nor any simulated site sees."""
     return generate_mixed_episodes(stem, range(_HELD_OUT_SEED, _HELD_OUT_SEED + 32), 64)
+
+
+def generate_withheld_episodes(stem: Stem) -> Episodes:
+    return generate_mixed_episodes(stem, range(_WITHHELD_SEED, _WITHHELD_SEED + WITHHELD_SITE_COUNT), 4)
+
+
+def thin_episodes(episodes: Episodes, max_count: int) -> Episodes:
+    """Return at most ``max_count`` evenly spaced episodes."""
+    count = episodes.episode_count
+    return episodes.select(np.linspace(0, count - 1, min(count, max_count), dtype=np.int64))
 
 
 def generate_calibration_sites(stem: Stem, site_count: int) -> list[Episodes]:
@@ -66,11 +81,12 @@ def generate_public_split(model: ModelConfig, site_count: int) -> PublicSplit:
         generate_mixed_episodes(stem, range(_PRETRAINING_SEED, _PRETRAINING_SEED + 16), 128),
         generate_mixed_episodes(stem, validation_seeds, MAX_VALIDATION_EPISODE_COUNT // VALIDATION_SITE_COUNT),
         generate_calibration_sites(stem, site_count),
+        generate_withheld_episodes(stem),
     )
 
 
 def split_public_data(public: PublicData, site_count: int) -> PublicSplit:
-    """Give the first quarter to pre-training, the last to validation, and ranges of the rest to simulated sites.
+    """Pre-train on the first quarter, validate on the last, and withhold the rest, which simulated sites share.
 
     A genesis that had seen the recordings next to the validation set would score better than any honest revision.
     """
@@ -88,4 +104,5 @@ def split_public_data(public: PublicData, site_count: int) -> PublicSplit:
         episodes.select(slice(start)),
         episodes.select(validation_indices),
         split_sites(episodes.select(slice(start, end)), site_count),
+        thin_episodes(episodes.select(slice(start, end)), MAX_WITHHELD_EPISODE_COUNT),
     )

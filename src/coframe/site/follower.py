@@ -8,6 +8,7 @@ from typing import Self
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.formats import get_round_format
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -157,7 +158,8 @@ class PoolFollower:
         head = self.get_head()
         if head.weights == weights and head.update is not None and self._has_base_weights(head):
             try:
-                await self.weights.download_update(self.pool, head.update, weights)
+                codec = get_round_format(head.version).combining.update_codec
+                await self.weights.download_update(self.pool, codec, head.update, weights)
                 return
             except (IntegrityError, RefusalError) as error:
                 if isinstance(error, RefusalError) and error.reason != Reason.NOT_FOUND:

@@ -8,11 +8,11 @@ from pathlib import Path
 
 import numpy as np
 
-from coframe.aggregation.assets import PROBE_COUNT
-from coframe.aggregation.payload import DELTA_OFFSET, get_payload_size
+from coframe.aggregation.payload import get_delta_offset
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
 from coframe.audit.sizes import get_answer_size_limit
+from coframe.formats import get_round_format
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.api import DeltaReader
@@ -91,8 +91,10 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     policy, quorum = pin_disclosure_policy(directory, settings.disclosure, config), config.rounds.quorum
     audit_arguments = config.model, config.recipe, config.audit
     parameter_count = get_parameter_count(config.model)
-    frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * PROBE_COUNT * LATENT_WIDTH
-    header_bytes = DELTA_OFFSET - frame_bytes - embedding_bytes
+    rules = get_round_format(config.version).combining
+    probe_count = rules.get_probe_count(config.model)
+    frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * probe_count * LATENT_WIDTH
+    header_bytes = get_delta_offset(probe_count) - frame_bytes - embedding_bytes
     answer_contents = (
         "Gradient histories of sampled weights, each summed over a batch, and digests.",
         "Sampled weight gradients, the bit length of the largest sampled accumulators, masked terms and digests.",
@@ -102,10 +104,10 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         DisclosedItem("commitment", 1024, f"Signed: {', '.join(Commitment.__struct_fields__)}."),
         DisclosedItem("payload: header", header_bytes, "The format version and the pool's model widths."),
         DisclosedItem("payload: frame", frame_bytes, "The identity matrix, or the site's fixed latent frame."),
-        DisclosedItem("payload: embeddings", embedding_bytes, f"Latents of the pool's {PROBE_COUNT} public probes."),
+        DisclosedItem("payload: embeddings", embedding_bytes, f"Latents of the pool's {probe_count} public probes."),
         DisclosedItem(
             "payload: delta",
-            get_payload_size(config.model, config.recipe) - DELTA_OFFSET,
+            rules.get_payload_size(config.model, config.recipe) - get_delta_offset(probe_count),
             f"The change of {parameter_count:,} weights over {config.recipe.local_steps} steps on the site's logs.",
         ),
         *(

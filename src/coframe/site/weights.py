@@ -10,7 +10,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from coframe.aggregation.update import BLOCK_LENGTH, apply_update, get_update_block_size
+from coframe.aggregation.update import CHUNK_LENGTH, CHUNK_PREFIX_SIZE, UpdateCodec
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.errors import CoframeError, IntegrityError
@@ -18,38 +18,30 @@ from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE
 
 WEIGHTS_FILE_NAME = "weights.bin"
-# A power of two keeps BLAKE3 on its widest SIMD path, and the slice of weights stays in cache for the hash.
-BLOCKS_PER_SLICE = 512
 
 
 class UpdateStream:
     """Applies an update in place while it arrives, and hashes the result in the same pass over the weights."""
 
-    def __init__(self, weights: NDArray[np.int32], update_size: int) -> None:
-        self._remaining_weights = weights
-        self._remaining_size = update_size
-        self._slice = memoryview(bytearray(BLOCKS_PER_SLICE * get_update_block_size(len(weights), update_size)))
-        self._buffered_size = 0
+    def __init__(self, codec: UpdateCodec, weights: NDArray[np.int32], update_size: int) -> None:
+        self._codec, self._weights, self._update_size = codec, weights, update_size
+        self._start = 0  # The first weight that is not updated yet.
+        self._buffer = bytearray()
         self._hasher = blake3()
 
-    def apply_chunk(self, chunk: Bytes) -> None:
-        """Take the next bytes of the update. All chunks together must not exceed ``update_size``."""
-        data = memoryview(chunk)
-        while data:
-            count = min(len(data), len(self._slice) - self._buffered_size)
-            self._slice[self._buffered_size : self._buffered_size + count] = data[:count]
-            self._buffered_size += count
-            data = data[count:]
-            if self._buffered_size in (len(self._slice), self._remaining_size):
-                self._apply_slice()
-
-    def _apply_slice(self) -> None:
-        weights = self._remaining_weights[: BLOCKS_PER_SLICE * BLOCK_LENGTH]
-        apply_update(weights, self._slice[: self._buffered_size], out=weights)
-        self._hasher.update(weights.data.cast("B"))
-        self._remaining_weights = self._remaining_weights[len(weights) :]
-        self._remaining_size -= self._buffered_size
-        self._buffered_size = 0
+    def apply_bytes(self, data: Bytes) -> None:
+        """Take the next bytes of the update. Raises ``IntegrityError`` if they are malformed."""
+        self._buffer += data
+        while len(self._buffer) >= CHUNK_PREFIX_SIZE and self._start < len(self._weights):
+            prefix = self._buffer[:CHUNK_PREFIX_SIZE]
+            size = self._codec.get_chunk_size(prefix, self._start, len(self._weights), self._update_size)
+            if len(self._buffer) < size:
+                return
+            weights = self._weights[self._start : self._start + CHUNK_LENGTH]
+            self._codec.apply_chunk(weights, self._buffer[:size], weights)
+            self._hasher.update(weights.data.cast("B"))
+            self._start += len(weights)
+            del self._buffer[:size]
 
     def get_digest(self) -> str:
         return self._hasher.hexdigest()
@@ -81,11 +73,11 @@ class WeightsFile:
         await pool.download_into(weights, self._buffer)
         self.digest = weights.digest
 
-    async def download_update(self, pool: PoolClient, update: BlobRef, weights: BlobRef) -> None:
+    async def download_update(self, pool: PoolClient, codec: UpdateCodec, update: BlobRef, weights: BlobRef) -> None:
         """Apply ``update`` in place. Raises ``IntegrityError`` unless the result is ``weights``."""
-        stream = UpdateStream(np.frombuffer(self._buffer, np.int32), update.size)
+        stream = UpdateStream(codec, np.frombuffer(self._buffer, np.int32), update.size)
         self.digest = None
-        await pool.download_chunks(update, lambda _, chunk: stream.apply_chunk(chunk))
+        await pool.download_chunks(update, lambda _, data: stream.apply_bytes(data))
         if (digest := stream.get_digest()) != weights.digest:
             raise IntegrityError(f"the updated weights have hash {digest}, expected {weights.digest}")
         self.digest = digest

@@ -50,13 +50,27 @@ static void build_table(const uint8_t *lengths, Entry *table) {
     }
 }
 
+void count_symbols(const uint8_t *symbols, size_t count, int64_t *counts) {
+    int64_t tables[STREAM_COUNT][SYMBOL_COUNT] = {{0}}; /* With one table, equal symbols wait for each other's stores. */
+    for (size_t index = 0; index < count; index += STREAM_COUNT)
+        for (int table = 0; table < STREAM_COUNT; table++) tables[table][symbols[index + table]]++;
+    memset(counts, 0, SYMBOL_COUNT * sizeof *counts);
+    for (int table = 0; table < STREAM_COUNT; table++)
+        for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) counts[symbol] += tables[table][symbol];
+}
+
 CPU_CLONES size_t encode_stream(const uint8_t *lengths, const uint8_t *symbols, size_t count, uint8_t *restrict output) {
     uint16_t codewords[SYMBOL_COUNT];
     assign_codewords(lengths, codewords);
     uint64_t bits = 0, bit_count = 0, size = 0;
-    for (size_t index = 0; index < count; index++) {
-        bits |= (uint64_t)codewords[symbols[index]] << bit_count;
-        bit_count += lengths[symbols[index]];
+    for (size_t index = 0; index < count;) {
+        /* LOOKUP_COUNT codewords and 7 pending bits fit 64 bits. */
+#pragma GCC unroll 5
+        for (int lookup = 0; lookup < LOOKUP_COUNT; lookup++) {
+            if (index == count) break;
+            bits |= (uint64_t)codewords[symbols[index]] << bit_count;
+            bit_count += lengths[symbols[index++]];
+        }
         memcpy(output + size, &bits, sizeof bits);
         size += bit_count / 8;
         bits >>= bit_count & ~7;

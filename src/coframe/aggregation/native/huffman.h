@@ -12,3 +12,5 @@ int is_complete_code(const uint8_t *lengths);
 size_t encode_stream(const uint8_t *lengths, const uint8_t *symbols, size_t count, uint8_t *output);
 /* Decode count symbols from each of STREAM_COUNT consecutive streams. Return whether each needed exactly its size. */
 int decode_streams(const uint8_t *lengths, const uint8_t *input, const uint32_t *sizes, size_t count, uint8_t *symbols);
+/* Write the frequency of each symbol to counts. count is a multiple of STREAM_COUNT. */
+void count_symbols(const uint8_t *symbols, size_t count, int64_t *counts);

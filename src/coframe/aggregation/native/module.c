@@ -1,7 +1,8 @@
-/* Python bindings of passes.h and huffman.h. Each one checks its buffer sizes and releases the GIL. */
+/* Python bindings of the headers below. Each one checks its buffer sizes and releases the GIL. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "coded_update.h"
 #include "huffman.h"
 #include "passes.h"
 
@@ -110,6 +111,48 @@ static PyObject *call_apply_update(PyObject *module, PyObject *arguments) {
     return build_integer(squared_norm);
 }
 
+static int is_coded_update(const Py_buffer *codes, const Py_buffer *steps, Py_ssize_t count) {
+    if (codes->len < count || (size_t)steps->len != 4 * get_group_count(count)) return 0;
+    for (Py_ssize_t index = 0; index < steps->len / 4; index++)
+        if (((const uint32_t *)steps->buf)[index] > MAX_UPDATE_STEP) return 0;
+    return 1;
+}
+
+static PyObject *call_quantize_update(PyObject *module, PyObject *arguments) {
+    BUFFER(sums);
+    BUFFER(base);
+    BUFFER(codes);
+    BUFFER(steps);
+    long long sum_factor, decay_factor, momentum;
+    if (!PyArg_ParseTuple(arguments, "y*y*LLL(w*w*)", &sums, &base, &sum_factor, &decay_factor, &momentum, &codes, &steps)) return NULL;
+    REQUIRE(sums.len >= base.len && is_coded_update(&codes, &steps, base.len / 4));
+    UpdateFactors factors = {sum_factor, decay_factor, momentum};
+    WITHOUT_GIL(quantize_update(sums.buf, base.buf, base.len / 4, factors, (CodedUpdate){codes.buf, steps.buf}));
+    Py_RETURN_NONE;
+}
+
+static PyObject *call_apply_codes(PyObject *module, PyObject *arguments) {
+    BUFFER(base);
+    BUFFER(codes);
+    BUFFER(steps);
+    BUFFER(weights);
+    int limit;
+    if (!PyArg_ParseTuple(arguments, "y*(y*y*)iw*", &base, &codes, &steps, &limit, &weights)) return NULL;
+    REQUIRE(weights.len == base.len && is_coded_update(&codes, &steps, base.len / 4));
+    unsigned __int128 squared_norm;
+    WITHOUT_GIL(squared_norm = apply_codes(base.buf, (CodedUpdate){codes.buf, steps.buf}, weights.buf, base.len / 4, limit));
+    return build_integer(squared_norm);
+}
+
+static PyObject *call_count_symbols(PyObject *module, PyObject *arguments) {
+    BUFFER(symbols);
+    BUFFER(counts);
+    if (!PyArg_ParseTuple(arguments, "y*w*", &symbols, &counts)) return NULL;
+    REQUIRE(symbols.len % STREAM_COUNT == 0 && counts.len == SYMBOL_COUNT * sizeof(int64_t));
+    WITHOUT_GIL(count_symbols(symbols.buf, symbols.len, counts.buf));
+    Py_RETURN_NONE;
+}
+
 static PyObject *call_encode_stream(PyObject *module, PyObject *arguments) {
     BUFFER(lengths);
     BUFFER(symbols);
@@ -136,6 +179,9 @@ static PyObject *call_decode_streams(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef methods[] = {
+    {"quantize_update", call_quantize_update, METH_VARARGS, NULL},
+    {"apply_codes", call_apply_codes, METH_VARARGS, NULL},
+    {"count_symbols", call_count_symbols, METH_VARARGS, NULL},
     {"encode_stream", call_encode_stream, METH_VARARGS, NULL},
     {"decode_streams", call_decode_streams, METH_VARARGS, NULL},
     {"measure_values", call_measure_values, METH_VARARGS, NULL},

@@ -24,8 +24,9 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
     node_count, storage = plan.get_node_count(), plan.node.storage
     majority, site_count = node_count // 2 + 1, plan.site_count or config.rounds.quorum
     node_share = majority / node_count if storage.redundancy is Redundancy.FULL_COPIES else 1 / majority
-    revision_bytes = get_parameter_count(config.model) * (32 + config.gates.update_bits) // 8
-    round_format = get_round_format(config.version)
+    round_format, weight_count = get_round_format(config.version), get_parameter_count(config.model)
+    update_bytes = round_format.combining.update_codec.estimate_size(weight_count, config.gates.update_bits)
+    revision_bytes = 4 * weight_count + update_bytes
     site_bytes = round_format.get_payload_size(config) + sum(round_format.get_answer_size_limits(config))
     round_bytes = round(site_count * site_bytes * node_share) + revision_bytes
     capacity_bytes: int | None = storage.capacity_bytes or None

@@ -27,6 +27,6 @@ VERSION_1: RoundFormat = replace(
     version=1,
     check_config=check_config,
     audit=AuditScheme(verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, prover=None),
-    combining=replace(VERSION_2_COMBINING, review_round=lambda *_: UNSET),
+    combining=replace(VERSION_2_COMBINING, review_deltas=lambda *_: UNSET),
     records=replace(VERSION_2_RECORDS, update_standings=partial(update_standings, version=1)),
 )

@@ -170,7 +170,9 @@ class Opener:
         if config.version >= 2:
             record = replace(record, node_urls=self._runtime.identity.node_urls, history=history)
             record = await self._converter.convert_record(record, config, base, best)
-        is_revert = settings.revert_to is not None
+        if not (is_revert := settings.revert_to is not None):
+            previous_update = get_round_format(config.version).combining.select_previous_update(report, record)
+            record = replace(record, previous_update=previous_update)
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
         if not await self._ledger.open_round(state, opened, settings):
             return None

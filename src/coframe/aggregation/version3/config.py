@@ -1,0 +1,74 @@
+"""The probes, the gate configuration and the withheld episodes of format version 3."""
+
+import dataclasses
+
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
+from coframe.aggregation.validation import HORIZON
+from coframe.model.data import Episodes
+from coframe.model.layout import get_parameter_count
+from coframe.protocol.config_files import ConfigError
+from coframe.protocol.gate_config import Q16_ONE, CoalitionPolicy, GateConfig, IncreaseGate
+from coframe.protocol.model_config import ModelConfig
+
+DEFAULT_MOMENTUM = Q16_ONE // 2
+ADDED_GATE_FIELDS = ("momentum", "contraction", "coalitions")
+MIN_WITHHELD_EPISODE_COUNT = 16
+_LARGE_MODEL_PROBE_COUNT, _LARGE_MODEL_WEIGHT_COUNT = 128, 1 << 21
+# Parameters times rollouts. Their sampling noise was the main cause of changes in an honest site's weight.
+_ROLLOUT_BUDGET = 250 * 10**6
+_MIN_CONTRACTION = Q16_ONE // 100
+
+
+def get_probe_count(model: ModelConfig) -> int:
+    """A node recomputes every probe of every delta, so a large model has fewer."""
+    return _LARGE_MODEL_PROBE_COUNT if get_parameter_count(model) >= _LARGE_MODEL_WEIGHT_COUNT else PROBE_COUNT
+
+
+def convert_assets(model: ModelConfig, assets: PoolAssets) -> PoolAssets:
+    """Return version 2 ``assets`` with evenly spaced probes in version 3's number."""
+    rows = np.arange(0, len(assets.probes), len(assets.probes) // get_probe_count(model))
+    return dataclasses.replace(assets, probes=assets.probes[rows], genesis_embeddings=assets.genesis_embeddings[rows])
+
+
+def convert_gates(model: ModelConfig, gates: GateConfig) -> GateConfig:
+    """Return version 2 ``gates`` as those of version 3. The calibrated limits keep their meaning."""
+    contraction = max(gates.weight_decay, _MIN_CONTRACTION)
+    return replace(
+        gates,
+        rollout_count=max(
+            gates.rollout_count, min(gates.validation_count, _ROLLOUT_BUDGET // get_parameter_count(model))
+        ),
+        checked_probe_count=UNSET,
+        momentum=DEFAULT_MOMENTUM,
+        contraction=IncreaseGate(contraction, contraction // 3),
+        coalitions=CoalitionPolicy(),
+    )
+
+
+def check_gates(gates: GateConfig) -> None:
+    if gates.checked_probe_count is not UNSET:
+        raise ConfigError("gates.checked_probe_count is set, but format version 3 recomputes every probe")
+    for name in ("review", *ADDED_GATE_FIELDS):
+        if getattr(gates, name) is UNSET:
+            raise ConfigError(f"gates.{name} is absent, but format version 3 requires it")
+
+
+def check_withheld_episodes(model: ModelConfig, episodes: Episodes) -> None:
+    """Raise ``ConfigError`` unless a round can measure its result on ``episodes``."""
+    frames, actions = episodes.frame_features, episodes.action_features
+    widths, expected = (frames.shape[2], actions.shape[2]), (model.feature_width, model.action_feature_width)
+    if widths != expected or actions.dtype != np.int16:
+        raise ConfigError(
+            f"the withheld episodes have {widths} features of {actions.dtype}, expected {expected} of int16"
+        )
+    if episodes.episode_count < MIN_WITHHELD_EPISODE_COUNT or actions.shape[1] < HORIZON:
+        raise ConfigError(
+            f"the withheld episodes are {episodes.episode_count} windows of {actions.shape[1]} transitions, "
+            f"expected at least {MIN_WITHHELD_EPISODE_COUNT} of {HORIZON}"
+        )
+    if not np.any(frames[:, 1:] != frames[:, :1]):
+        raise ConfigError("no frame of the withheld episodes differs from its predecessor, expected a moving robot")

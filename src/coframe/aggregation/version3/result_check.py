@@ -1,0 +1,31 @@
+"""The check of a round's result in format version 3."""
+
+from coframe.aggregation.result_check import AppliedRevision, FinishedRevision, ResultCheck
+from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import GateHistory
+from coframe.protocol.rounds import Refusal
+
+MAX_REVERT_COUNT = 8
+
+
+def is_best_released(history: GateHistory) -> bool:
+    """Return whether the best revision has lost its status, so that the round's result replaces it in any case.
+
+    A site that knows the validation episodes can overfit one revision to them, which no honest round can then match.
+    """
+    return (history.revert_count or 0) >= MAX_REVERT_COUNT
+
+
+class Version3ResultCheck(ResultCheck):
+    def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
+        finished = super().validate_revision(applied, total_weight, thread_count)
+        return (
+            finished._replace(skip=None, is_new_best=True) if is_best_released(self._record.get_history()) else finished
+        )
+
+    def _check_regression(self, increases: list[int]) -> Refusal | None:
+        """Every site reads the message, so it gives no figure of the withheld episodes."""
+        if super()._check_regression(increases) is None:
+            return None
+        message = f"the result is worse than revision {self._record.best_revision} by more than gates.regression_limit"
+        return Refusal(Reason.REGRESSION, message)

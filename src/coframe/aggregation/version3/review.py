@@ -1,0 +1,135 @@
+"""The review of a sealed round of format version 3. No minority controls a value that applies to another site.
+
+Every median is over all accepted deltas, whatever their penalties. A site's penalty needs a property of its own delta
+that others cannot cause: it opposes the majority, or it is nearer to another delta than independent training gets.
+"""
+
+import statistics
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from coframe.aggregation import review
+from coframe.aggregation.sketches import compute_cosines, stack_sketches
+from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
+from coframe.aggregation.version3.spectral_filter import filter_weights
+from coframe.protocol.gate_config import (
+    FULL_WEIGHT,
+    Q16_ONE,
+    CoalitionPolicy,
+    Comparison,
+    GateConfig,
+    GateHistory,
+    GateMedians,
+    Measurements,
+    ReviewPolicy,
+    RoundMetrics,
+    RoundReview,
+)
+from coframe.protocol.rounds import Verdict
+
+# Q16 ranges, over each of which a count rises from 0 to 1. journal/gates-version-3.md has the measured values.
+DUPLICATE_SIMILARITIES = Q16_ONE * 3 // 4, Q16_ONE * 7 // 8
+OPPOSITIONS = Q16_ONE // 16, Q16_ONE // 8
+_ROWS_PER_BLOCK = 128  # Bounds the memory for the cosines.
+
+
+def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[str, Verdict]) -> RoundReview:
+    accepted = {
+        site: (verdict.measurements, verdict.sketch)
+        for site, verdict in sorted(verdicts.items())
+        if verdict.measurements and verdict.sketch is not UNSET
+    }
+    if limits.review is UNSET or len(accepted) < review.MIN_COMPARED_COUNT:
+        return RoundReview({}, history)
+    measurements, sketches = zip(*accepted.values(), strict=True)
+    rows = stack_sketches(sketches)
+    clip_norm = min(limits.clip_norm, history.median_norm)
+    shares, top_variance = filter_weights(
+        rows,
+        np.array([min(FULL_WEIGHT, FULL_WEIGHT * measured.norm // clip_norm) for measured in measurements]),
+        np.array([_remove_reputation(measured) for measured in measurements]),
+        (limits.coalitions or CoalitionPolicy()).variance_limit,
+    )
+    comparisons = {
+        site: replace(comparison, filtered_share=share)
+        for site, comparison, share in zip(accepted, _compare_sketches(limits.review, rows), shares, strict=True)
+    }
+    history = _update_medians(limits.review, history, measurements)
+    penalties = update_penalties(limits, history.penalties, comparisons)
+    return RoundReview(comparisons, replace(history, penalties=penalties), top_variance)
+
+
+def _remove_reputation(measured: Measurements) -> int:
+    """Return the weight without the site's penalty, so that a penalized group stays visible to the filter."""
+    return min(FULL_WEIGHT, measured.weight * FULL_WEIGHT // (measured.reputation or FULL_WEIGHT))
+
+
+def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Sequence[Measurements]) -> GateHistory:
+    values = (
+        (
+            measured.one_step_increase,
+            measured.five_step_increase,
+            measured.growth,
+            measured.shrinkage,
+            measured.contraction,
+        )
+        for measured in measurements
+    )
+    medians = (max(0, statistics.median_low(value or 0 for value in column)) for column in zip(*values, strict=True))
+    return replace(review.update_medians(policy, history, measurements), medians=GateMedians(*medians))
+
+
+def _compute_ramp(value: int, bounds: tuple[int, int]) -> int:
+    """Return the Q16 position of ``value`` between ``bounds``."""
+    low, high = bounds
+    return (min(max(value, low), high) - low) * Q16_ONE // (high - low)
+
+
+def _count_similar(cosines: NDArray[np.int32], medians: NDArray[np.int32], bounds: tuple[int, int]) -> list[int]:
+    """Return for each row the Q16 number of cosines that lie the fractions ``bounds`` from its median toward 1."""
+    baselines = medians.clip(0, review.MAX_MEDIAN_COSINE).astype(np.int64)[:, None]
+    low, high = ((baselines + ((Q16_ONE - baselines) * bound >> 16)).astype(np.int32) for bound in bounds)
+    totals = cosines.clip(low, high).sum(axis=1, keepdims=True, dtype=np.int64) - low * np.int64(cosines.shape[1])
+    counts: list[int] = (totals * Q16_ONE // np.maximum(high - low, 1)).ravel().tolist()
+    return counts
+
+
+def _compare_sketches(policy: ReviewPolicy, rows: NDArray[np.float32]) -> list[Comparison]:
+    comparisons = []
+    for start in range(0, len(rows), _ROWS_PER_BLOCK):
+        cosines = compute_cosines(rows[start : start + _ROWS_PER_BLOCK], rows)
+        medians = np.partition(cosines, len(rows) // 2, axis=1)[:, len(rows) // 2]
+        duplicate_counts = _count_similar(cosines, medians, DUPLICATE_SIMILARITIES)
+        similar_counts = _count_similar(cosines, medians, (policy.min_similarity, policy.full_similarity))
+        for agreement, duplicates, similar in zip(medians.tolist(), duplicate_counts, similar_counts, strict=True):
+            opposing = Q16_ONE + ((similar - Q16_ONE) * _compute_ramp(-agreement, OPPOSITIONS) >> 16)
+            comparisons.append(Comparison(max(Q16_ONE, duplicates, opposing), agreement))
+    return comparisons
+
+
+def update_penalties(
+    limits: GateConfig, penalties: Mapping[str, int], comparisons: Mapping[str, Comparison]
+) -> dict[str, int]:
+    """Return the penalties for copies, raised to those of the spectral filter."""
+    updated, policy = review.apply_comparisons(limits, penalties, comparisons), limits.review or ReviewPolicy()
+    maximum = min((limits.coalitions or CoalitionPolicy()).max_penalty, policy.max_penalty)
+    for site, comparison in comparisons.items():
+        logarithm = review.compute_logarithm(FULL_WEIGHT * Q16_ONE // (comparison.filtered_share or 1))
+        if comparison.is_in_coalition and (penalty := min(logarithm + policy.free_penalty, maximum)):
+            updated[site] = max(updated.get(site, 0), penalty)
+    return updated
+
+
+def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:
+    """Revert after a regression. After too many failed reverts, follow the results until one is no worse."""
+    count, remedy = (history.revert_count or 0) + 1, review.choose_remedy(limits, history, metrics)
+    if is_best_released(history):
+        has_ended = metrics.improves_on_best or count == 2 * MAX_REVERT_COUNT
+        return replace(history, reverts_to_best=False, revert_count=UNSET if has_ended else count)
+    if remedy.reverts_to_best:
+        return replace(remedy, revert_count=count)
+    return replace(remedy, revert_count=UNSET) if metrics.improves_on_best else remedy
