@@ -3,7 +3,7 @@
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from coframe.node.transfers import get_interim_interval
+from coframe.node.api.interim_replies import get_interim_interval
 from coframe.protocol.routing import build_interim_headers
 
 

@@ -6,13 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from coframe.node.api import permits
-from coframe.node.api.permits import IN_FLIGHT_BYTES, MIN_PERMIT_COUNT, PermitQueue
 from coframe.node.rounds import peers
 from coframe.node.rounds.director import assign_participants
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
 from coframe.node.transfers import TransferReport, UploadQueues
-from coframe.protocol.errors import Reason
 from coframe.storage.blobs.lag import SLOW_DIRECTORY_NAME
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 
@@ -50,47 +47,6 @@ def test_plan_keeps_existing_sums_and_spreads_lost_deltas():
 def test_returning_node_keeps_its_deltas_so_that_the_others_share_the_subtractions():
     plan = assign_participants(list("abcd"), {0: ["a", "b"], 1: ["a", "c"], 2: ["b", "d"]})
     assert plan == [["a", "b"], ["c"], ["d"]]
-
-
-async def fill_queue(waiter_count, earlier_stage=None):
-    queue = PermitQueue(earlier_stage)
-    for index in range(MIN_PERMIT_COUNT):
-        await queue.acquire_permit(f"holder-{index}", IN_FLIGHT_BYTES)
-    waiters = [
-        asyncio.create_task(queue.reserve_permit(f"waiter-{index}", IN_FLIGHT_BYTES)) for index in range(waiter_count)
-    ]
-    await asyncio.sleep(0)
-    return queue, waiters
-
-
-async def test_slow_sender_and_unused_reservation_pass_their_permit_on():
-    queue, waiters = await fill_queue(2)
-    queue.check_sender("holder-0", received_size=80_000_000, waited_s=1)
-    assert queue.waiter_count == 2
-    queue.check_sender("holder-0", received_size=1000, waited_s=1)
-    assert queue.waiter_count == 1
-    await asyncio.gather(*waiters)
-
-
-async def test_waiting_answers_hold_back_new_uploads():
-    uploads = PermitQueue()
-    answers, waiters = await fill_queue(1, uploads)
-    await uploads.acquire_permit("first", 1)
-    second = asyncio.create_task(uploads.acquire_permit("second", 1))
-    await asyncio.sleep(0)
-    assert uploads.waiter_count == 1
-    answers.release_permit("holder-0")
-    assert uploads.waiter_count == 0
-    await asyncio.gather(second, *waiters)
-
-
-async def test_backlogged_node_sheds_its_last_waiters(monkeypatch):
-    monkeypatch.setattr(permits, "MIN_LAG_S", 0)
-    queue, waiters = await fill_queue(2)
-    queue.shed_waiters()
-    queue.release_permit("holder-0")
-    first, last = await asyncio.gather(*waiters, return_exceptions=True)
-    assert (first, last.reason) == (None, Reason.NODE_BUSY)
 
 
 @pytest.mark.parametrize(("delays_s", "expected"), [((0, 0, 3600), (2,)), ((0.2, 0.2, 0.2), ())])

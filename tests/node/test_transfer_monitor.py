@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from aiohttp.test_utils import make_mocked_request
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.node.transfers import TransferMonitor
+from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.protocol.errors import UnavailableError
 
 

@@ -13,6 +13,7 @@ from coframe.protocol.members import Member, Role
 REQUESTS_PER_S = {Role.SITE: 50, Role.AUDITOR: 1000, Role.ADMINISTRATOR: 1000}
 CONCURRENT_REQUESTS = {Role.SITE: 16, Role.AUDITOR: 64, Role.ADMINISTRATOR: 64}
 BURST_S = 4
+PACED_REQUESTS_PER_S = 4  # Commitments and status requests. A site needs one a round, and one for each retry.
 LARGE_DOWNLOAD_SIZE = 16 << 20
 CONCURRENT_LARGE_DOWNLOADS = 2
 CONCURRENT_SMALL_DOWNLOADS = 6
@@ -32,6 +33,23 @@ class TokenBucket:
             message = f"{subject} exceed the limit of {self._rate_per_s:g} a second, in bursts of {self._capacity:g}"
             raise RefusalError(Reason.RATE_LIMITED, message)
         self._token_count -= 1
+
+
+class RequestPacer:
+    """Delays a site's requests beyond a rate. Unlike a refusal, a delay slows a client that retries at once."""
+
+    def __init__(self) -> None:
+        self._refilled_at: dict[str, float] = {}  # When each site has all its tokens again.
+
+    async def wait_for_token(self, name: str) -> None:
+        now = time.monotonic()
+        self._refilled_at[name] = max(now, self._refilled_at.get(name, now)) + 1 / PACED_REQUESTS_PER_S
+        if (delay_s := self._refilled_at[name] - now - BURST_S) > 0:
+            try:
+                await asyncio.sleep(delay_s)
+            except asyncio.CancelledError:
+                self._refilled_at[name] -= 1 / PACED_REQUESTS_PER_S
+                raise
 
 
 class MemberLimits:
@@ -66,7 +84,7 @@ class DownloadQueue:
         self._small: dict[Role, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(CONCURRENT_SMALL_DOWNLOADS))
 
     @asynccontextmanager
-    async def wait_for_turn(self, member: Member, size: int) -> AsyncIterator[None]:
+    async def acquire_permit(self, member: Member, size: int) -> AsyncIterator[None]:
         async with AsyncExitStack() as stack:
             if member.role == Role.SITE:
                 await stack.enter_async_context(self._site_locks[member.name])

@@ -7,8 +7,8 @@ import pytest
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.blobs.scheduling import PrioritySemaphore
-from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes
+from coframe.storage.blobs.upload_scheduler import MAX_PERMIT_BYTES, Permit, Priority, UploadScheduler
+from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
 
 BLOB, DATA = create_blob(2 * STRIPE_SIZE + 999)
 
@@ -161,13 +161,49 @@ async def test_write_error_of_the_file_system_is_storage_full(start_cluster):
     assert reasons == [Reason.STORAGE_FULL] * 2
 
 
-async def test_permits_go_to_the_lowest_priority_value_without_starvation():
-    semaphore, order = PrioritySemaphore(1), []
+@pytest.mark.parametrize("damage_offset", [None, 0, 2_000_000])
+async def test_prompt_upload_keeps_one_checked_file(start_cluster, damage_offset):
+    cluster = await start_cluster(3)
+    store, (blob, data) = cluster.stores[0], create_blob(2_000_000)
+    await store.receive_upload("upload", blob, 0, stream_bytes(data, 300_000))
+    cluster.check_invariant(blob, data)
+    [path] = cluster.directory.glob("0/working-v1/files/*")
+    if damage_offset is not None:
+        flip_byte(path, damage_offset)
+    assert (store.working_copies.read_blob(blob) is None) == (damage_offset is not None)
+    assert bytes(await store.get(blob)) == data
+    await store.release(blob)
+    assert not path.exists()
 
-    async def use_permit(priority):
-        async with semaphore.acquire_permit(lambda: (priority, 0)):
-            order.append(priority)
-            await asyncio.sleep(0)
 
-    await asyncio.gather(*map(use_permit, range(10, 0, -1)))
-    assert order == [10, 1, 2, 3, 4, 5, 6, 9, 7, 8]
+@pytest.mark.parametrize(("suffix", "reason"), [(b"", Reason.PAYLOAD_HASH_MISMATCH), (b"x", Reason.REQUEST_TOO_LARGE)])
+async def test_prompt_upload_with_wrong_content_stores_nothing(start_cluster, suffix, reason):
+    cluster = await start_cluster(3)
+    blob, _ = create_blob(100_000)
+    body = stream_bytes(bytes(blob.size) + suffix)
+    assert await get_reason(cluster.stores[0].receive_upload("upload", blob, 0, body)) is reason
+    assert not cluster.get_holdings(blob)
+    assert not any(cluster.directory.glob("0/working-v1/*/*"))
+
+
+@pytest.mark.parametrize("size", [1_000_000, len(DATA)])
+async def test_slow_sender_passes_its_permit_on_and_waits_for_it_again(start_cluster, size):
+    cluster = await start_cluster(3)
+    store, (blob, data), scheduler = cluster.stores[0], create_blob(size), UploadScheduler()
+    permit, may_continue = Permit(scheduler, Priority.NEW_PAYLOAD, size), asyncio.Event()
+
+    async def stream_with_stall():
+        yield data[:1000]
+        await may_continue.wait()
+        yield data[1000:]
+
+    upload = asyncio.create_task(store.receive_upload("upload", blob, 0, PartReader(stream_with_stall()), permit))
+    await wait_until(lambda: store.working_copies.get_upload_offset("upload") == 1000 and not permit.is_held)
+    others = [Permit(scheduler, Priority.NEW_PAYLOAD, MAX_PERMIT_BYTES) for _ in range(3)]
+    await asyncio.gather(*(other.acquire() for other in others))
+    may_continue.set()
+    await wait_until(lambda: scheduler.waiter_count == 1)
+    assert not cluster.get_holdings(blob)
+    others[0].release()
+    await upload
+    cluster.check_invariant(blob, data)

@@ -55,7 +55,7 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
     if blob.kind != BlobKind.SUBMISSION:
         return web.FileResponse(await blobs.get_local_path(blob))
-    async with call.context.downloads.wait_for_turn(member, blob.size):
+    async with call.context.downloads.acquire_permit(member, blob.size):
         return await _send_range(call, await blobs.get(blob), MIN_DOWNLOAD_BYTES_PER_S)
 
 

@@ -4,13 +4,13 @@ from dataclasses import dataclass, field
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api.admission import Admission
+from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.rate_limits import DownloadQueue
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.transfers import TransferMonitor
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.report_proofs import ReportIndex
 

@@ -4,19 +4,19 @@ import asyncio
 
 from aiohttp import web
 
-from coframe.node.api.permits import PermitQueue
 from coframe.node.control import ControlClient
 from coframe.node.rounds.progress import Routing, fetch_routing
 from coframe.node.settings import NodeSettings
-from coframe.node.timing import HEARTBEAT_INTERVAL_S
+from coframe.node.timing import HEARTBEAT_INTERVAL_S, MIN_LAG_S
 from coframe.protocol.routing import AVOID_NODES_HEADER, format_node_indices
+from coframe.storage.blobs.upload_scheduler import UploadScheduler
 
 
 class Router:
-    def __init__(self, control: ControlClient, settings: NodeSettings, upload_permits: PermitQueue) -> None:
+    def __init__(self, control: ControlClient, settings: NodeSettings, scheduler: UploadScheduler) -> None:
         self._control = control
         self._settings = settings
-        self._upload_permits = upload_permits
+        self._scheduler = scheduler
         self._header = ""
 
     async def add_header(self, _: web.Request, response: web.StreamResponse) -> None:
@@ -31,6 +31,6 @@ class Router:
             )
             self._header = format_node_indices(routing.slow_nodes + routing.lost_nodes)
             if routing.is_backlogged:
-                self._upload_permits.shed_waiters()
+                self._scheduler.shed_waiters(MIN_LAG_S)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         await asyncio.Event().wait()

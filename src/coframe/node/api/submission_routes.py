@@ -41,14 +41,15 @@ async def post_commitment(call: Call, member: Member) -> SubmissionStatus:
     if signed.message.round_number != round_number:
         message = f"the commitment names round {signed.message.round_number}, but the path names {round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
-    async with call.context.admission.record_refusal(member.name, round_number):
+    await call.context.admission.pacer.wait_for_token(member.name)
+    async with call.context.admission.refusals.record_refusal(member.name, round_number):
         with call.context.transfers.track_transfer(call.request, member.name, round_number):
             return await call.context.admission.pin_commitment(signed)
 
 
 async def put_payload(call: Call, member: Member) -> SubmissionStatus:
     context, round_number, offset = call.context, call.get_count("round_number"), call.get_count("offset", 0)
-    async with context.admission.record_refusal(member.name, round_number):
+    async with context.admission.refusals.record_refusal(member.name, round_number):
         with (
             RequestBody(call.request) as body,
             context.transfers.track_transfer(call.request, member.name, round_number, body),
@@ -86,6 +87,7 @@ def _get_round_number(call: Call) -> int:
 
 async def get_submission(call: Call, member: Member) -> SubmissionStatus:
     round_number = call.get_count("round_number")
+    await call.context.admission.pacer.wait_for_token(member.name)
     with call.context.transfers.track_transfer(call.request, member.name, round_number, is_audit=True):
         return await call.context.admission.get_status(member.name, round_number)
 

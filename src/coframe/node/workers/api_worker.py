@@ -13,6 +13,7 @@ from coframe.node.api.application import create_application
 from coframe.node.api.connections import ANONYMOUS_TIMEOUT_S, ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.routing import Router
+from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.routes import Dashboard
 from coframe.node.runtime import open_runtime
@@ -20,7 +21,6 @@ from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.transfers import TransferMonitor
 from coframe.node.workers.worker import run_worker
 from coframe.storage.congestion import replace_bbr
 
@@ -39,7 +39,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
         admission = Admission(runtime, ledger, view, records)
         transfers = TransferMonitor(control, settings, worker_index)
-        router = Router(control, settings, admission.upload_permits)
+        router = Router(control, settings, admission.scheduler)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)
@@ -70,7 +70,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
-                transfers.run(view, lambda: admission.upload_permits.waiter_count),
+                transfers.run(view, lambda: admission.scheduler.waiter_count),
                 router.run(),
                 guard.run(),
                 dashboard.run(),

@@ -14,6 +14,7 @@ from typing import TypeVar, TypeVarTuple
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 
 MIN_DIRECT_SIZE = 1 << 18
+MAX_INLINE_SIZE = 1 << 18  # A pass over this many bytes takes about as long as a hand-over to a thread.
 _DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
 _OWN_NAME = re.compile(r"(removed-)?[0-9a-f]+(-[0-9a-f]+)*(\.k[0-9])?")
 STORAGE_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -41,6 +42,11 @@ async def run_bulk_write(function: Callable[[*Arguments], Result], *arguments: *
 async def run_compute_task(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
     """Run a function that works on memory or on the page cache."""
     return await _run_in_executor(_COMPUTE_THREADS, function, *arguments)
+
+
+async def run_memory_pass(byte_count: int, function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+    """Run a function that passes over ``byte_count`` bytes of memory, and does no I/O."""
+    return function(*arguments) if byte_count <= MAX_INLINE_SIZE else await run_compute_task(function, *arguments)
 
 
 async def _run_in_executor(

@@ -1,156 +1,187 @@
-"""Receiving an upload: hash it, keep a working copy and replicate it, all while it arrives."""
+"""Receiving an upload: hash it, keep a working copy and replicate it.
+
+A body of one stripe that arrives promptly is handled in memory. Any other body is appended to a working copy, from
+which it can resume, and is replicated stripe by stripe while it arrives.
+"""
 
 import asyncio
 import mmap
-import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, nullcontext, suppress
+from functools import partial
 
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
+from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
-from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
+from coframe.storage.blobs.file_io import run_compute_task, run_disk_task, run_memory_pass
+from coframe.storage.blobs.layout import MIN_CODED_SIZE, STRIPE_SIZE, Piece
 from coframe.storage.blobs.replication import Replication, Replicator
-from coframe.storage.blobs.scheduling import Priority, PrioritySemaphore, run_tasks
-from coframe.storage.blobs.stripes import allocate_stripe
-from coframe.storage.blobs.working_copies import Upload
+from coframe.storage.blobs.scheduling import run_tasks
+from coframe.storage.blobs.stripes import allocate_stripe, get_stripe
+from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
+from coframe.storage.blobs.working_copies import Upload, WorkingCopies
 
 BATCH_BUDGET_BYTES = 24 << 20  # Streams without a permit hold at most twice this between them.
 READ_INTERVAL_S = 0.5  # What a slow sender has sent by then is written, so that a new stream can resume after it.
-RECEIVE_PERMIT_COUNT = 1
-MAX_FAST_STRIPE_TIME_S = 1.0
-MAX_PERMIT_READ_TIME_S = 0.02  # A slower sender passes its permit on, so that it does not limit the others.
-MAX_STRIPE_READ_TIME_S = 0.06  # A slower sender finishes its stripe in batches within the budget.
-MAX_PERMIT_TIME_S = 2.0
-MAX_CACHED_STRIPE_COUNT = 3
+# A sender that is slower than these allow passes its permit on, and continues in batches.
+SENDER_GRACE_S = 0.25
+FAST_SENDER_BYTES_PER_S = 50e6
 
 BodyReader = Callable[[memoryview, float], Awaitable[int]]
 """Fills a buffer, or as much of it as arrives within a timeout in seconds, and returns the count of bytes.
 
-It raises ``EOFError`` when no byte is left.
+It raises ``EOFError`` when no byte is left, and repeats an error in every later call.
 """
 
 
 class UploadReceiver:
     """The state that all uploads of one process share."""
 
-    def __init__(self, replicator: Replicator) -> None:
-        self.streams: set[_Stream] = set()
-        self.permits = PrioritySemaphore(RECEIVE_PERMIT_COUNT)
+    def __init__(self, replicator: Replicator, working_copies: WorkingCopies) -> None:
+        self.replicator = replicator
+        self.stream_count = 0
         self.buffered_size = 0
-        self._replicator = replicator
+        self._working_copies = working_copies
 
-    async def receive_upload(self, upload: Upload, piece: Piece, read_body: BodyReader) -> None:
-        stream = _Stream(self, self._replicator, upload, piece, read_body)
-        self.streams.add(stream)
+    async def receive_upload(
+        self, upload_id: str, piece: Piece, offset: int, read_body: BodyReader, permit: Permit | None, is_answer: bool
+    ) -> None:
+        """An answer may use the reserved space, and cannot resume. The caller releases ``permit``."""
+        blob, start = piece.blob, None
+        permit = permit or Permit(UploadScheduler(), Priority.NEW_PAYLOAD, blob.size)
+        await permit.acquire()
+        if offset == 0 and blob.size <= STRIPE_SIZE:
+            stripe, content = allocate_stripe(piece, 0)
+            start = content[: await _read_promptly(read_body, content)]
+            if len(start) == blob.size and await _has_ended(read_body, blob, SENDER_GRACE_S):
+                return await self._store_stripe(piece, stripe, permit, is_answer)
+            del stripe, content
+        upload = await run_compute_task(self._working_copies.open_upload, upload_id, blob, offset, is_answer)
+        stream = _Stream(self, upload, piece, read_body, permit)
+        self.stream_count += 1
         try:
-            await run_tasks([stream.receive_body(), stream.replication.run()])
-        except RefusalError as error:
-            if error.reason in (Reason.STORAGE_FULL, Reason.REQUEST_TOO_LARGE):
-                await run_compute_task(upload.discard)  # Unfinished uploads must not hold all the space between them.
+            if offset:
+                await run_disk_task(upload.hash_stored_bytes)
+            elif start is not None:
+                await stream.append_bytes(start)
+                stream.pass_permit_on()
+                del start
+            await run_tasks([stream.receive_body(is_resumed=offset > 0), stream.replication.run()])
+        except BaseException as error:
+            # Unfinished uploads must not hold all the space between them.
+            reason = error.reason if isinstance(error, RefusalError) else None
+            if is_answer or reason in (Reason.STORAGE_FULL, Reason.REQUEST_TOO_LARGE):
+                await run_compute_task(upload.discard)
             raise
         finally:
-            self.streams.remove(stream)
+            self.stream_count -= 1
             stream.cached_stripes.clear()
         await run_compute_task(upload.complete)
 
     def choose_batch_size(self) -> int:
         """Return an equal share of the budget, or more while little of it is in use."""
-        share = max(BATCH_BUDGET_BYTES // len(self.streams), (BATCH_BUDGET_BYTES - self.buffered_size) // 4, 1)
+        share = max(BATCH_BUDGET_BYTES // self.stream_count, (BATCH_BUDGET_BYTES - self.buffered_size) // 4, 1)
         return STRIPE_SIZE >> (-(-STRIPE_SIZE // share) - 1).bit_length()  # Few sizes, so that buffers are reused.
+
+    async def _store_stripe(self, piece: Piece, stripe: memoryview, permit: Permit, is_answer: bool) -> None:
+        blob, content = piece.blob, stripe[: piece.blob.size]
+        if (digest := await run_memory_pass(blob.size, hash_bytes, content)) != blob.digest:
+            raise RefusalError(Reason.PAYLOAD_HASH_MISMATCH, f"upload has hash {digest}, expected {blob.digest}")
+
+        def read_stripe(chosen: Piece, _index: int) -> memoryview:
+            return stripe if chosen == piece else get_stripe(content, chosen, 0)
+
+        async def store_working_copy() -> None:
+            with suppress(RefusalError):  # The evaluation then reads the pieces.
+                await run_disk_task(self._working_copies.store_blob, blob, content, is_answer)
+
+        replication = Replication(self.replicator, piece, read_stripe, is_answer, partial(nullcontext, permit.release))
+        replication.mark_verified()
+        if blob.size < MIN_CODED_SIZE:  # This node's piece is a full copy.
+            await replication.run()
+        else:
+            await run_tasks([replication.run(), store_working_copy()])
 
 
 class _Stream:
-    """Reads one request body in batches: whole stripes, unless the sender is slow or too many share the budget."""
+    """Reads one request body in batches: whole stripes while the sender is fast, and then a share of the budget."""
 
     def __init__(
-        self, receiver: UploadReceiver, replicator: Replicator, upload: Upload, piece: Piece, read_body: BodyReader
+        self, receiver: UploadReceiver, upload: Upload, piece: Piece, read_body: BodyReader, permit: Permit
     ) -> None:
         self.cached_stripes: dict[int, memoryview] = {}  # Replication takes these without reading them back.
-        self.replication = Replication(replicator, piece, self._read_stripe, upload.may_use_reserve)
+        self.replication = Replication(
+            receiver.replicator, piece, self._read_stripe, upload.may_use_reserve, self._hold_permit
+        )
         self._receiver = receiver
         self._upload = upload
         self._blob = piece.blob
         self._read_body = read_body
-        self._is_reading = False  # Whether the stream waits for its sender, and not for this node.
+        self._permit = permit
+        self._is_sender_fast = True
 
-    async def receive_body(self) -> None:
-        upload, blob, start_offset = self._upload, self._blob, self._upload.offset
-        if start_offset:
-            await run_disk_task(upload.hash_stored_bytes)
-        is_fast = True
+    def pass_permit_on(self) -> None:
+        self._is_sender_fast = False
+        self._permit.release()
+
+    async def append_bytes(self, data: memoryview) -> None:
+        if data:
+            await run_disk_task(self._upload.append, data)
+            if self._is_sender_fast and len(data) == STRIPE_SIZE:
+                self.cached_stripes[self._upload.offset // STRIPE_SIZE - 1] = data
+            self.replication.report_received(self._upload.offset)
+
+    async def receive_body(self, is_resumed: bool) -> None:
+        upload, blob = self._upload, self._blob
+        self.replication.report_received(upload.offset)
         try:
             while upload.offset < blob.size:
-                is_fast = await self._receive_stripe(needs_permit=is_fast and blob.size > STRIPE_SIZE)
+                size = min(blob.size - upload.offset, STRIPE_SIZE - upload.offset % STRIPE_SIZE)
+                await (self._receive_stripe(size) if self._is_sender_fast else self._receive_batch(size))
+                await self.replication.wait_for_window()
         except EOFError:
             message = f"upload ends at offset {upload.offset}, expected {blob.size}"
             raise RefusalError(Reason.OFFSET_MISMATCH, message) from None
-        await self._require_end_of_body()
+        while not await _has_ended(self._read_body, blob, READ_INTERVAL_S):
+            self.pass_permit_on()
         if upload.get_digest() != blob.digest:
             await run_compute_task(upload.discard)
             # The stored start of a resumed upload was never fsynced, so the fault can be this node's.
-            reason = Reason.OFFSET_MISMATCH if start_offset else Reason.PAYLOAD_HASH_MISMATCH
+            reason = Reason.OFFSET_MISMATCH if is_resumed else Reason.PAYLOAD_HASH_MISMATCH
             raise RefusalError(reason, f"upload has hash {upload.get_digest()}, expected {blob.digest}")
         self.replication.mark_verified()
 
-    def _get_priority(self) -> Priority:
-        return self._blob.size - self._upload.offset, 0
+    async def _receive_stripe(self, size: int) -> None:
+        await self._permit.acquire()
+        buffer = self._allocate_batch(size)
+        byte_count = await _read_promptly(self._read_body, buffer)
+        await self.append_bytes(buffer[:byte_count])
+        if byte_count < len(buffer):
+            self.pass_permit_on()
 
-    async def _receive_stripe(self, needs_permit: bool) -> bool:
-        """Receive up to the end of a stripe, and return whether the sender is fast.
-
-        Fast senders take turns, and a turn lasts until replication has room for the next stripe. So in a burst a few
-        uploads advance at a time, and their audits overlap the other uploads.
-        """
-        upload, receiver, reading_s = self._upload, self._receiver, 0.0
-        end = min(self._blob.size, (upload.offset // STRIPE_SIZE + 1) * STRIPE_SIZE)
-        if needs_permit:
-            async with receiver.permits.acquire_permit(self._get_priority) as release_permit:
-                loop = asyncio.get_running_loop()
-                loop.call_later(MAX_PERMIT_TIME_S, release_permit)
-                timer = loop.call_later(MAX_PERMIT_READ_TIME_S, lambda: release_permit() if self._is_reading else None)
-                reading_s += await self._receive_batch(end - upload.offset, MAX_STRIPE_READ_TIME_S)
-                timer.cancel()
-                await self.replication.wait_for_window()
-        while upload.offset < end:
-            size = min(end - upload.offset, receiver.choose_batch_size())
-            receiver.buffered_size += size
-            try:
-                reading_s += await self._receive_batch(size, READ_INTERVAL_S)
-            finally:
-                receiver.buffered_size -= size
-            await self.replication.wait_for_window()
-        return reading_s < MAX_FAST_STRIPE_TIME_S
-
-    async def _receive_batch(self, size: int, timeout_s: float) -> float:
-        """Append up to ``size`` bytes to the working copy. Return the seconds spent waiting for the sender."""
-        upload, started_at = self._upload, time.monotonic()
-        page_offset = upload.offset % mmap.PAGESIZE  # Direct I/O needs memory and file to be aligned alike.
-        buffer = allocate_buffer(size)
-        buffer = buffer[page_offset:] if size > 2 * mmap.PAGESIZE else buffer
-        byte_count = await self._read_into(buffer, timeout_s)
-        reading_s = time.monotonic() - started_at
-        if byte_count:
-            await run_disk_task(upload.append, buffer[:byte_count])
-            if byte_count == STRIPE_SIZE:
-                cached_count = sum(len(stream.cached_stripes) for stream in self._receiver.streams)
-                if cached_count < MAX_CACHED_STRIPE_COUNT:
-                    self.cached_stripes[upload.offset // STRIPE_SIZE - 1] = buffer
-            self.replication.report_received(upload.offset)
-        return reading_s
-
-    async def _require_end_of_body(self) -> None:
-        with suppress(EOFError):
-            while not await self._read_into(allocate_buffer(1), READ_INTERVAL_S):
-                pass
-            raise RefusalError(Reason.REQUEST_TOO_LARGE, f"upload has more than the committed {self._blob.size} bytes")
-
-    async def _read_into(self, buffer: memoryview, timeout_s: float) -> int:
-        self._is_reading = True
+    async def _receive_batch(self, max_size: int) -> None:
+        size = min(max_size, self._receiver.choose_batch_size())
+        self._receiver.buffered_size += size
         try:
-            return await self._read_body(buffer, timeout_s)
+            buffer = self._allocate_batch(size)
+            await self.append_bytes(buffer[: await self._read_body(buffer, READ_INTERVAL_S)])
         finally:
-            self._is_reading = False
+            self._receiver.buffered_size -= size
+
+    def _allocate_batch(self, size: int) -> memoryview:
+        """Direct I/O needs memory and file to be aligned alike, so the result may be up to a page smaller."""
+        buffer = allocate_buffer(size)
+        return buffer[self._upload.offset % mmap.PAGESIZE :] if size > 2 * mmap.PAGESIZE else buffer
+
+    @asynccontextmanager
+    async def _hold_permit(self) -> AsyncIterator[Callable[[], None]]:
+        await self._permit.acquire()
+        try:
+            yield self._permit.release
+        finally:
+            if not self._is_sender_fast and self._upload.offset < self._blob.size:
+                self._permit.release()
 
     def _read_stripe(self, piece: Piece, stripe_index: int) -> memoryview:
         stripe = self.cached_stripes.pop(stripe_index, None)
@@ -158,3 +189,23 @@ class _Stream:
             stripe, content = allocate_stripe(piece, stripe_index)
             self._upload.read_stripe(stripe_index, content)
         return stripe
+
+
+async def _read_promptly(read_body: BodyReader, buffer: memoryview) -> int:
+    """Fill ``buffer`` for as long as the sender is fast, and return the count of bytes."""
+    loop, size = asyncio.get_running_loop(), 0
+    grace_ends_at = loop.time() + SENDER_GRACE_S
+    with suppress(EOFError, ConnectionError):  # The caller first stores these bytes. Its next read raises again.
+        while size < len(buffer) and (timeout_s := grace_ends_at + size / FAST_SENDER_BYTES_PER_S - loop.time()) > 0:
+            size += await read_body(buffer[size:], timeout_s)
+    return size
+
+
+async def _has_ended(read_body: BodyReader, blob: BlobRef, timeout_s: float) -> bool:
+    """All bytes of ``blob`` have been read. A chunked body can still delay its end, or continue."""
+    try:
+        if await read_body(allocate_buffer(1), timeout_s):
+            raise RefusalError(Reason.REQUEST_TOO_LARGE, f"upload has more than the committed {blob.size} bytes")
+    except EOFError:
+        return True
+    return False

@@ -9,6 +9,7 @@ import asyncio
 import random
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 
 from coframe.protocol.blobs import BlobRef
@@ -19,18 +20,17 @@ from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.layout import FULL_COPY, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import BeginPiece, CommitPiece, DiscardPartialPiece, Request, StorePiece, WriteChunk
 from coframe.storage.blobs.peers import TICK_S, PeerGroup
-from coframe.storage.blobs.scheduling import Priority, PrioritySemaphore, run_tasks
+from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
 
-PROCESS_STRIPE_LIMIT = 4  # Stripes in flight, and so in memory, over all blobs.
-BLOB_STRIPE_LIMIT = 3
-SMALL_BLOB_LIMIT = 16
-MAX_SMALL_SIZE = 1 << 20
+BLOB_STRIPE_LIMIT = 3  # Stripes in flight, and so in memory.
 MAX_FAILURES_PER_NODE = 3
 MAJORITY_WAIT_TICK_COUNT = 20
 
 StripeReader = Callable[[Piece, int], memoryview]
 """Returns the padded stripe with an index. It runs in a thread."""
+PermitHolder = Callable[[], AbstractAsyncContextManager[Callable[[], None]]]
+"""Is entered for each stripe in flight. It yields a function that passes the permit on, once a node lags."""
 
 
 @dataclass
@@ -52,9 +52,6 @@ class Replicator:
 
     def __init__(self, peers: PeerGroup) -> None:
         self.peers = peers
-        self.stripe_permits = PrioritySemaphore(PROCESS_STRIPE_LIMIT)
-        # The one request of a small blob includes the fsync, so these have their own limit.
-        self.small_blob_permits = PrioritySemaphore(SMALL_BLOB_LIMIT)
         self.transfer_counts: Counter[int] = Counter()
         self._cleanup_tasks: set[asyncio.Task[object]] = set()
 
@@ -74,7 +71,12 @@ class Replication:
     """The write of one blob. No piece is committed before ``mark_verified``."""
 
     def __init__(
-        self, replicator: Replicator, largest_piece: Piece, read_stripe: StripeReader, may_use_reserve: bool
+        self,
+        replicator: Replicator,
+        largest_piece: Piece,
+        read_stripe: StripeReader,
+        may_use_reserve: bool,
+        hold_permit: PermitHolder = lambda: nullcontext(lambda: None),
     ) -> None:
         """``largest_piece`` has the most data shards that the write may use."""
         self._replicator = replicator
@@ -83,6 +85,7 @@ class Replication:
         self._max_data_shard_count = largest_piece.data_shard_count
         self._read_stripe = read_stripe
         self._may_use_reserve = may_use_reserve
+        self._hold_permit = hold_permit
         self._stripe_count = count_stripes(self._blob)
         self._transfers: dict[int, Transfer] = {}
         self._errors: dict[int, list[RefusalError]] = {}
@@ -104,12 +107,10 @@ class Replication:
         self._notify_progress()
 
     async def wait_for_window(self) -> None:
-        """Wait until replication has nearly caught up with reception. The window opens as the blob makes progress."""
+        """Wait until replication is at most one stripe behind reception."""
         # The last stripe is sent only after ``mark_verified``, so it must not close the window.
         ready_count = min(self._received_size // STRIPE_SIZE, self._stripe_count - 1)
-        await self._wait_until(
-            lambda: ready_count - self._sent_stripe_count <= min(BLOB_STRIPE_LIMIT, self._sent_stripe_count // 2)
-        )
+        await self._wait_until(lambda: ready_count - self._sent_stripe_count <= 1)
 
     async def run(self) -> None:
         """Return once the storage invariant holds."""
@@ -187,11 +188,10 @@ class Replication:
         return [transfer for transfer in self._transfers.values() if not transfer.is_durable]
 
     async def _write_single_stripe(self) -> None:
-        await self._choose_holders()  # Refuses a write that cannot succeed before its bytes arrive.
-        await self._wait_until(lambda: self._is_verified)
-        is_small = self._blob.size <= MAX_SMALL_SIZE
-        permits = self._replicator.small_blob_permits if is_small else self._replicator.stripe_permits
-        async with permits.acquire_permit(self._get_priority) as release_permit:
+        if not self._is_verified:
+            await self._choose_holders()  # Refuses a write that cannot succeed before its bytes arrive.
+            await self._wait_until(lambda: self._is_verified)
+        async with self._hold_permit() as release_permit:
             await self._choose_holders()  # Again, because nodes start and stop lagging while the write waits.
             await self._send_stripe(self._list_pending_transfers(), 0, release_permit)
 
@@ -270,7 +270,7 @@ class Replication:
         for stripe_index in stripe_indices:
             if targets := [transfer for transfer in transfers if stripe_index not in transfer.checksums]:
                 await self._wait_for_stripe(stripe_index)
-                async with self._replicator.stripe_permits.acquire_permit(self._get_priority) as release_permit:
+                async with self._hold_permit() as release_permit:
                     await self._send_stripe(targets, stripe_index, release_permit)
             self._sent_stripe_count += 1
             self._notify_progress()
@@ -313,9 +313,6 @@ class Replication:
         """Return whether the node reports that it has the piece."""
         reply, _ = await self._peers.send_request(transfer.node_index, request, body)
         return transfer.piece in reply.pieces
-
-    def _get_priority(self) -> Priority:
-        return self._blob.size - self._received_size, self._stripe_count - self._sent_stripe_count
 
     def _notify_progress(self) -> None:
         self._progress.set()

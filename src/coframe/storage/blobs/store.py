@@ -22,6 +22,7 @@ from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.service import serve_peer_port
 from coframe.storage.blobs.stripes import get_stripe
+from coframe.storage.blobs.upload_scheduler import Permit
 from coframe.storage.blobs.working_copies import WorkingCopies
 
 CAPACITY_TIMEOUT_S = 2.0
@@ -39,12 +40,12 @@ class BlobStore:
     def __init__(self, directory: Path, network: PeerNetwork, options: StorageOptions) -> None:
         self.options = options
         self.directory = PieceDirectory(directory, network.node_index, options)
-        self.working_copies = WorkingCopies(directory, self.directory.space)
+        self.working_copies = WorkingCopies(directory, self.directory.space, network.token)
         self.peers = PeerGroup(network, self.directory)
         self.archive = open_archive(options)
         self._network = network
         self._replicator = Replicator(self.peers)
-        self._receiver = UploadReceiver(self._replicator)
+        self._receiver = UploadReceiver(self._replicator, self.working_copies)
         self._path_tasks: dict[BlobRef, asyncio.Task[Path]] = {}
         self._registration = ExitStack()
 
@@ -100,22 +101,19 @@ class BlobStore:
     async def get_upload_offset(self, upload_id: str) -> int:
         return await run_compute_task(self.working_copies.get_upload_offset, upload_id)
 
-    async def receive_upload(self, upload_id: str, blob: BlobRef, offset: int, read_body: BodyReader) -> None:
+    async def receive_upload(
+        self, upload_id: str, blob: BlobRef, offset: int, read_body: BodyReader, permit: Permit | None = None
+    ) -> None:
         """Receive ``blob`` from ``offset``, and return once it survives the loss of any minority of the nodes.
 
         ``offset`` may be at most ``get_upload_offset``. After an error of ``read_body``, the upload can resume.
+        The caller releases ``permit``. Without one, the upload waits for no other.
         """
-        upload = await run_compute_task(self.working_copies.open_upload, upload_id, blob, offset)
-        await self._receiver.receive_upload(upload, self._choose_piece(blob), read_body)
+        await self._receiver.receive_upload(upload_id, self._choose_piece(blob), offset, read_body, permit, False)
 
-    async def receive_answer(self, blob: BlobRef, read_body: BodyReader) -> None:
+    async def receive_answer(self, blob: BlobRef, read_body: BodyReader, permit: Permit | None = None) -> None:
         """Like ``receive_upload``, but it cannot resume, and it may use the reserved space."""
-        upload = await run_compute_task(self.working_copies.open_upload, secrets.token_hex(), blob, 0, True)
-        try:
-            await self._receiver.receive_upload(upload, self._choose_piece(blob), read_body)
-        except BaseException:
-            await run_compute_task(upload.discard)
-            raise
+        await self._receiver.receive_upload(secrets.token_hex(), self._choose_piece(blob), 0, read_body, permit, True)
 
     async def release(self, blob: BlobRef) -> None:
         """Drop this node's working copy of a payload or an answer, if it has one."""

@@ -45,11 +45,11 @@ class StripeFiles:
     def read_file(self, path: Path, output: memoryview) -> None:
         read_range(path, 0, output, is_direct=_is_direct(path, len(output)))
 
-    def remove_file(self, entry: os.DirEntry[str]) -> None:
-        if entry.stat().st_nlink > 1:
-            os.rename(entry, f"{self._spare_directory}/{entry.inode()}")
+    def remove_file(self, path: Path) -> None:
+        if (status := path.stat()).st_nlink > 1:
+            os.rename(path, f"{self._spare_directory}/{status.st_ino}")
         else:
-            os.unlink(entry)
+            os.unlink(path)
 
     def delete_pool(self) -> bool:
         """Delete the free files, and let those in use be deleted later. Return whether there were any."""

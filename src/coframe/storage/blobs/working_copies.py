@@ -1,8 +1,8 @@
 """The copy of an upload that its ingest node keeps until the verdict, for resumption, replication and evaluation.
 
 A working copy is a cache: it is never fsynced, and never counts toward the storage invariant. It is a directory with
-one file for each stripe. Its BLAKE3 hash is checked as it arrives, and a much cheaper checksum, with a secret seed,
-when it is read. All methods block.
+one file for each stripe or, for a blob that arrived in one batch, a single file that ends with the checksum. Its BLAKE3
+hash is checked as it arrives, and a much cheaper checksum, with a secret seed, when it is read. All methods block.
 """
 
 import fcntl
@@ -22,7 +22,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.storage.blobs.file_io import list_names, open_descriptor
+from coframe.storage.blobs.file_io import list_names, open_descriptor, write_range
 from coframe.storage.blobs.layout import STRIPE_SIZE, count_stripes, get_stripe_size
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
 from coframe.storage.blobs.stripe_files import StripeFiles
@@ -30,17 +30,21 @@ from coframe.storage.blobs.stripe_files import StripeFiles
 MAX_STATELESS_AGE_S = 60.0
 _STATE = struct.Struct("<16sQQQ")  # The owner's token, the round number, the offset and the checksum up to it.
 _STATE_NAME = "state"
+_CHECKSUM_SIZE = 8
 _DIRECTORY_NAME = "working-v1"
 _UPLOADS_PATH = Path(_DIRECTORY_NAME, "uploads")
 
 
 class WorkingCopies:
-    def __init__(self, blobs_directory: Path, space: SpaceMonitor) -> None:
+    def __init__(self, blobs_directory: Path, space: SpaceMonitor, secret: str) -> None:
+        """``secret`` is the same in all processes of the node, and unknown to the sites."""
         self._space = space
+        self._token = blake3(secret.encode(), derive_key_context="coframe working copy").digest(16)
+        self._files_directory = blobs_directory / _DIRECTORY_NAME / "files"
         self._uploads_directory = blobs_directory / _UPLOADS_PATH
         self._complete_directory = blobs_directory / _DIRECTORY_NAME / "complete"
         self.stripe_files = StripeFiles(blobs_directory / _DIRECTORY_NAME, space)
-        for directory in (self._uploads_directory, self._complete_directory):
+        for directory in (self._uploads_directory, self._complete_directory, self._files_directory):
             directory.mkdir(parents=True, exist_ok=True)
         space.drop_cached_files = self._drop_cached_files
 
@@ -66,8 +70,21 @@ class WorkingCopies:
             upload.write_state(descriptor)
         return upload
 
+    def store_blob(self, blob: BlobRef, data: memoryview, may_use_reserve: bool) -> None:
+        """``data`` must match ``blob``. Until the file is complete, it fails its check."""
+        path = self._get_file_path(blob)
+        self.stripe_files.create_file(path, blob.size, _get_write_class(may_use_reserve))
+        self.stripe_files.write_file(path, 0, data, blob.size)
+        write_range(path, blob.size, memoryview(self._compute_checksum(blob, data)))
+
     def read_blob(self, blob: BlobRef) -> memoryview | None:
         """Return the verified content in private memory, or None if there is no intact working copy."""
+        if (path := self._get_file_path(blob)).exists():
+            data = allocate_buffer(blob.size + _CHECKSUM_SIZE)
+            with suppress(FileNotFoundError, IntegrityError):
+                self.stripe_files.read_file(path, data)
+                if data[blob.size :] == self._compute_checksum(blob, data[: blob.size]):
+                    return data[: blob.size]
         directory = self._get_complete_directory(blob)
         if not directory.exists():
             return None
@@ -85,10 +102,17 @@ class WorkingCopies:
         return None
 
     def release(self, blob: BlobRef) -> None:
-        self.remove_directory(self._get_complete_directory(blob))
+        try:
+            self.stripe_files.remove_file(self._get_file_path(blob))
+        except FileNotFoundError:
+            self.remove_directory(self._get_complete_directory(blob))
 
     def collect_ended_rounds(self, last_ended_round: int) -> None:
         self.stripe_files.collect_unlinked_files()
+        for name in list_names(self._files_directory):
+            with suppress(OSError, ValueError):
+                if int(name.partition("-")[0]) <= last_ended_round:
+                    self.stripe_files.remove_file(self._files_directory / name)
         for parent in (self._uploads_directory, self._complete_directory):
             for directory in (parent / name for name in list_names(parent)):
                 # A directory without a state is being created or removed, or a crash has left it so.
@@ -110,25 +134,37 @@ class WorkingCopies:
         removed_directory = self._complete_directory / f"removed-{secrets.token_hex(16)}"
         with suppress(OSError):  # What a failed removal leaves is collected when the round has ended.
             directory.rename(removed_directory)
-            for entry in list(os.scandir(removed_directory)):
-                self.stripe_files.remove_file(entry)
+            for path in list(removed_directory.iterdir()):
+                self.stripe_files.remove_file(path)
             removed_directory.rmdir()
 
     def _drop_cached_files(self) -> bool:
         """Delete the pool of stripe files or, failing that, one working copy that the nodes' pieces can rebuild."""
         if self.stripe_files.delete_pool():
             return True
+        for name in list_names(self._files_directory):
+            with suppress(OSError):
+                (self._files_directory / name).unlink()
+                return True
         for name in list_names(self._complete_directory):
             shutil.rmtree(self._complete_directory / name, ignore_errors=True)
             if not (self._complete_directory / name).exists():
                 return True
         return False
 
+    def _compute_checksum(self, blob: BlobRef, data: memoryview) -> bytes:
+        checksum = _create_checksum(self._token, blob)
+        checksum.update(data)
+        return checksum.digest()
+
+    def _get_file_path(self, blob: BlobRef) -> Path:
+        return self._files_directory / _format_name(blob)
+
     def _get_upload_directory(self, upload_id: str) -> Path:
         return self._uploads_directory / hash_bytes(upload_id.encode())
 
     def _get_complete_directory(self, blob: BlobRef) -> Path:
-        return self._complete_directory / f"{blob.round_number}-{blob.digest}-{blob.size}"
+        return self._complete_directory / _format_name(blob)
 
 
 class Upload:
@@ -139,7 +175,7 @@ class Upload:
     ) -> None:
         self.offset = offset
         self.may_use_reserve = may_use_reserve
-        self.write_class = WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD
+        self.write_class = _get_write_class(may_use_reserve)
         self._copies = copies
         self._directory = directory
         self._blob = blob
@@ -215,6 +251,14 @@ def _lock_state(directory: Path, operation: int, flags: int = 0) -> Iterator[int
         if not os.path.samestat(os.fstat(descriptor), path.stat()):
             raise FileNotFoundError(f"{path} was replaced while its lock was awaited")
         yield descriptor
+
+
+def _format_name(blob: BlobRef) -> str:
+    return f"{blob.round_number}-{blob.digest}-{blob.size}"
+
+
+def _get_write_class(may_use_reserve: bool) -> WriteClass:
+    return WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD
 
 
 def _create_checksum(token: bytes, blob: BlobRef) -> xxh3_64:

@@ -1,0 +1,29 @@
+"""``102 Processing`` tells a site that the node, and not the connection, delays its request."""
+
+import re
+
+from aiohttp import web
+
+from coframe.protocol.routing import INTERIM_INTERVAL_HEADER
+
+INTERIM_REPLY = b"HTTP/1.1 102 Processing\r\n\r\n"
+
+
+def get_interim_interval(request: web.Request) -> int | None:
+    """Return the seconds between interim replies, or None if the peer on this connection did not ask for any."""
+    is_direct = INTERIM_INTERVAL_HEADER.lower() in request.headers.get("Connection", "").lower()
+    interval = request.headers.get(INTERIM_INTERVAL_HEADER, "")
+    return int(interval) if is_direct and re.fullmatch("[1-9][0-9]?", interval) else None
+
+
+class InterimReplies:
+    def __init__(self, request: web.Request, now: float) -> None:
+        self._request = request
+        self._interval_s = get_interim_interval(request)
+        self._replied_at = now
+
+    def send_if_due(self, now: float) -> None:
+        if self._interval_s is not None and now - self._replied_at >= self._interval_s:
+            self._replied_at = now
+            if (transport := self._request.transport) is not None and not transport.is_closing():
+                transport.write(INTERIM_REPLY)

@@ -1,0 +1,169 @@
+"""The transitions of a site's slot: pinned, saved and answered. It stores no blob and orders no request.
+
+Every step is idempotent, works on any node and is decided by a conditional write, never by this process's view.
+"""
+
+from msgspec.structs import replace
+
+from coframe.formats import get_round_format
+from coframe.node.api.commitment_checks import check_commitment
+from coframe.node.state.ledger import Ledger, RoundState, Slot
+from coframe.node.state.records import Records
+from coframe.node.state.round_view import RoundView
+from coframe.protocol.api import Challenge
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.rounds import Commitment, derive_challenge_seed
+from coframe.protocol.signatures import Signed
+from coframe.storage.clock import format_time, get_unix_time_ms
+from coframe.storage.crash_points import CrashPoint, reach_crash_point
+
+
+def is_round_open(state: RoundState, round_number: int) -> bool:
+    return state.phase == "open" and state.round_number == round_number
+
+
+class SlotTransitions:
+    """Each method returns a slot together with a state in which the slot's round has opened."""
+
+    def __init__(self, ledger: Ledger, view: RoundView, records: Records, node_index: int) -> None:
+        self._ledger = ledger
+        self._view = view
+        self._records = records
+        self._node_index = node_index
+        self._cached_slots: dict[str, Slot] = {}  # As this process last wrote them. They save the next request a read.
+        self._pinned_rounds: dict[str, int] = {}  # The newest round in which each site is known to have a slot.
+
+    async def pin_commitment(self, signed: Signed[Commitment]) -> tuple[RoundState, Slot, bool]:
+        """Also return whether this call created the slot."""
+        commitment = signed.message
+        round_number, participant = commitment.round_number, commitment.participant
+        state = await self._get_state(round_number)
+        if state.round_number == round_number and state.phase != "ended":
+            await check_commitment(self._records, state, signed)
+            # Even a write that fails its comparison is an entry in the replicated log.
+            may_be_new = state.phase == "open" and self._pinned_rounds.get(participant) != round_number
+            if may_be_new and await self._ledger.swap_slot(None, pinned := Slot(signed), state):
+                reach_crash_point(CrashPoint.AFTER_COMMITMENT_PINNED)
+                self._cached_slots[participant], self._pinned_rounds[participant] = pinned, round_number
+                return state, pinned, True
+        state, slot = await self._find_slot(round_number, participant)
+        if slot is not None and is_round_open(state, round_number):
+            self._pinned_rounds[participant] = round_number
+        if slot is not None and slot.commitment.message != commitment:
+            raise RefusalError(
+                Reason.CONFLICTING_COMMITMENT,
+                f"commitment {hash_message(commitment)} differs from {hash_message(slot.commitment.message)}, "
+                f"which {participant!r} pinned in round {round_number}; the limit is one a round",
+            )
+        if slot is None or not (slot.is_saved or is_round_open(state, round_number)):
+            raise await self._build_late_error(state, round_number)
+        return state, slot, False
+
+    async def get_slot_for_payload(self, round_number: int, participant: str) -> tuple[RoundState, Slot]:
+        """The slot is saved, or its round is open."""
+        state, slot = await self._get_cached_slot(round_number, participant, progress=0)
+        if not (slot.is_saved or is_round_open(state, round_number)):
+            raise await self._build_late_error(state, round_number)
+        return state, slot
+
+    async def mark_saved(self, state: RoundState, slot: Slot) -> tuple[RoundState, Slot]:
+        """The receipt must not precede this transaction, nor the transaction the payload's durable copies."""
+        saved = replace(slot, node_index=self._node_index)
+        if await self._ledger.swap_slot(slot, saved, state):
+            reach_crash_point(CrashPoint.AFTER_SLOT_SAVED)
+            self._cached_slots[slot.participant] = saved
+            return state, saved
+        state, slot = await self.require_slot(state.round_number, slot.participant)
+        if not slot.is_saved:
+            raise await self._build_late_error(state, slot.commitment.message.round_number)
+        return state, slot
+
+    async def get_slot_for_answer(
+        self, round_number: int, participant: str, exchange_index: int
+    ) -> tuple[RoundState, Slot]:
+        """The slot's challenge ``exchange_index`` has been released."""
+        state, slot = await self._get_cached_slot(round_number, participant, progress=1 + exchange_index)
+        if exchange_index >= EXCHANGE_COUNT or not slot.is_saved or exchange_index > len(slot.answers):
+            message = (
+                f"challenge {exchange_index} has not been released: the payload is "
+                f"{'saved' if slot.is_saved else 'not saved'} and {len(slot.answers)} of {EXCHANGE_COUNT} "
+                "challenges are answered"
+            )
+            raise RefusalError(Reason.CONFLICT, message)
+        return state, slot
+
+    async def append_answer(self, state: RoundState, slot: Slot, answer: BlobRef) -> tuple[RoundState, Slot]:
+        """Record the durable ``answer``, unless its challenge has got another answer or the slot a verdict."""
+        exchange_index = len(slot.answers)
+        while slot.is_pending and len(slot.answers) == exchange_index:
+            answered = replace(slot, answers=(*slot.answers, answer))
+            if await self._ledger.swap_slot(slot, answered):
+                reach_crash_point(CrashPoint.AFTER_ANSWER_RECORDED)
+                if len(answered.answers) < EXCHANGE_COUNT:
+                    self._cached_slots[slot.participant] = answered
+                return state, answered
+            state, slot = await self.require_slot(answer.round_number, slot.participant)
+        return state, slot
+
+    async def build_challenge(self, state: RoundState, slot: Slot) -> Challenge | None:
+        """The seed depends on the recorded answers, so no answer can be chosen after it."""
+        if not slot.is_pending or len(slot.answers) == EXCHANGE_COUNT or state.secret is None:
+            return None
+        config = await self._records.get_config(state.require_record().config)
+        seed = derive_challenge_seed(state.secret, slot.commitment.message, slot.answers)
+        budget = get_round_format(config.version).compute_round_budget(config.rounds)
+        return Challenge(len(slot.answers), seed.hex(), budget.challenge_timeout_ms)
+
+    async def require_slot(self, round_number: int, participant: str) -> tuple[RoundState, Slot]:
+        state, slot = await self._find_slot(round_number, participant)
+        if slot is not None:
+            return state, slot
+        if is_round_open(state, round_number):
+            raise RefusalError(Reason.NOT_FOUND, f"{participant!r} has pinned no commitment in round {round_number}")
+        raise await self._build_late_error(state, round_number)
+
+    async def _get_cached_slot(self, round_number: int, participant: str, progress: int) -> tuple[RoundState, Slot]:
+        """Like ``require_slot``, but the slot may be stale if it has ``progress``. A conditional write must follow."""
+        slot, state = self._cached_slots.pop(participant, None), self._view.state
+        is_usable = slot and (slot.commitment.message.round_number, slot.progress) == (round_number, progress)
+        if slot is not None and is_usable and is_round_open(state, round_number):
+            return state, slot
+        return await self.require_slot(round_number, participant)
+
+    async def _get_state(self, round_number: int) -> RoundState:
+        """Return a state in which round ``round_number`` has opened."""
+        state = self._view.state
+        if state.round_number < round_number:
+            state = await self._view.refresh()
+        if not 1 <= round_number <= state.round_number:
+            message = f"round {round_number} does not exist; the newest round is {state.round_number}"
+            raise RefusalError(Reason.WRONG_ROUND, message)
+        return state
+
+    async def _find_slot(self, round_number: int, participant: str) -> tuple[RoundState, Slot | None]:
+        """Return the current slot, or for an ended round what its report says of the participant."""
+        state = await self._get_state(round_number)
+        if state.ended_round_number < round_number:
+            slot = await self._ledger.get_slot(round_number, participant)
+            # The transaction that ends a round deletes its slots, so a missing slot may have moved to the report.
+            if slot is not None or (state := await self._view.refresh()).ended_round_number < round_number:
+                return state, slot
+        submission = (await self._records.get_ended_round(state, round_number)).submissions.get(participant)
+        if submission is None:
+            return state, None
+        return state, Slot(submission.commitment, 0, submission.answers, submission.verdict)
+
+    async def _build_late_error(self, state: RoundState, round_number: int) -> RefusalError:
+        arrival = f"{format_time(get_unix_time_ms() / 1000)}, {self._view.round_age_s:.1f} s"
+        newest_round, record = self._view.state.round_number, state.require_record()
+        if record.round_number != round_number:
+            record = (await self._records.get_ended_round(state, round_number)).report.record
+        return RefusalError(
+            Reason.LATE,
+            f"round {round_number} closed before the delta was saved: this request arrived at {arrival} after round "
+            f"{newest_round} opened, and the deadline was {record.deadline_ms / 1000:g} s after round {round_number} "
+            "opened",
+        )

@@ -1,0 +1,126 @@
+"""Orders the request bodies that one process receives and replicates. ``journal/upload-scheduler.md`` has why.
+
+A body needs a permit while it occupies whole stripes of memory. A site waits for that permit before it sends a byte,
+so a burst holds little memory, a node's death repeats few bytes, and a waiting site can move at no cost.
+"""
+
+import asyncio
+from collections import OrderedDict
+from enum import IntEnum
+from itertools import islice
+
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.storage.blobs.layout import STRIPE_SIZE
+
+PAYLOAD_CAPACITY_BYTES = 36 << 20
+ANSWER_CAPACITY_BYTES = 48 << 20  # Of all permits together, so an answer rarely waits for a payload to finish.
+MIN_PERMIT_BYTES = 1 << 20  # Bounds the number of permits.
+MAX_PERMIT_BYTES = 2 * STRIPE_SIZE  # One stripe arrives while the previous one is replicated.
+SHED_DIVISOR = 8  # Each call of ``shed_waiters`` refuses this part of the queue.
+
+
+class Priority(IntEnum):
+    """The lowest value is served first. Finishing audits first lets their evaluation overlap the rest of a burst."""
+
+    LATER_ANSWER = 0
+    FIRST_ANSWER = 1
+    STARTED_PAYLOAD = 2  # The site has already waited, here or on another node.
+    NEW_PAYLOAD = 3
+    EXCESS_REQUEST = 4  # The site has made more requests than a round needs.
+
+    @property
+    def capacity_bytes(self) -> int:
+        return ANSWER_CAPACITY_BYTES if self <= Priority.FIRST_ANSWER else PAYLOAD_CAPACITY_BYTES
+
+
+class Permit:
+    """One body's share of the scheduler's capacity. It can be acquired and released any number of times."""
+
+    def __init__(self, scheduler: "UploadScheduler", priority: Priority, body_size: int) -> None:
+        self.priority = priority
+        self.byte_count = min(max(body_size, MIN_PERMIT_BYTES), MAX_PERMIT_BYTES)
+        self.is_held = False
+        self.queued_at = 0.0
+        self.waiters: list[asyncio.Future[None]] = []
+        self._scheduler = scheduler
+
+    async def acquire(self) -> None:
+        """Concurrent calls share one position in the queue. Raises ``NODE_BUSY`` if the permit is shed."""
+        if self.is_held:
+            return
+        loop = asyncio.get_running_loop()
+        waiter = loop.create_future()
+        self.waiters.append(waiter)
+        if len(self.waiters) == 1:
+            self.queued_at = loop.time()
+            self._scheduler.add_waiter(self)
+        try:
+            await waiter
+        finally:
+            if waiter in self.waiters:
+                self.waiters.remove(waiter)
+                if not self.waiters:
+                    self._scheduler.remove_waiter(self)
+
+    def release(self) -> None:
+        if self.is_held:
+            self.is_held = False
+            self._scheduler.return_capacity(self.byte_count)
+
+    def wake_waiters(self, refusal: str | None = None) -> None:
+        waiters, self.waiters = self.waiters, []
+        for waiter in waiters:
+            if waiter.done():
+                continue
+            if refusal is None:
+                waiter.set_result(None)
+            else:
+                waiter.set_exception(RefusalError(Reason.NODE_BUSY, refusal))
+
+
+class UploadScheduler:
+    """Grants permits by priority, and within a priority in the order of arrival."""
+
+    def __init__(self) -> None:
+        self._queues: list[OrderedDict[Permit, None]] = [OrderedDict() for _ in Priority]
+        self._used_bytes = 0
+
+    @property
+    def waiter_count(self) -> int:
+        """The payloads that wait for a permit."""
+        return len(self._queues[Priority.STARTED_PAYLOAD]) + len(self._queues[Priority.NEW_PAYLOAD])
+
+    def add_waiter(self, permit: Permit) -> None:
+        self._queues[permit.priority][permit] = None
+        self._grant_permits()
+
+    def remove_waiter(self, permit: Permit) -> None:
+        del self._queues[permit.priority][permit]
+        self._grant_permits()
+
+    def return_capacity(self, byte_count: int) -> None:
+        self._used_bytes -= byte_count
+        self._grant_permits()
+
+    def shed_waiters(self, min_wait_s: float) -> None:
+        """Send the last of the sites that have not begun to send to other nodes."""
+        queue, now = self._queues[Priority.NEW_PAYLOAD], asyncio.get_running_loop().time()
+        for permit in list(islice(reversed(queue), 1 + len(queue) // SHED_DIVISOR)):
+            if (waited_s := now - permit.queued_at) >= min_wait_s:
+                del queue[permit]
+                permit.wake_waiters(
+                    f"the upload has waited {waited_s:.0f} s for this node, and other nodes have shorter queues"
+                )
+
+    def _grant_permits(self) -> None:
+        for queue in self._queues:
+            while queue:
+                permit = next(iter(queue))
+                if self._used_bytes + permit.byte_count > permit.priority.capacity_bytes:
+                    return
+                del queue[permit]
+                self._used_bytes += permit.byte_count
+                permit.is_held = True
+                if permit.priority is Priority.NEW_PAYLOAD:
+                    permit.priority = Priority.STARTED_PAYLOAD
+                permit.wake_waiters()

@@ -1,0 +1,74 @@
+import asyncio
+
+import pytest
+
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.storage.blobs.upload_scheduler import (
+    MAX_PERMIT_BYTES,
+    PAYLOAD_CAPACITY_BYTES,
+    Permit,
+    Priority,
+    UploadScheduler,
+)
+
+
+@pytest.fixture
+def scheduler():
+    return UploadScheduler()
+
+
+@pytest.fixture
+async def payloads(scheduler):
+    """Permits that fill the capacity for payloads."""
+    count = PAYLOAD_CAPACITY_BYTES // MAX_PERMIT_BYTES
+    return [await queue_permit(scheduler, Priority.NEW_PAYLOAD) for _ in range(count)]
+
+
+async def queue_permit(scheduler, priority):
+    permit = Permit(scheduler, priority, MAX_PERMIT_BYTES)
+    permit.acquisition = asyncio.create_task(permit.acquire())
+    await asyncio.sleep(0)
+    return permit
+
+
+async def test_answer_does_not_wait_for_payloads(scheduler, payloads):
+    assert not (await queue_permit(scheduler, Priority.STARTED_PAYLOAD)).is_held
+    assert (await queue_permit(scheduler, Priority.FIRST_ANSWER)).is_held
+
+
+async def test_permits_are_granted_by_priority_and_then_by_arrival(scheduler, payloads):
+    held = [*payloads, await queue_permit(scheduler, Priority.FIRST_ANSWER)]
+    waiting = [await queue_permit(scheduler, priority) for priority in (*reversed(Priority), Priority.NEW_PAYLOAD)]
+    order = []
+    while held:
+        held.pop(0).release()
+        granted = [index for index, permit in enumerate(waiting) if permit.is_held and index not in order]
+        order += granted
+        held += [waiting[index] for index in granted]
+    assert order == [4, 3, 2, 1, 5, 0]
+
+
+async def test_repeated_requests_share_one_position_until_the_last_is_cancelled(scheduler, payloads):
+    permit = await queue_permit(scheduler, Priority.NEW_PAYLOAD)
+    for acquisition, expected_count in ((asyncio.create_task(permit.acquire()), 1), (permit.acquisition, 0)):
+        await asyncio.sleep(0)
+        assert scheduler.waiter_count == 1
+        acquisition.cancel()
+        await asyncio.wait([acquisition])
+        assert scheduler.waiter_count == expected_count
+    payloads[0].release()
+    assert not permit.is_held
+
+
+async def test_only_the_last_sites_that_have_not_begun_are_shed(scheduler, payloads):
+    first, last = [await queue_permit(scheduler, Priority.NEW_PAYLOAD) for _ in range(2)]
+    started = await queue_permit(scheduler, Priority.STARTED_PAYLOAD)
+    scheduler.shed_waiters(min_wait_s=3600)
+    assert scheduler.waiter_count == 3
+    scheduler.shed_waiters(min_wait_s=0)
+    with pytest.raises(RefusalError) as refusal:
+        await last.acquisition
+    assert refusal.value.reason == Reason.NODE_BUSY
+    for permit in payloads:
+        permit.release()
+    assert (first.is_held, started.is_held, last.is_held) == (True, True, False)
