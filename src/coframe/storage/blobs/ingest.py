@@ -8,7 +8,6 @@ import asyncio
 import mmap
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, nullcontext, suppress
-from functools import partial
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
@@ -55,7 +54,8 @@ class UploadReceiver:
             stripe, content = allocate_stripe(piece, 0)
             start = content[: await _read_promptly(read_body, content)]
             if len(start) == blob.size and await _has_ended(read_body, blob, SENDER_GRACE_S):
-                return await self._store_stripe(piece, stripe, permit, is_answer)
+                await self._store_stripe(piece, stripe, permit, is_answer)
+                return
             del stripe, content
         upload = await run_compute_task(self._working_copies.open_upload, upload_id, blob, offset, is_answer)
         stream = _Stream(self, upload, piece, read_body, permit)
@@ -96,7 +96,7 @@ class UploadReceiver:
             with suppress(RefusalError):  # The evaluation then reads the pieces.
                 await run_disk_task(self._working_copies.store_blob, blob, content, is_answer)
 
-        replication = Replication(self.replicator, piece, read_stripe, is_answer, partial(nullcontext, permit.release))
+        replication = Replication(self.replicator, piece, read_stripe, is_answer, lambda: nullcontext(permit.release))
         replication.mark_verified()
         if blob.size < MIN_CODED_SIZE:  # This node's piece is a full copy.
             await replication.run()

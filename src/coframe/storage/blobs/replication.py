@@ -107,10 +107,10 @@ class Replication:
         self._notify_progress()
 
     async def wait_for_window(self) -> None:
-        """Wait until replication is at most one stripe behind reception."""
+        """Wait until replication is at most one stripe behind reception. The first stripe tests the holders."""
         # The last stripe is sent only after ``mark_verified``, so it must not close the window.
         ready_count = min(self._received_size // STRIPE_SIZE, self._stripe_count - 1)
-        await self._wait_until(lambda: ready_count - self._sent_stripe_count <= 1)
+        await self._wait_until(lambda: ready_count - self._sent_stripe_count <= min(1, self._sent_stripe_count))
 
     async def run(self) -> None:
         """Return once the storage invariant holds."""
