@@ -9,6 +9,7 @@ from coframe.protocol.encoding import RoundVersion
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import RecordRules
+from coframe.protocol.releases import RELEASE
 from coframe.protocol.round_budget import RoundBudget
 
 
@@ -25,12 +26,15 @@ class RoundFormat:
     def is_trainable(self) -> bool:
         return self.audit.prover is not None
 
+    def describe_required_upgrade(self) -> str:
+        return (
+            f"the pool has format version {self.version}, which release {RELEASE} verifies but does not train; "
+            "its administrator must run `coframe pool upgrade`"
+        )
+
     def get_prover(self) -> ProverScheme:
         if self.audit.prover is None:
-            raise CoframeError(
-                f"the pool has format version {self.version}, which this release verifies but does not train; "
-                "its administrator must run `coframe pool upgrade`"
-            )
+            raise CoframeError(self.describe_required_upgrade())
         return self.audit.prover
 
     def get_payload_size(self, config: PoolConfig) -> int:

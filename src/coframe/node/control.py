@@ -12,6 +12,7 @@ from coframe.node.runtime import NodeRuntime
 from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 
 # Change this with any control message. In a rolling upgrade, nodes of two releases then count each other as lost, and
 # those that are a majority run the rounds.
@@ -22,6 +23,10 @@ INTEGRITY_STATUS = 422
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+class MissingEndpointError(UnavailableError):
+    """The node runs a release that lacks the endpoint."""
 
 
 class ControlClient:
@@ -51,7 +56,9 @@ class ControlClient:
         try:
             async with self._session.post(url, data=encode_message(message)) as response:
                 if response.status != 200:
-                    error_type = IntegrityError if response.status == INTEGRITY_STATUS else UnavailableError
+                    error_type = {INTEGRITY_STATUS: IntegrityError, 404: MissingEndpointError}.get(
+                        response.status, UnavailableError
+                    )
                     raise error_type(f"node {node_index} failed {path}: {await response.text()}")
                 yield response
         except (aiohttp.ClientError, OSError) as error:
@@ -60,6 +67,10 @@ class ControlClient:
     async def call(self, node_index: int, path: str, reply_type: type[T], message: Message | None = None) -> T:
         async with self.open_reply(node_index, path, message) as response:
             return decode_message(await response.read(), reply_type)
+
+
+async def add_release_header(_: web.Request, response: web.StreamResponse) -> None:
+    response.headers[RELEASE_HEADER] = RELEASE
 
 
 @asynccontextmanager
@@ -77,6 +88,7 @@ async def serve_control(runtime: NodeRuntime, routes: dict[str, Handler]) -> Asy
             return web.Response(status=INTEGRITY_STATUS if isinstance(error, IntegrityError) else 503, text=str(error))
 
     application = web.Application(middlewares=[guard_request], client_max_size=MAX_REQUEST_SIZE)
+    application.on_response_prepare.append(add_release_header)
     application.add_routes(web.post(PATH_PREFIX + path, handler) for path, handler in routes.items())
     runner = web.AppRunner(application, access_log=None, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()

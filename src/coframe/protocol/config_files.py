@@ -81,11 +81,11 @@ def suggest_nearest(name: str, known_names: Iterable[str]) -> str:
     return f"expected one of: {', '.join(names[:20])}{', ...' if len(names) > 20 else ''}"
 
 
-def _list_alternatives(info: inspect.Type) -> list[inspect.Type]:
+def list_alternatives(info: inspect.Type) -> list[inspect.Type]:
     if isinstance(info, inspect.Metadata):
-        return _list_alternatives(info.type)
+        return list_alternatives(info.type)
     if isinstance(info, inspect.UnionType):
-        return [alternative for member in info.types for alternative in _list_alternatives(member)]
+        return [alternative for member in info.types for alternative in list_alternatives(member)]
     return [info]
 
 
@@ -103,13 +103,13 @@ def _get_field_types(info: inspect.Type, table: dict[str, Any]) -> dict[str, ins
 
 def _describe_unknown_key(key: str, field_types: dict[str, inspect.Type], prefix: str) -> str:
     for name, field_type in field_types.items():
-        if any(key in (_get_field_types(nested, {}) or ()) for nested in _list_alternatives(field_type)):
+        if any(key in (_get_field_types(nested, {}) or ()) for nested in list_alternatives(field_type)):
             return f"unknown key {prefix + key!r}, did you mean {key!r} in the table [{prefix}{name}]?"
     return f"unknown key {prefix + key!r}, {suggest_nearest(key, field_types)}"
 
 
 def _find_unknown_keys(value: object, info: inspect.Type, prefix: str) -> Iterator[str]:
-    for alternative in _list_alternatives(info):
+    for alternative in list_alternatives(info):
         if isinstance(value, list) and isinstance(alternative, inspect.CollectionType):
             for index, item in enumerate(value):
                 yield from _find_unknown_keys(item, alternative.item_type, f"{prefix.removesuffix('.')}[{index}].")

@@ -11,6 +11,7 @@ import msgspec
 from blake3 import blake3
 
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.releases import RELEASE
 
 FORMAT_VERSION = 3  # The newest. Each record type lists the versions that it has.
 DEFAULT_FORMAT_VERSION: "RoundVersion" = 2  # Of a new pool, and of an upgraded one.
@@ -32,7 +33,7 @@ class Message(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 _ENCODER = msgspec.json.Encoder(order="sorted")
-_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _get_decoder = cache(msgspec.json.Decoder)
 
 
@@ -44,7 +45,7 @@ def decode_message(data: Bytes, message_type: type[T]) -> T:
     """Decode and validate ``data``. Raises ``RefusalError`` with ``MALFORMED_REQUEST`` if it is invalid."""
     try:
         message: T = _get_decoder(message_type).decode(data)  # type: ignore[arg-type]
-    except _DECODE_ERRORS as error:
+    except DECODE_ERRORS as error:
         cause = describe_decode_error(data, error)
         raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid {message_type.__name__}: {cause}") from error
     return message
@@ -52,7 +53,7 @@ def decode_message(data: Bytes, message_type: type[T]) -> T:
 
 def describe_decode_error(data: Bytes, error: Exception) -> str:
     """Name an unknown version before any other cause: a decoder stops at the first field that the version added."""
-    with suppress(*_DECODE_ERRORS):
+    with suppress(*DECODE_ERRORS):
         return describe_unknown_version(msgspec.json.decode(data)) or str(error)
     return str(error)
 
@@ -67,8 +68,8 @@ def describe_unknown_version(value: object) -> str | None:
         elif isinstance(item, dict):
             if isinstance(version := item.get("version"), int) and version > FORMAT_VERSION:
                 return (
-                    f"the format version is {version}, expected at most {FORMAT_VERSION}; "
-                    "use the Coframe release that wrote it"
+                    f"the format version is {version}, expected at most {FORMAT_VERSION} in release {RELEASE}; "
+                    "upgrade Coframe on this machine"
                 )
             pending += item.values()
     return None

@@ -1,6 +1,8 @@
 """The root exception and the stable reason codes."""
 
+import re
 from enum import StrEnum
+from typing import Self
 
 
 class Reason(StrEnum):
@@ -47,6 +49,15 @@ class Reason(StrEnum):
     REGRESSION = "regression"
     ROUND_ABORTED = "round_aborted"  # By an administrator. Also the verdict of each undecided delta.
     ROUND_LOST = "round_lost"  # The round ran after the backup that the pool was restored from.
+
+    @classmethod
+    def _missing_(cls, value: object) -> Self | None:
+        """Keep a code that a later release added. It equals no member, and encodes to the same text."""
+        if not isinstance(value, str) or not re.fullmatch(r"[a-z][a-z0-9_]{0,63}", value):
+            return None
+        reason = str.__new__(cls, value)
+        reason._name_, reason._value_ = value.upper(), value
+        return reason
 
     @property
     def is_retryable(self) -> bool:

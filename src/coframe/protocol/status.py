@@ -61,13 +61,18 @@ class NodeHealth(Message, frozen=True):
 class NodeStatus(Struct, frozen=True):
     index: int
     url: str
-    state: Literal["leader", "follower", "no quorum", "unreachable"]
+    state: Literal["leader", "follower", "no quorum", "unreachable", "upgrading"]
     health: NodeHealth | None
     is_slow: bool = False  # The other nodes leave it out until it keeps up again.
+    release: str | None = None  # None if the node did not answer.
 
     @property
     def is_available(self) -> bool:
         return self.state in ("leader", "follower")
+
+    @property
+    def is_down(self) -> bool:
+        return self.state in ("no quorum", "unreachable")
 
     @property
     def description(self) -> str:
@@ -87,6 +92,9 @@ class MemberStatus(Struct, frozen=True):
     state: MemberState  # In the next round.
     public_key: str | None
     suspended_until_round: int | None
+    # Of a site that has waited for a round on a node of release 0.3.0 or later.
+    release: str | None = None
+    format_version: int | None = None  # The newest that the site reads.
 
     @property
     def description(self) -> str:
@@ -168,3 +176,5 @@ class PoolStatus(Struct, frozen=True):
     durability: Durability
     skipped_round_count: int  # Since the head revision.
     pending_attempts: list[RefusedAttempt]  # Refused before a receipt, and in no report yet.
+    format_version: int | None = None  # Of the next round.
+    site_releases: dict[str, str] = {}  # By name, for the sites that are not revoked and have reported one.

@@ -16,14 +16,16 @@ from yarl import URL
 
 from coframe.protocol.api import SubmissionStatus
 from coframe.protocol.authorization import RequestClaim, build_authorization
-from coframe.protocol.encoding import Bytes, decode_message, encode_message, hash_bytes
+from coframe.protocol.encoding import Bytes, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.releases import RELEASE_HEADER, parse_release
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.routing import build_interim_headers
 from coframe.site.credentials import Credentials
 from coframe.site.http_session import NETWORK_ERRORS, create_session, measure_receive_idle_time, socket_observer
 from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES, Link
 from coframe.site.node_monitor import GRACE_PERIOD_S, NodeMonitor
+from coframe.site.replies import decode_reply
 
 PROBE_INTERVAL_S = 0.5
 # A request to a ready node is sent again on a new connection after this long without a byte. Each retry doubles it.
@@ -163,6 +165,7 @@ class Attempt:
         ) as response:
             exchange.status, self._active_at = response.status, time.monotonic()
             self._connection.monitor.record_advice(response.headers)
+            self._connection.node_release = parse_release(response.headers.get(RELEASE_HEADER))
             await self._read_reply(request, response, exchange)
 
     async def _generate_chunks(
@@ -212,7 +215,7 @@ class Attempt:
         if response.status == 204:
             return
         try:
-            exchange.reply = decode_message(content, request.reply_type if is_success else Refusal)
+            exchange.reply = decode_reply(response.status, response.headers, content, request.reply_type)
         except RefusalError as error:
             # A proxy or a load balancer can answer in place of the node.
             if response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
@@ -271,6 +274,7 @@ class Connection:
         self._warned_at = float("-inf")
         self.node_urls = tuple(credentials.identity.node_urls)
         self.node_index = self._rank = 0
+        self.node_release: str | None = None  # As the latest reply reports it.
         self.idle_timeout_s = MAX_IDLE_S
         self.select_node(int(credentials.key.public_key[:8], 16))
 

@@ -13,6 +13,7 @@ import aiohttp
 from aiohttp.connector import Connection
 
 from coframe.protocol.members import PoolIdentity
+from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.congestion import replace_bbr
 
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
@@ -72,6 +73,7 @@ def create_session(
         connector=aiohttp.TCPConnector(limit=0, ssl=context, keepalive_timeout=60, socket_factory=socket_factory),
         timeout=aiohttp.ClientTimeout(total=None),
         auto_decompress=False,
+        headers={RELEASE_HEADER: RELEASE},
         skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         cookie_jar=aiohttp.DummyCookieJar(),
         read_bufsize=READ_BUFFER_BYTES,

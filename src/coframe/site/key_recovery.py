@@ -7,6 +7,7 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, Member
 from coframe.protocol.signatures import Signed
+from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
@@ -16,7 +17,7 @@ CERTIFICATE_FILE_NAME = ".coframe-key-certificate.json"
 def _load_certificate(pool: PoolClient, directory: Path) -> Signed[KeyCertificate] | None:
     """Return None unless ``directory`` has a certificate for the key of ``pool``."""
     try:
-        certificate = read_message_file(directory / CERTIFICATE_FILE_NAME, Signed[KeyCertificate])
+        certificate = read_message_file(directory / CERTIFICATE_FILE_NAME, Signed[KeyCertificate], decode_tolerantly)
     except (FileNotFoundError, IntegrityError):
         return None
     return certificate if certificate.message.public_key == pool.credentials.key.public_key else None

@@ -9,8 +9,10 @@ from typing import Any, TypeVar
 from coframe.aggregation.assets import PoolAssets, decode_assets
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.releases import describe_mismatch
 from coframe.protocol.rounds import RoundRecord
 from coframe.site.transport import PoolClient
 
@@ -30,7 +32,19 @@ class PoolCache:
         self._entries: OrderedDict[str, _Entry] = OrderedDict()
 
     async def get_config(self, pool: PoolClient, blob: BlobRef) -> PoolConfig:
-        return await self._get_value(pool, blob, lambda data: decode_message(data, PoolConfig))
+        """Unlike a reply, a configuration may have no unknown field: it could change what the site discloses."""
+
+        def decode_config(data: bytearray) -> PoolConfig:
+            try:
+                return decode_message(data, PoolConfig)
+            except RefusalError as error:
+                raise RefusalError(
+                    error.reason,
+                    f"the site declines a configuration that it does not fully understand ({error.message})"
+                    + describe_mismatch(pool.connection.node_release),
+                ) from error
+
+        return await self._get_value(pool, blob, decode_config)
 
     async def get_current_config(self, pool: PoolClient) -> tuple[PoolConfig, RoundRecord | None]:
         """Return the configuration of the newest round and its record, or the genesis's before the first round."""

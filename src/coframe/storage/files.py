@@ -2,7 +2,7 @@
 
 import os
 import secrets
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -68,9 +68,9 @@ def write_files(directory: Path, contents: Mapping[str, Bytes], mode: int) -> No
     fsync_directory(directory)
 
 
-def read_message_file(path: Path, message_type: type[T]) -> T:
+def read_message_file(path: Path, message_type: type[T], decode: Callable[[Bytes, type[T]], T] = decode_message) -> T:
     """Raises ``IntegrityError`` with ``path`` if the content is corrupt or has an unknown version."""
     try:
-        return decode_message(path.read_bytes(), message_type)
+        return decode(path.read_bytes(), message_type)
     except RefusalError as error:
         raise IntegrityError(f"{path} is unreadable: {error.message}") from error

@@ -39,11 +39,11 @@ def show_status(credentials: Path, as_json: bool) -> None:
         click.echo(f"Round {ended.round} {outcome}: {ended.accepted_count} accepted, {refusals}{error}.")
     rows = []
     for node in status.nodes:
-        row: list[object] = [node.index, node.url, node.description]
+        row: list[object] = [node.index, node.url, node.description, node.release]
         if (health := node.health) is not None:
             row += [decimal(health.disk_free_bytes), "; ".join(health.storage_problems) or "no local problem"]
         rows.append(row)
-    print_table([">Node", "URL", "State", ">Free disk", "Storage"], rows)
+    print_table([">Node", "URL", "State", "Release", ">Free disk", "Storage"], rows)
     for notice in (status.durability.description, *status.notices):
         click.echo(notice)
 
@@ -55,5 +55,8 @@ def list_members(credentials: Path, csv_path: Path | None, as_json: bool) -> Non
     if as_json:
         print_json(members)
         return
-    rows = [(item.name, item.role, item.description, item.public_key and item.public_key[:16]) for item in members]
-    print_table(["Name", "Role", "State", "Key"], rows)
+    rows = [
+        (item.name, item.role, item.description, item.release, item.public_key and item.public_key[:16])
+        for item in members
+    ]
+    print_table(["Name", "Role", "State", "Release", "Key"], rows)

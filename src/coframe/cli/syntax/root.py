@@ -16,6 +16,7 @@ from coframe.cli.syntax.parameters import (
 )
 from coframe.cli.syntax.pool import POOL_GROUP
 from coframe.cli.syntax.site import SITE_GROUP
+from coframe.protocol.releases import RELEASE
 
 _LIVE_POOL_OPTION = Option(
     ["--credentials", "-c"], type=DIRECTORY, help="Read the live pool of this member's directory."
@@ -183,7 +184,7 @@ _COMMANDS = (
     SectionedGroup("model", "Export a revision.", {"Commands": [_MODEL_EXPORT_COMMAND]}),
 )
 
-ROOT_GROUP = click.version_option(package_name="coframe", message="%(version)s")(
+ROOT_GROUP = click.version_option(RELEASE, message="%(version)s")(
     SectionedGroup(
         "coframe",
         "Audited federated training of a world model, with a replicated coordinator.",

@@ -13,6 +13,7 @@ from coframe.node.api.bodies import close_bypassed_connection
 from coframe.node.api.calls import Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
+from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
 from coframe.node.rate_limits import MemberLimits
 from coframe.protocol.authorization import verify_authorization
@@ -117,7 +118,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
         return web.Response(text="ready\n")
 
     application = web.Application(middlewares=[translate_errors])
-    application.on_response_prepare.append(close_bypassed_connection)
+    application.on_response_prepare.extend((close_bypassed_connection, add_release_header))
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)
     )

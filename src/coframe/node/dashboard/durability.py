@@ -10,6 +10,9 @@ from coframe.storage.blobs.layout import get_fault_tolerance
 
 def assess_durability(nodes: Sequence[NodeStatus], generation: int) -> Durability:
     """``generation`` is that of the node set; a check of an earlier set does not count."""
+    if any(node.state == "upgrading" for node in nodes):
+        advice = "The nodes of the release that has a majority run the rounds. Upgrade the others one at a time."
+        return Durability(0, 0, True, f"An upgrade is in progress, and no loss is known. {advice}")
     reports = [node.health.maintenance for node in nodes if node.is_available and node.health is not None]
     checks = [report for report in reports if report is not None and report.node_generation == generation]
     down_count = len(nodes) - len(reports)

@@ -7,11 +7,13 @@ from contextlib import suppress
 import psutil
 from cryptography import x509
 
-from coframe.node.control import ControlClient
+from coframe.node.control import ControlClient, MissingEndpointError
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.rounds.peers import HEARTBEAT_TIMEOUT_S, Heartbeat
 from coframe.node.runtime import NodeRuntime
+from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.releases import RELEASE_HEADER, UNREPORTED_RELEASES, parse_release
 from coframe.protocol.status import NodeHealth
 from coframe.storage.blobs import read_maintenance_status
 
@@ -41,9 +43,17 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat) -> NodeHealth:
     )
 
 
+async def fetch_health_and_release(control: ControlClient, node_index: int) -> tuple[NodeHealth | None, str | None]:
+    """Both are None if the node does not answer within ``HEALTH_TIMEOUT_S``."""
+    try:
+        async with asyncio.timeout(HEALTH_TIMEOUT_S), control.open_reply(node_index, HEALTH_PATH) as response:
+            release = parse_release(response.headers.get(RELEASE_HEADER)) or UNREPORTED_RELEASES[2]
+            return decode_message(await response.read(), NodeHealth), release
+    except MissingEndpointError:
+        return None, UNREPORTED_RELEASES[1]
+    except (CoframeError, TimeoutError):
+        return None, None
+
+
 async def fetch_health(control: ControlClient, node_index: int) -> NodeHealth | None:
-    """Return None if the node does not answer within ``HEALTH_TIMEOUT_S``."""
-    with suppress(CoframeError, TimeoutError):
-        async with asyncio.timeout(HEALTH_TIMEOUT_S):
-            return await control.call(node_index, HEALTH_PATH, NodeHealth)
-    return None
+    return (await fetch_health_and_release(control, node_index))[0]

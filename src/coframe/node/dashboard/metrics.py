@@ -7,6 +7,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from coframe.node.state.ledger import PHASES
+from coframe.protocol.releases import RELEASE
 from coframe.protocol.status import LiveRound, MaintenanceStatus, MemberState, NodeHealth, PoolStatus, RoundSummary
 
 
@@ -46,6 +47,7 @@ def _build_gauges(name: str, description: str, label: str, values: Mapping[str, 
 def _list_node_metrics(slowness: Mapping[str, bool], health: NodeHealth | None) -> Iterator[Metric]:
     is_available = health is not None and health.is_available
     yield _build_gauge("node_available", "1 if this node's controller runs and reaches a majority.", is_available)
+    yield _build_gauges("node_release", "1 for the release that this node runs.", "release", {RELEASE: 1})
     if health is not None:
         yield _build_gauges("peer_slow", "1 if the pool leaves that node out because it lags.", "node", slowness)
         yield _build_gauge("node_has_capacity", "1 if a whole round fits on this node.", health.has_capacity)
@@ -81,6 +83,13 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     yield _build_gauge("round_interval_seconds", "The configured time between openings.", status.interval_s)
     site_counts = {state: status.site_counts.get(state, 0) for state in get_args(MemberState)}
     yield _build_gauges("sites", "Enrolled sites.", "state", site_counts)
+    releases = GaugeMetricFamily(
+        "coframe_site_release", "1 for the release that a site runs.", labels=["site", "release"]
+    )
+    for labels in status.site_releases.items():
+        releases.add_metric(labels, 1)
+    yield releases
+    yield _build_gauge("format_version", "The format version of the next round.", status.format_version or 0)
     if status.round is not None:
         yield from _list_live_round_metrics(status.round)
     if status.last_ended_round is not None:

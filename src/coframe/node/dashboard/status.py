@@ -5,17 +5,24 @@ import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
+from coframe.formats import get_round_format
 from coframe.node.api.context import ApiContext
 from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.durability import assess_durability
-from coframe.node.dashboard.health import fetch_health
+from coframe.node.dashboard.health import fetch_health_and_release
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.ledger import RoundState
+from coframe.node.state.site_releases import read_site_releases
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.members import Member, Role, Standing
+from coframe.protocol.releases import (
+    get_release_order,
+)
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
 from coframe.protocol.standings import is_suspended
 from coframe.protocol.status import (
@@ -33,7 +40,11 @@ from coframe.storage.clock import format_time
 async def read_members(context: ApiContext) -> list[MemberStatus]:
     state = context.view.state
     standings, members = await context.records.get_standings(state), await context.ledger.list_members()
-    return [describe_member(member, standings, state) for member in members]
+    statuses = {member.name: describe_member(member, standings, state) for member in members}
+    for name, site in (await read_site_releases(context.runtime.metadata)).items():
+        if name in statuses:
+            statuses[name] = replace(statuses[name], release=site.release, format_version=site.format_version)
+    return list(statuses.values())
 
 
 def describe_member(member: Member, standings: Mapping[str, Standing], state: RoundState) -> MemberStatus:
@@ -47,15 +58,19 @@ def describe_member(member: Member, standings: Mapping[str, Standing], state: Ro
 async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeStatus]:
     settings = context.runtime.settings
     nodes: list[NodeStatus] = []
-    healths = await asyncio.gather(*(fetch_health(control, index) for index in range(settings.node_count)))
+    replies = await asyncio.gather(*(fetch_health_and_release(control, index) for index in range(settings.node_count)))
     slow_nodes = (await fetch_routing(control, settings.node_index)).slow_nodes
-    for index, health in enumerate(healths):
+    # Nodes of release 0.1.0 and later ones cannot see each other's work. Whichever are a majority run the rounds.
+    is_split = any(release and health is None for health, release in replies)
+    for index, (health, release) in enumerate(replies):
         url, is_slow = settings.get_api_url(index), index in slow_nodes
-        if health is None or not health.is_available:
-            nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health, is_slow))
+        if is_split and release and not (health and health.is_available):
+            nodes.append(NodeStatus(index, url, "upgrading", health, is_slow, release))
+        elif health is None or not health.is_available:
+            nodes.append(NodeStatus(index, url, "no quorum" if health else "unreachable", health, is_slow, release))
         else:
             is_follower = is_slow or any(node.state == "leader" for node in nodes)
-            nodes.append(NodeStatus(index, url, "follower" if is_follower else "leader", health, is_slow))
+            nodes.append(NodeStatus(index, url, "follower" if is_follower else "leader", health, is_slow, release))
     return nodes
 
 
@@ -63,14 +78,17 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     """Raises ``UnavailableError`` if this node reaches no metadata quorum."""
     context.view.require_contact()
     state, settings = await context.view.refresh(), await context.ledger.get_settings()
-    policy = (await context.records.get_config(settings.config)).rounds
+    config = await context.records.get_config(settings.config)
+    policy, members = config.rounds, await read_members(context)
     report = await context.records.get_latest_report(state)
     attempts = await context.ledger.list_attempts()
     ended_contributions = _list_ended_contributions(report, attempts) if report else []
     summary = summarize_round(report, ended_contributions) if report else None
-    site_counts = Counter(member.state for member in await read_members(context) if member.role == Role.SITE)
+    site_counts = Counter(member.state for member in members if member.role == Role.SITE)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
     notices = _list_notices(settings, policy.quorum, site_counts["active"], nodes)
+    if not (round_format := get_round_format(config.version)).is_trainable:
+        notices.append(f"No new round opens: {round_format.describe_required_upgrade()}.")
     if is_paused:
         notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
     if (failure := await context.runtime.metadata.find_write_failure()) is not None:
@@ -99,12 +117,17 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         durability=assess_durability(nodes, context.runtime.blobs.peers.generation),
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,
+        format_version=config.version,
+        site_releases={item.name: item.release for item in members if item.release and item.state != "revoked"},
     )
 
 
 def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes: Sequence[NodeStatus]) -> list[str]:
-    notices = [f"Node {node.index} is not available: {node.state}." for node in nodes if not node.is_available]
+    notices = [f"Node {node.index} is not available: {node.state}." for node in nodes if node.is_down]
+    newest = max((node.release for node in nodes if node.release), key=get_release_order, default=None)
     for node in nodes:
+        if node.release not in (None, newest):
+            notices.append(f"Node {node.index} runs release {node.release}, and others run {newest}: upgrade it.")
         if node.is_slow and node.is_available:
             notices.append(
                 f"Node {node.index} is slow, and gets no work until it keeps up. Check its disk, link and CPU."
