@@ -10,7 +10,7 @@ from coframe.node.rounds import peers
 from coframe.node.rounds.director import assign_participants
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
 from coframe.node.transfers import TransferReport, UploadQueues
-from coframe.storage.blobs.lag import SLOW_DIRECTORY_NAME
+from coframe.storage.blobs.health import SLOW_DIRECTORY_NAME
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 
 

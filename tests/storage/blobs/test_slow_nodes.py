@@ -6,7 +6,8 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.blobs.probing import RECOVERY_PROBE_SIZES, RecoveryProber
+from coframe.storage.blobs.probing import PROBE_SIZES, WRITE_PROBE_INDEX, PeerProber
+from coframe.storage.blobs.service import EMPTY_BODY
 from tests.storage.blobs.store_cluster import create_blob, stream_bytes, wait_until
 
 DISK_METHODS = ("begin_piece", "write_chunk", "read_chunk", "probe_write")
@@ -72,21 +73,65 @@ async def test_read_does_not_wait_for_hung_disks(start_cluster, hung_nodes, hung
 async def test_slow_node_is_named_in_all_processes_and_returns(start_cluster, monkeypatch):
     cluster = await start_cluster(5)
     async with cluster.create_store(0) as other_process:
-        prober, lag = RecoveryProber(other_process.peers), other_process.peers.lag
+        prober, health = PeerProber(other_process.peers), other_process.peers.health
         with hang_disks(cluster, [3]), monkeypatch.context() as patch:
             patch.setattr("coframe.storage.blobs.probing.MAX_PROBE_TIME_S", 0.2)
             await cluster.stores[0].put(*create_blob(100_000))
-            await wait_until(lambda: 3 in lag.get_slow_nodes())
-            for _ in RECOVERY_PROBE_SIZES:
+            await wait_until(lambda: 3 in health.get_slow_nodes())
+            for _ in PROBE_SIZES:
                 await prober.probe_slow_nodes()
-            assert lag.get_slow_nodes() == {3}
+            assert health.get_slow_nodes() == {3}
         async with asyncio.timeout(60):
-            while lag.get_slow_nodes():
+            while health.get_slow_nodes():
                 await prober.probe_slow_nodes()
-    await wait_until(lambda: not cluster.stores[0].peers.lag.is_avoided(3))
+    await wait_until(lambda: not cluster.stores[0].peers.health.is_avoided(3))
     blob, data = create_blob(100_000, 1)
     await cluster.stores[0].put(blob, data)
     await wait_until(lambda: 3 in cluster.get_holdings(blob))
+
+
+def delay_probes(monkeypatch, peers, get_delay_s):
+    send_request = peers.send_request
+
+    async def send_delayed_request(node_index, request, body=EMPTY_BODY):
+        await asyncio.sleep(get_delay_s(node_index, len(body)))
+        return await send_request(node_index, request, body)
+
+    monkeypatch.setattr(peers, "send_request", send_delayed_request)
+
+
+@pytest.mark.parametrize(("slow_nodes", "expected"), [({3}, {3}), ({1, 3}, {1, 3}), ({1, 2, 3, 4}, set())])
+async def test_probes_find_slow_links_without_a_write(start_cluster, monkeypatch, slow_nodes, expected):
+    peers = (await start_cluster(5)).stores[0].peers
+    delay_probes(monkeypatch, peers, lambda node, size: size / 20_000 * (node in slow_nodes))
+    await PeerProber(peers).find_slow_nodes(0)
+    assert peers.health.get_slow_nodes() == expected
+
+
+async def test_distant_node_is_not_slow_and_recovers(start_cluster, monkeypatch):
+    peers = (await start_cluster(3)).stores[0].peers
+    delay_probes(monkeypatch, peers, lambda node, _: 0.3 * (node == 2))
+    prober = PeerProber(peers)
+    await prober.find_slow_nodes(WRITE_PROBE_INDEX)
+    assert not peers.health.get_slow_nodes()
+    peers.health.mark_slow(2)
+    async with asyncio.timeout(60):
+        while peers.health.get_slow_nodes():
+            await prober.probe_slow_nodes()
+
+
+async def test_writes_of_every_process_avoid_an_elected_node_without_voting_against_it(start_cluster):
+    cluster = await start_cluster(5)
+    health = cluster.stores[0].peers.health
+    async with cluster.create_store(0) as core_worker:
+        await core_worker.peers.health.set_elected_nodes({3})
+        await wait_until(lambda: health.get_slow_nodes() == {3})
+        blob, data = create_blob(100_000)
+        await cluster.stores[0].put(blob, data)
+        assert cluster.get_holdings(blob).keys() == {0, 1, 2, 4}
+        assert not health.get_suspected_nodes()
+        await core_worker.peers.health.set_elected_nodes(set())
+    await wait_until(lambda: not health.get_slow_nodes())
 
 
 async def test_a_stall_of_all_disks_names_no_node(start_cluster):
@@ -97,7 +142,7 @@ async def test_a_stall_of_all_disks_names_no_node(start_cluster):
         await asyncio.sleep(2.5)
     await write
     assert cluster.get_holdings(blob) == {node: [3] for node in range(5)}
-    assert not cluster.stores[0].peers.lag.get_slow_nodes()
+    assert not cluster.stores[0].peers.health.get_slow_nodes()
 
 
 async def test_write_waits_for_a_slow_node_that_the_majority_needs(start_cluster):
@@ -106,7 +151,7 @@ async def test_write_waits_for_a_slow_node_that_the_majority_needs(start_cluster
     blob, data = create_blob(100_000)
     with hang_disks(cluster, [1]):
         write = asyncio.create_task(cluster.stores[0].put(blob, data))
-        await wait_until(lambda: 1 in cluster.stores[0].peers.lag.get_slow_nodes())
+        await wait_until(lambda: 1 in cluster.stores[0].peers.health.get_slow_nodes())
         assert not write.done()
     await write
     cluster.check_invariant(blob, data)

@@ -1,7 +1,9 @@
 """Moves etcd's leadership off a slow node. Every metadata request passes through the leader's link and disk."""
 
 import asyncio
+import math
 import random
+import time
 from contextlib import aclosing
 
 import structlog
@@ -10,7 +12,7 @@ from coframe.node.etcd.rejoin import list_members
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.rounds.peers import Peers
 from coframe.node.runtime import NodeRuntime
-from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
 
@@ -18,12 +20,26 @@ logger = structlog.get_logger()
 
 
 async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
+    """Resign while this node is elected as slow, or once if a majority of the other nodes' members stalls.
+
+    The second rule needs no probe, so it also covers a link that is slow only from this node. A saturated pool stalls
+    too, and there a transfer gains nothing, so each node applies that rule to one stall at most.
+    """
+    stalled_at = -math.inf
     while True:
-        if peers.node_index not in peers.get_slow_nodes() or not (working := peers.get_working_nodes()):
+        working, now = peers.get_working_nodes(), time.monotonic()
+        others = {index: item for index, item in peers.get_answering_nodes().items() if index != peers.node_index}
+        is_slow = peers.node_index in peers.get_slow_nodes()
+        is_new_stall = False
+        if sum(item.is_stalled for item in others.values()) >= peers.majority:
+            is_new_stall, stalled_at = now - stalled_at > SLOW_NODE_EXPIRY_S, now
+        if not (is_slow or is_new_stall) or not (
+            targets := [index for index in others if index in working] or list(others)
+        ):
             await peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
             continue
         # etcd refuses writes during a transfer, which fails unless the target catches up within an election timeout.
-        target_index = random.choice([index for index, item in working.items() if not item.is_stalled] or list(working))
+        target_index = random.choice([index for index in targets if not others[index].is_stalled] or targets)
         timeout_s = 2 * runtime.settings.etcd.election_timeout_ms / 1000
         try:
             async with aclosing(

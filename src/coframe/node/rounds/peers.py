@@ -4,7 +4,8 @@ import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from itertools import combinations, permutations
 from typing import Any, NoReturn
 
@@ -17,7 +18,7 @@ from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
 from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, SLOW_NODE_EXPIRY_S
 from coframe.protocol.encoding import Count, Message
-from coframe.protocol.errors import UnavailableError
+from coframe.protocol.errors import RefusalError, UnavailableError
 
 HEARTBEAT_PATH = "/heartbeat"
 HEARTBEAT_TIMEOUT_S = FAILURE_TIMEOUT_S
@@ -67,7 +68,7 @@ class Peers:
         control: ControlClient,
         view: RoundView,
         notify: Callable[[], None],
-        get_slow_storage_nodes: Callable[[], frozenset[int]],
+        get_suspected_nodes: Callable[[], frozenset[int]],
     ) -> None:
         self.node_index = settings.node_index
         self.majority = settings.majority
@@ -79,7 +80,7 @@ class Peers:
         self._control = control
         self._view = view
         self._notify = notify
-        self._get_slow_storage_nodes = get_slow_storage_nodes
+        self._get_suspected_nodes = get_suspected_nodes
         self._lagging_until: dict[int, float] = {}
         self._replied_at: dict[int, float] = {}
         self._replies: dict[int, Heartbeat | None] = {
@@ -89,7 +90,7 @@ class Peers:
     def build_heartbeat(self) -> Heartbeat:
         reachable = tuple(index for index, reply in self._replies.items() if reply is not None)
         lagging = {index for index, until in self._lagging_until.items() if time.monotonic() < until}
-        lagging |= self._get_slow_storage_nodes() | {index for index in self.lost_at if not self._is_available(index)}
+        lagging |= self._get_suspected_nodes() | {index for index in self.lost_at if not self._is_available(index)}
         return Heartbeat(
             self._view.has_contact and 1 + len(reachable) >= self.majority,
             self.is_publishing,
@@ -100,9 +101,12 @@ class Peers:
             self.progress,
         )
 
-    def get_available_nodes(self) -> dict[int, Heartbeat]:
+    def get_answering_nodes(self) -> dict[int, Heartbeat]:
         replies = self._replies | {self.node_index: self.build_heartbeat()}
-        return {index: reply for index, reply in sorted(replies.items()) if reply is not None and reply.is_available}
+        return {index: reply for index, reply in sorted(replies.items()) if reply is not None}
+
+    def get_available_nodes(self) -> dict[int, Heartbeat]:
+        return {index: reply for index, reply in self.get_answering_nodes().items() if reply.is_available}
 
     def get_slow_nodes(self) -> set[int]:
         """Return the nodes that should get no work. Those that have been lost are among them."""
@@ -156,6 +160,16 @@ class Peers:
                 )
                 self._lagging_until[node_index] = time.monotonic() + SLOW_NODE_EXPIRY_S
                 self.changes.notify()
+
+    async def share_slow_nodes(self, set_elected_nodes: Callable[[set[int]], Awaitable[None]]) -> None:
+        """Tell the blob stores of this node's processes which available nodes the pool has elected as slow."""
+        shared = None
+        while True:
+            if (elected := self.get_slow_nodes() & self.get_available_nodes().keys()) != shared:
+                with suppress(RefusalError):
+                    await set_elected_nodes(elected)
+                    shared = elected
+            await self.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
 
     async def run(self) -> None:
         await asyncio.gather(asyncio.Event().wait(), *map(self._poll_peer, self._replies))

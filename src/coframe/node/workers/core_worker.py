@@ -43,7 +43,9 @@ class CoreWorker:
         records, wakeups = Records(ledger, runtime.blobs), Notifier()
         self._runtime = runtime
         self._view = view
-        self.peers = Peers(runtime.settings, control, view, wakeups.notify, runtime.blobs.peers.lag.get_slow_nodes)
+        self.peers = Peers(
+            runtime.settings, control, view, wakeups.notify, runtime.blobs.peers.health.get_suspected_nodes
+        )
         self._follower = RoundFollower(runtime, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
         reduction = ReductionDirector(control, self.peers)
@@ -69,6 +71,7 @@ class CoreWorker:
         await run_until_first(
             self._view.run(self._runtime.blobs.peers.ping_majority),
             self.peers.run(),
+            self.peers.share_slow_nodes(self._runtime.blobs.peers.health.set_elected_nodes),
             self._follower.run(),
             self._opener.run(),
             self._controller.run(),

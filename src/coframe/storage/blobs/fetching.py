@@ -7,13 +7,14 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 
+from coframe.concurrency.timing import MIN_REQUEST_LAG_S
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.erasure import decode_chunks
 from coframe.storage.blobs.file_io import run_compute_task
-from coframe.storage.blobs.lag import MIN_LAG_S, MIN_LINK_BYTES_PER_S
+from coframe.storage.blobs.health import MIN_LINK_BYTES_PER_S
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import FindPieces, ReadChunk, Reply
 from coframe.storage.blobs.peers import PeerGroup
@@ -54,7 +55,7 @@ def _list_holders(replies: dict[int, Reply]) -> dict[Piece, set[int]]:
 
 
 def _can_avoid_lag(peers: PeerGroup, piece: Piece, holders: set[int]) -> bool:
-    return sum(not peers.lag.is_avoided(node) for node in holders) >= piece.data_shard_count
+    return sum(not peers.health.is_avoided(node) for node in holders) >= piece.data_shard_count
 
 
 def _has_enough_holders(replies: dict[int, Reply]) -> bool:
@@ -88,7 +89,7 @@ class _Download:
 
     async def _read_chunks(self, stripe_index: int) -> dict[int, memoryview]:
         required_count, started_at = self._piece.data_shard_count, time.monotonic()
-        limit_s = MIN_LAG_S + self._piece.get_chunk_size(stripe_index) / MIN_LINK_BYTES_PER_S
+        limit_s = MIN_REQUEST_LAG_S + self._piece.get_chunk_size(stripe_index) / MIN_LINK_BYTES_PER_S
         chunks: dict[int, memoryview] = {}
         reads: dict[asyncio.Task[memoryview | None], int] = {}
         spare_count = 0
@@ -108,14 +109,14 @@ class _Download:
                     if (chunk := read.result()) is not None:
                         chunks[node] = chunk
                         if node != self._peers.node_index:
-                            limit_s = MIN_LAG_S + time.monotonic() - started_at
+                            limit_s = MIN_REQUEST_LAG_S + time.monotonic() - started_at
         finally:
             for read in reads:
                 read.cancel()
         return dict(list(chunks.items())[:required_count])
 
     def _rank_node(self, node_index: int) -> tuple[bool, bool, bool, float]:
-        is_avoided = node_index in self._overdue_nodes or self._peers.lag.is_avoided(node_index)
+        is_avoided = node_index in self._overdue_nodes or self._peers.health.is_avoided(node_index)
         return is_avoided, node_index not in self._holders, node_index != self._peers.node_index, random.random()
 
     async def _read_chunk(self, node_index: int, stripe_index: int) -> memoryview | None:

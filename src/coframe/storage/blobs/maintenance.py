@@ -16,7 +16,7 @@ from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.archiving import Archiver
 from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import count_tolerated_losses
-from coframe.storage.blobs.probing import RecoveryProber
+from coframe.storage.blobs.probing import PeerProber
 from coframe.storage.blobs.repair import Inventory, Repairer, RoundCheck
 from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.status import write_maintenance_status
@@ -71,7 +71,7 @@ class Maintenance:
         self._collection_time = 0.0
 
     async def run(self) -> None:
-        await run_tasks([self._repeat_passes(), self._repeat_scrubs(), RecoveryProber(self._store.peers).run()])
+        await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
 
     async def run_pass(self) -> MaintenanceStatus:
         """Check the pending rounds that are due, and report the status."""

@@ -9,20 +9,20 @@ from contextlib import suppress
 
 import structlog
 
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs.channel import Channel
 from coframe.storage.blobs.directory import PieceDirectory
-from coframe.storage.blobs.lag import LagMonitor
+from coframe.storage.blobs.health import PeerHealth
 from coframe.storage.blobs.layout import get_fault_tolerance
 from coframe.storage.blobs.messages import Ping, ReadChunk, Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
 from coframe.storage.blobs.service import EMPTY_BODY, handle_request
 
-TICK_S = 0.1
 PING_TICK_COUNT = 2
 FAILURE_TICK_COUNT = 10  # Silence is counted in ticks, so that a stall of this process is not blamed on the peer.
 RECONNECT_TICK_COUNT = 30  # A new connection needs three round trips, and must succeed also on a slow link.
-REQUEST_TIMEOUT_S = 20.0  # For a peer that answers pings, but whose disk hangs.
+REQUEST_TIMEOUT_S = 10 * FAILURE_TIMEOUT_S  # For a peer that answers pings, but whose disk hangs.
 BULK_CHANNEL_COUNT = 8  # Over all peers. Several to one peer spread the work over its processes.
 MIN_PEER_CHANNEL_COUNT = 2  # One slow connection must not limit all writes of a process.
 CONTROL_INDEX = 0
@@ -132,7 +132,7 @@ class PeerGroup:
         self.node_index = network.node_index
         self.node_count = len(network.addresses)
         self.fault_tolerance = get_fault_tolerance(self.node_count)
-        self.lag = LagMonitor(directory.path, network.node_index)
+        self.health = PeerHealth(directory.path, network.node_index)
         self._directory = directory
         self._uses_tls = network.client_ssl_context is not None
         self.generation = network.generation
@@ -197,6 +197,6 @@ class PeerGroup:
         return is_majority(await self.query_nodes(Ping(), is_sufficient=is_majority))
 
     async def close(self) -> None:
-        await self.lag.close()
+        await self.health.close()
         for peer in self._peers.values():
             await peer.close()

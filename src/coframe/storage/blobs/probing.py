@@ -1,57 +1,135 @@
-"""Returns a slow node to service once it keeps up again. No site's write waits for the trial."""
+"""Measures the peers' links and disks between writes: finds a slow node before a site waits for it, and its recovery.
+
+Each probe is compared with the same probe to a reference peer, so a saturated pool or a slow link of this node names no
+peer. A probe grows only while its result is unclear, so a very slow node gets few bytes.
+"""
 
 import asyncio
-import random
+import itertools
+import math
+from collections import defaultdict
 from contextlib import suppress
+from typing import NamedTuple
 
+from coframe.concurrency.timing import PROBE_INTERVAL_S, SLOW_NODE_EXPIRY_S
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.blobs.messages import ProbeWrite
+from coframe.storage.blobs.messages import Ping, ProbeWrite
 from coframe.storage.blobs.peers import PeerGroup
 
-PROBE_INTERVAL_S = 2.0
-RECOVERY_PROBE_SIZES = (STRIPE_SIZE // 24, STRIPE_SIZE // 4, STRIPE_SIZE, STRIPE_SIZE)  # A very slow node gets little.
+# The smallest probe uses only the link. The others are also written to the disk.
+PROBE_SIZES = (16 << 10, STRIPE_SIZE // 24, STRIPE_SIZE // 4, STRIPE_SIZE, 2 * STRIPE_SIZE)
+WRITE_PROBE_INDEX = 2
+WRITE_PROBE_PERIOD = round(2 * SLOW_NODE_EXPIRY_S / PROBE_INTERVAL_S)  # In passes. Other passes use the smallest size.
+SLOW_TIME_FACTOR = 3.0
 RECOVERY_TIME_FACTOR = 2.0
-RECOVERY_MARGIN_S = 0.1  # For a node that is further away than the reference.
-MAX_PROBE_TIME_S = 5.0
+CLEAR_EXCESS_S = PROBE_INTERVAL_S / 20
+UNCLEAR_EXCESS_S = CLEAR_EXCESS_S / 10
+SLOW_START_ROUND_TRIPS = 10  # TCP needs these to open its window, so a distant node is not slow.
+CONFIRMATION_COUNT = 3
+MAX_PROBE_TIME_S = 2.5 * PROBE_INTERVAL_S
+IDLE_TIME_FACTOR = 4  # After a failed recovery probe, the node gets none for this many times its duration.
 
 
-class RecoveryProber:
-    """A node has recovered when it has passed one probe of each size in a row."""
+class Comparison(NamedTuple):
+    time_s: float  # Beyond the round trips of TCP's slow start.
+    reference_s: float
 
+    def get_excess(self, factor: float) -> float:
+        return self.time_s - factor * self.reference_s
+
+
+class PeerProber:
     def __init__(self, peers: PeerGroup) -> None:
         self._peers = peers
+        self._round_trip_s: defaultdict[int, float] = defaultdict(lambda: math.inf)  # The shortest of each peer.
         self._pass_counts: dict[int, int] = {}
+        self._idle_until: dict[int, float] = {}
 
     async def run(self) -> None:
-        while True:
+        for pass_number in itertools.count(-1):
             await asyncio.sleep(PROBE_INTERVAL_S)
             await self.probe_slow_nodes()
+            await self.find_slow_nodes(WRITE_PROBE_INDEX if pass_number % WRITE_PROBE_PERIOD == 1 else 0)
+
+    async def find_slow_nodes(self, size_index: int) -> None:
+        nodes, reference_count = self._list_working_peers(), self._peers.fault_tolerance
+        if len(nodes) <= reference_count:
+            return  # A majority needs all of them.
+        times = {}
+        for node_index in nodes:
+            with suppress(RefusalError):
+                times[node_index] = await self._measure_probe(node_index, size_index)
+        # With this node, the reference and the peers that are faster form a majority.
+        ranking = sorted(times, key=times.__getitem__)
+        for node_index in ranking[reference_count:]:
+            reference_index = ranking[reference_count - 1]
+            first = self._build_comparison(node_index, times[node_index], times[reference_index])
+            with suppress(RefusalError):
+                if await self._confirm_slowness(node_index, reference_index, size_index, first):
+                    self._peers.health.mark_slow(node_index)
 
     async def probe_slow_nodes(self) -> None:
-        peers = self._peers
-        await peers.lag.refresh_slow_nodes()
-        slow_nodes = peers.lag.get_slow_nodes()
-        references = [node for node in peers.list_live_nodes() if node not in {peers.node_index, *slow_nodes}]
-        for node_index in slow_nodes:
-            pass_count = self._pass_counts.pop(node_index, 0)
-            with suppress(RefusalError, TimeoutError):
-                if node_index < peers.node_count:
-                    nodes = node_index, random.choice(references or [peers.node_index])
-                    size = RECOVERY_PROBE_SIZES[pass_count]
-                    time_s, reference_s = [await self._measure_write(node, size) for node in nodes]
-                    if time_s > RECOVERY_TIME_FACTOR * reference_s + RECOVERY_MARGIN_S:
-                        continue
-                    if pass_count + 1 < len(RECOVERY_PROBE_SIZES):
+        """A node has recovered when it has passed one probe of each size in a row."""
+        peers, loop = self._peers, asyncio.get_running_loop()
+        await peers.health.refresh_slow_nodes()
+        references = self._list_working_peers() or [peers.node_index]
+        for node_index in peers.health.get_suspected_nodes():
+            if node_index >= peers.node_count:
+                await peers.health.mark_recovered(node_index)
+            elif loop.time() >= self._idle_until.get(node_index, 0):
+                pass_count = self._pass_counts.pop(node_index, 0)
+                with suppress(RefusalError):
+                    result = await self._compare_nodes(node_index, references[pass_count % len(references)], pass_count)
+                    if result.get_excess(RECOVERY_TIME_FACTOR) > CLEAR_EXCESS_S:
+                        self._idle_until[node_index] = loop.time() + IDLE_TIME_FACTOR * min(
+                            result.time_s, PROBE_INTERVAL_S
+                        )
+                    elif pass_count + 1 < len(PROBE_SIZES):
                         self._pass_counts[node_index] = pass_count + 1
-                        continue
-                await peers.lag.mark_recovered(node_index)
+                    else:
+                        await peers.health.mark_recovered(node_index)
 
-    async def _measure_write(self, node_index: int, size: int) -> float:
-        body, loop = allocate_buffer(size), asyncio.get_running_loop()
-        body[:] = bytes(size)
-        started_at = loop.time()
-        async with asyncio.timeout(MAX_PROBE_TIME_S):
-            await self._peers.send_request(node_index, ProbeWrite(), body)
-        return loop.time() - started_at
+    def _list_working_peers(self) -> list[int]:
+        excluded_nodes = {self._peers.node_index, *self._peers.health.get_slow_nodes()}
+        return [node_index for node_index in self._peers.list_live_nodes() if node_index not in excluded_nodes]
+
+    async def _confirm_slowness(
+        self, node_index: int, reference_index: int, size_index: int, result: Comparison
+    ) -> bool:
+        failure_count = 0
+        while (excess_s := result.get_excess(SLOW_TIME_FACTOR)) > UNCLEAR_EXCESS_S:
+            if excess_s > CLEAR_EXCESS_S:
+                if (failure_count := failure_count + 1) == CONFIRMATION_COUNT:
+                    return True
+                await asyncio.sleep(CLEAR_EXCESS_S)  # One pause of the peer's process must not fail all repetitions.
+            elif (size_index := size_index + 1) == len(PROBE_SIZES):
+                break
+            result = await self._compare_nodes(node_index, reference_index, size_index)
+        return False
+
+    async def _compare_nodes(self, node_index: int, reference_index: int, size_index: int) -> Comparison:
+        time_s = await self._measure_probe(node_index, size_index)
+        return self._build_comparison(node_index, time_s, await self._measure_probe(reference_index, size_index))
+
+    def _build_comparison(self, node_index: int, time_s: float, reference_s: float) -> Comparison:
+        round_trip_s = min(self._round_trip_s[node_index], CLEAR_EXCESS_S * 3)  # A longer one is a queue.
+        is_timed_out = time_s >= MAX_PROBE_TIME_S > reference_s
+        return Comparison(math.inf if is_timed_out else time_s - SLOW_START_ROUND_TRIPS * round_trip_s, reference_s)
+
+    async def _measure_probe(self, node_index: int, size_index: int) -> float:
+        """Return the duration, or ``MAX_PROBE_TIME_S`` after that timeout."""
+        size, loop = PROBE_SIZES[size_index], asyncio.get_running_loop()
+        body, request = allocate_buffer(min(size, STRIPE_SIZE)), ProbeWrite() if size_index else Ping()
+        body[:] = bytes(len(body))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MAX_PROBE_TIME_S):
+                started_at = loop.time()
+                await self._peers.send_request(node_index, Ping())
+                self._round_trip_s[node_index] = min(self._round_trip_s[node_index], loop.time() - started_at)
+                started_at = loop.time()
+                for _ in range(size // len(body)):
+                    await self._peers.send_request(node_index, request, body)
+                return loop.time() - started_at
+        return MAX_PROBE_TIME_S

@@ -12,6 +12,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 
+from coframe.concurrency.timing import TICK_S
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.directory import create_transfer_id
@@ -19,7 +20,7 @@ from coframe.storage.blobs.erasure import encode_chunks
 from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.layout import FULL_COPY, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import BeginPiece, CommitPiece, DiscardPartialPiece, Request, StorePiece, WriteChunk
-from coframe.storage.blobs.peers import TICK_S, PeerGroup
+from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
 
@@ -135,11 +136,13 @@ class Replication:
     async def _choose_holders(self) -> None:
         fault_tolerance = self._peers.fault_tolerance
         candidates = await self._wait_for_candidates()
-        lag = self._peers.lag
-        avoided_nodes = set(candidates) & (lag.get_slow_nodes() | (self._errors.keys() & lag.list_lagging_nodes()))
+        health = self._peers.health
+        avoided_nodes = set(candidates) & (
+            health.get_slow_nodes() | (self._errors.keys() & health.list_lagging_nodes())
+        )
         # Each further absent node costs the others more bytes, so a short lag excludes only one node.
         if len(candidates) - len(avoided_nodes) == self._peers.node_count:
-            avoided_nodes = set(lag.list_lagging_nodes()[:1])
+            avoided_nodes = set(health.list_lagging_nodes()[:1])
         piece = Piece(
             self._blob,
             max(FULL_COPY, min(self._max_data_shard_count, len(candidates) - len(avoided_nodes) - fault_tolerance)),
@@ -149,7 +152,7 @@ class Replication:
         candidates.sort(
             key=lambda node: (
                 node in avoided_nodes,
-                lag.is_avoided(node),
+                health.is_avoided(node),
                 node not in self._transfers,
                 node != self._peers.node_index,
                 self._replicator.transfer_counts[node],
@@ -224,7 +227,7 @@ class Replication:
 
         def can_replace(nodes: set[int]) -> bool:
             others = (node for node in peers.list_live_nodes() if node not in nodes and node not in self._errors)
-            return sum(not peers.lag.is_avoided(node) for node in others) > peers.fault_tolerance
+            return sum(not peers.health.is_avoided(node) for node in others) > peers.fault_tolerance
 
         async def run_request(transfer: Transfer) -> None:
             transfer.is_requested = True
@@ -241,7 +244,7 @@ class Replication:
         try:
             if holder_count == 1:
                 await asyncio.gather(*requests.values())
-            for node in await peers.lag.wait_for_requests(
+            for node in await peers.health.wait_for_requests(
                 requests, reference_count, byte_count, on_overdue, can_replace
             ):
                 self._transfers[node].error = UnavailableError(f"node {node} lags behind the other nodes")

@@ -1,4 +1,4 @@
-"""Finds the nodes that answer later than their peers. ``journal/slow-nodes.md`` compares the designs.
+"""The view of slow nodes that all processes of a node share. ``journal/peer-health.md`` has the design.
 
 The requests of one stripe have equal sizes and start together, so their completion times compare the nodes under the
 same load. Saturation of all nodes delays every request, and makes no node lag.
@@ -8,51 +8,57 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
 import structlog
 
+from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, MIN_REQUEST_LAG_S, SLOW_SCORE_S, TICK_S
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.file_io import list_names, run_compute_task
 
-LAG_TICK_S = 0.05  # Lag is counted in ticks, so that a stall of this process is not blamed on a peer.
-MIN_LAG_S = 0.25
+LAG_TICK_S = TICK_S / 2  # Lag is counted in ticks, so that a stall of this process is not blamed on a peer.
 MIN_LINK_BYTES_PER_S = 5_000_000  # Assumed while no other peer has answered, and so nothing compares the link.
 HEDGE_LAG_FACTOR = 4  # A write gives a request up after this many times the lag limit.
-SLOW_SCORE_S = 1.5  # A node is slow once it has lagged for this much longer than it has not.
 FURTHER_NODE_FACTOR = 3  # Both limits grow by this for each node that is slow already: the next costs more bytes.
-REFRESH_INTERVAL_S = 0.25
 SLOW_DIRECTORY_NAME = "slow-nodes"
+ELECTED_DIRECTORY_NAME = "elected"
 
 logger = structlog.get_logger()
 
 Requests = Mapping[int, asyncio.Task[None]]
 
 
-class LagMonitor:
+class PeerHealth:
     """A node *lags* while it owes this process an overdue reply, and new writes leave it out meanwhile.
 
     So a node that is a little slower than the others gets the share of the writes that it can take. One that lags most
-    of the time is *slow*: a marker file tells all processes of this node, until ``probing.py`` removes it.
+    of the time, or fails the probes of ``probing.py``, is *suspected* until it passes them. This node's heartbeats vote
+    against it, and a majority of such votes *elects* a node as slow. Marker files tell all processes of this node
+    about both kinds, and they treat both as *slow*.
     """
 
     def __init__(self, blobs_directory: Path, node_index: int) -> None:
         self._directory = blobs_directory / SLOW_DIRECTORY_NAME
+        self._elected_directory = self._directory / ELECTED_DIRECTORY_NAME
         self._node_index = node_index
         self._overdue_requests: dict[asyncio.Task[None], int] = {}
-        self._slow_nodes: frozenset[int] = frozenset()
+        self._suspected_nodes: frozenset[int] = frozenset()
+        self._elected_nodes: frozenset[int] = frozenset()
         self._refresh_time = 0.0
         self._refresher: asyncio.Task[None] | None = None
         self._scorer: asyncio.Task[None] | None = None
         self._unwritten_markers: dict[int, asyncio.Task[None]] = {}
 
     def get_slow_nodes(self) -> frozenset[int]:
+        return self.get_suspected_nodes() | self._elected_nodes
+
+    def get_suspected_nodes(self) -> frozenset[int]:
         """Return the nodes that any process of this node has found slow. Never waits for the disk."""
         if time.monotonic() >= self._refresh_time and (self._refresher is None or self._refresher.done()):
-            self._refresh_time = time.monotonic() + REFRESH_INTERVAL_S
+            self._refresh_time = time.monotonic() + HEARTBEAT_INTERVAL_S
             self._refresher = asyncio.create_task(self.refresh_slow_nodes())
-        return self._slow_nodes.union(self._unwritten_markers)
+        return self._suspected_nodes.union(self._unwritten_markers)
 
     def list_lagging_nodes(self) -> list[int]:
         """Return the node with the oldest overdue request first."""
@@ -63,12 +69,27 @@ class LagMonitor:
 
     async def refresh_slow_nodes(self) -> None:
         with contextlib.suppress(RefusalError):
-            names = await run_compute_task(list_names, self._directory)
-            self._slow_nodes = frozenset(int(name) for name in names if name.isdecimal())
+            self._suspected_nodes, self._elected_nodes = await run_compute_task(
+                lambda: (_read_markers(self._directory), _read_markers(self._elected_directory))
+            )
+
+    async def set_elected_nodes(self, node_indices: Collection[int]) -> None:
+        """Only the core worker calls it. Raises ``RefusalError`` if the disk fails."""
+        await self.refresh_slow_nodes()
+        for node_index in self._elected_nodes.difference(node_indices):
+            await run_compute_task((self._elected_directory / str(node_index)).unlink, True)
+        for node_index in set(node_indices) - self._elected_nodes:
+            await run_compute_task(_create_marker, self._elected_directory, node_index)
+        self._elected_nodes = frozenset(node_indices)
+
+    def mark_slow(self, node_index: int) -> None:
+        if node_index not in self.get_suspected_nodes():
+            logger.warning("blob_peer_slow", peer=node_index)
+            self._unwritten_markers[node_index] = asyncio.create_task(self._write_marker(node_index))
 
     async def mark_recovered(self, node_index: int) -> None:
         await run_compute_task((self._directory / str(node_index)).unlink, True)
-        self._slow_nodes -= {node_index}
+        self._suspected_nodes -= {node_index}
         logger.info("blob_peer_recovered", peer=node_index)
 
     async def wait_for_requests(
@@ -102,7 +123,7 @@ class LagMonitor:
         started_at = time.monotonic()
         while len(requests) - len(pending := _list_pending_nodes(requests)) < reference_count:
             await asyncio.wait([requests[node] for node in pending], return_when=asyncio.FIRST_COMPLETED)
-        limit_s = MIN_LAG_S + time.monotonic() - started_at
+        limit_s = MIN_REQUEST_LAG_S + time.monotonic() - started_at
         if requests.keys() - pending <= {self._node_index}:
             limit_s += byte_count / MIN_LINK_BYTES_PER_S
         for _ in range(round(limit_s / LAG_TICK_S)):
@@ -130,19 +151,22 @@ class LagMonitor:
             score_limit_s = SLOW_SCORE_S * FURTHER_NODE_FACTOR ** len(self.get_slow_nodes())
             for node_index in [node for node, count in tick_counts.items() if count * LAG_TICK_S >= score_limit_s]:
                 del tick_counts[node_index]
-                if node_index not in self.get_slow_nodes():
-                    logger.warning("blob_peer_slow", peer=node_index)
-                    self._unwritten_markers[node_index] = asyncio.create_task(self._write_marker(node_index))
+                self.mark_slow(node_index)
 
     async def _write_marker(self, node_index: int) -> None:
-        def create_file() -> None:
-            self._directory.mkdir(exist_ok=True)
-            (self._directory / str(node_index)).touch()
-
         with contextlib.suppress(RefusalError):
-            await run_compute_task(create_file)
-        self._slow_nodes |= {node_index}
+            await run_compute_task(_create_marker, self._directory, node_index)
+        self._suspected_nodes |= {node_index}
         del self._unwritten_markers[node_index]
+
+
+def _create_marker(directory: Path, node_index: int) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / str(node_index)).touch()
+
+
+def _read_markers(directory: Path) -> frozenset[int]:
+    return frozenset(int(name) for name in list_names(directory) if name.isdecimal())
 
 
 def _list_pending_nodes(requests: Requests) -> set[int]:
