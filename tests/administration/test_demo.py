@@ -28,6 +28,17 @@ def test_demo_refuses_the_forgers_and_beats_the_plain_average(tmp_path: Path) ->
     assert [path.name for path in tmp_path.glob("[!.]*")] == [recording.name]
 
 
+def test_demo_reports_a_worker_that_crashes_in_a_loop(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (tmp_path / "sitecustomize.py").write_text(
+        "import sys\n"
+        "if 'coframe.node.workers.core_worker' in sys.orig_argv:\n"
+        "    sys.modules['coframe.node.rounds.controller'] = None\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with pytest.raises(CoframeError, match=r"(?s)node 0 has a worker that crashes in a loop.*ModuleNotFoundError"):
+        invoke_command("demo", "--sites", 6, "--rounds", 1, "--output-directory", tmp_path / "demo")
+
+
 def test_demo_does_not_replace_files_that_it_did_not_write(tmp_path: Path) -> None:
     (tmp_path / "pool").mkdir()
     with pytest.raises(CoframeError, match="holds no earlier demo"):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.settings import NodeOptions
 from coframe.protocol.config_files import convert_config
 from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
@@ -30,6 +31,8 @@ from coframe.testbed.resource_monitor import ResourceMonitor, measure_directory_
 from coframe.testbed.workload import Action, Trigger, Workload
 
 RELAYED_ACTIONS = Action.PARTITION, Action.SLOW_LINK
+MAX_WORKER_EXIT_COUNT = 3
+LOG_POLL_INTERVAL_S = 1.0
 
 
 def _has_action(workload: Workload, *actions: Action) -> bool:
@@ -96,6 +99,19 @@ class LocalPool:
             self.get_crash_point_directory(node_index).mkdir(parents=True, exist_ok=True)
             environment[CRASH_POINT_DIRECTORY_VARIABLE] = str(self.get_crash_point_directory(node_index))
         self.cluster.start_node(node_index, environment)
+
+    async def watch_workers(self) -> None:
+        """Raise ``CoframeError`` once a node's workers keep exiting. Its supervisor would restart them for ever."""
+
+        async def watch_log(node_index: int) -> None:
+            exit_count = 0
+            with self.cluster.get_log_path(node_index).open("rb") as log:
+                while exit_count < MAX_WORKER_EXIT_COUNT:
+                    await asyncio.sleep(LOG_POLL_INTERVAL_S)
+                    exit_count += log.read().count(b"worker_exited")
+            raise self.cluster.describe_failure(node_index, f"has a worker that crashes in a loop ({exit_count} exits)")
+
+        await run_until_first(*map(watch_log, range(len(self.nodes))))
 
     def measure_metadata_bytes(self) -> int:
         """Return the size of the largest node's database file, without etcd's fixed-size log segments."""

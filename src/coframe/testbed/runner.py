@@ -109,6 +109,8 @@ async def open_simulation(
             await stack.enter_async_context(tasks)
             stack.callback(simulation.cancel_tasks)
             stack.callback(tasks.create_task(workers.wait_for_exit()).cancel)
+            if pool is not None and not workload.fault:
+                stack.callback(tasks.create_task(pool.watch_workers()).cancel)
             if pool is None:
                 async with PoolClient(credentials, ClientOptions(START_TIMEOUT_S)) as client:
                     await client.get_settings()
