@@ -1,30 +1,15 @@
 """Try to recover frames from exact deltas, their audits and 4-site revisions. docs/privacy.md explains the table."""
 
 import argparse
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.privacy.recovery import Attacker, Score
+from benchmarks.privacy.recovery import Attacker, Score, print_scores
 from benchmarks.privacy.scenarios import LogScenario, WarehouseScenario, create_definition, run_rounds
 from coframe.aggregation.definition import PoolDefinition
 from coframe.protocol.model_config import MODEL_PRESETS
-
-
-def print_scores(trials: Sequence[dict[str, Score]]) -> None:
-    for name in trials[0]:
-        scores = np.array([trial[name] for trial in trials])
-        candidate_count, training_count, unused_count = scores[:, :3].sum(axis=0)
-        standard_error = np.sqrt(len(scores) * np.var(scores[:, 1] - scores[:, 2], ddof=1))
-        print(
-            f"  {name:<30}{candidate_count:8.0f} candidates; matches {training_count:6.0f} training, "
-            f"{unused_count:6.0f} unused (standard error of the difference {standard_error:.0f}); "
-            f"highest {scores[:, 3].max():.3f} training, {scores[:, 4].max():.3f} unused",
-            flush=True,
-        )
 
 
 def attack_revision(

@@ -1,5 +1,6 @@
 """Runs the decoders on a site's delta or on a revision, and scores them against the site's frames."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,19 @@ class Score(NamedTuple):
     unused_match_count: int
     highest_training_correlation: float
     highest_unused_correlation: float
+
+
+def print_scores(trials: Sequence[dict[str, Score]]) -> None:
+    for name in trials[0]:
+        scores = np.array([trial[name] for trial in trials])
+        candidate_count, training_count, unused_count = scores[:, :3].sum(axis=0)
+        standard_error = np.sqrt(len(scores) * np.var(scores[:, 1] - scores[:, 2], ddof=1))
+        print(
+            f"  {name:<30}{candidate_count:8.0f} candidates; matches {training_count:6.0f} training, "
+            f"{unused_count:6.0f} unused (standard error of the difference {standard_error:.0f}); "
+            f"highest {scores[:, 3].max():.3f} training, {scores[:, 4].max():.3f} unused",
+            flush=True,
+        )
 
 
 def _normalize_rows(rows: np.ndarray, removed_direction: np.ndarray) -> np.ndarray:

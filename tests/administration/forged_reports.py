@@ -5,10 +5,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from coframe.formats import get_round_format
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, encode_message
-from coframe.protocol.report_proofs import build_round_result
 from coframe.protocol.rounds import RoundReport, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import Bundle
@@ -52,7 +52,8 @@ class Forgery:
 
     def sign_report(self, report: RoundReport, **result_changes: Any) -> PoolHistory:
         head = self.bundle.revisions[self.result.head_revision].message
-        result = replace(build_round_result(report, self.store_blob(encode_message(report)), head), **result_changes)
+        rules = get_round_format(self.result.version).records
+        result = replace(rules.build_result(report, self.store_blob(encode_message(report)), head), **result_changes)
         results = (*self.bundle.results[: result.round_number - 1], self.key.sign_message(result))
         revisions = self.bundle.history.revisions[: result.head_revision + 1]
         return PoolHistory(self.bundle.pool, revisions, results)

@@ -20,6 +20,7 @@ from coframe.aggregation.definition import PoolDefinition
 from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
+from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, RoundVersion
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import RoundReport
@@ -51,7 +52,9 @@ class WrongRootContributor(Contributor):
         return Contribution(super().build_contribution(job).payload, "11" * 32)
 
 
-def create_definition(local_steps: int, quorum: int) -> PoolDefinition:
+def create_definition(
+    local_steps: int, quorum: int, format_version: RoundVersion = DEFAULT_FORMAT_VERSION
+) -> PoolDefinition:
     return create_pool_definition(
         MODEL_PRESETS["small"],
         Recipe(local_steps),
@@ -59,6 +62,7 @@ def create_definition(local_steps: int, quorum: int) -> PoolDefinition:
         seed=1,
         cache_directory=get_cache_directory(),
         require_improvement=False,
+        format_version=format_version,
     )
 
 

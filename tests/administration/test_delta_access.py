@@ -9,11 +9,13 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from coframe.formats import get_round_format
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.protocol.gate_config import GateHistory
+from coframe.protocol.members import Standing
+from coframe.protocol.report_extracts import build_extract
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
@@ -33,7 +35,7 @@ pytestmark = pytest.mark.xdist_group("delta_access")
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
     """Three sites, and three rounds, of which the second has open deltas."""
-    with start_pool(tmp_path_factory.mktemp("delta_access"), create_definition(local_steps=20, quorum=2)) as pool:
+    with start_pool(tmp_path_factory.mktemp("delta_access"), create_definition(20, 2, format_version=3)) as pool:
         for name in "abc":
             pool.add_site(name)
             pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
@@ -76,6 +78,14 @@ def test_readers_of_a_delta(pool: LivePool, auditor_directory: Path, round_numbe
         for directory in (pool.sites["a"].store.directory, auditor_directory, pool.admin_directory):
             assert is_readable(pool, directory, blob)
         assert is_readable(pool, pool.sites["b"].store.directory, blob) == (round_number == 2)
+
+
+def test_site_cannot_read_the_withheld_episodes(pool: LivePool, auditor_directory: Path) -> None:
+    config, directory = pool.definition.config, pool.sites["a"].store.directory
+    assert is_readable(pool, directory, config.assets) and is_readable(pool, auditor_directory, config.withheld)
+    for kind in BlobKind:
+        for round_number in range(4):
+            assert not is_readable(pool, directory, replace(config.withheld, kind=kind, round_number=round_number))
 
 
 def test_no_other_kind_round_or_command_gives_a_site_the_delta(pool: LivePool, tmp_path: Path) -> None:
@@ -168,8 +178,10 @@ FORGERIES: dict[str, Callable[[Forgery], RoundReport]] = {
     "site 'a': the verdict is reported as residual_limit": lambda forgery: forgery.change_submission(
         0, verdict=Verdict(Refusal(Reason.RESIDUAL_LIMIT, "forged"))
     ),
-    "the penalty of site 'a' is 262144, expected 0": lambda forgery: replace(
-        forgery.report, review=replace(forgery.report.review, history=GateHistory({"a": 4 << 16}))
+    "the site's penalty is 262144, expected 0": lambda forgery: replace(forgery.report, penalties={"a": 4 << 16}),
+    "the site's standing is": lambda forgery: replace(forgery.report, standings={"a": Standing(1, 0, 3, 7)}),
+    "1 accepted deltas, below the quorum of 2": lambda forgery: replace(
+        forgery.report, submissions=forgery.report.submissions[:1]
     ),
     "the revision: accepted_hash": lambda forgery: change_revision(forgery, accepted_hash=hash_message(forgery.result)),
     "the revision: weights: digest": lambda forgery: change_revision(
@@ -179,9 +191,16 @@ FORGERIES: dict[str, Callable[[Forgery], RoundReport]] = {
 
 
 @pytest.mark.parametrize("expected", FORGERIES)
-def test_site_detects_a_signed_but_wrong_round(pool: LivePool, expected: str) -> None:
+def test_site_detects_a_signed_but_wrong_round(pool: LivePool, expected: str, monkeypatch: pytest.MonkeyPatch) -> None:
     forgery, site = Forgery(pool, 3), pool.sites["a"]
-    history = forgery.sign_report(FORGERIES[expected](forgery))
+    history = forgery.sign_report(report := FORGERIES[expected](forgery))
+    index, send_request = get_round_format(report.version).records.index_type(report), site.pool.request
+    replies = {"/v1/rounds/3/extract": build_extract(index, "a"), "/v1/rounds/3/proof": index.build_proof("a")}
+
+    async def forge_reply(method: str, target: str, *arguments: Any) -> Any:
+        return replies.get(target) or await send_request(method, target, *arguments)
+
+    monkeypatch.setattr(site.pool, "request", forge_reply)
 
     async def read_blob(blob: BlobRef) -> Bytes:
         return forgery.blobs.get(blob) or await site.pool.download_blob(blob)

@@ -35,10 +35,16 @@ async def test_rotated_key_is_on_the_next_roster_and_the_old_key_is_never_reused
         with expect_refusal(Reason.INVALID_SIGNATURE):
             await old.request("POST", "/v1/member/key", Member, old.credentials.key.sign_message(rotation))
         await old.request("POST", "/v1/member/key", Member, new.credentials.key.sign_message(rotation))
-        roster = await new.download_message((await pool.open_round()).roster, Roster)
+        roster = await pool.administrator.download_message((await pool.open_round()).roster, Roster)
         assert roster.public_keys == {"site": new.credentials.key.public_key}
         with expect_refusal(Reason.UNAUTHENTICATED, "replaced"):
             await old.get_member()
+        (other,) = await pool.enroll_members("competitor")
+        reuse = old.credentials.key.sign_message(
+            replace(rotation, name="competitor", public_key=old.credentials.key.public_key)
+        )
+        with expect_refusal(Reason.CONFLICT, "already registered$"):  # A site does not learn the owner.
+            await other.request("POST", "/v1/member/key", Member, reuse)
         with expect_refusal(Reason.CONFLICT, "already registered for 'site'"):
             await pool.administrator.put_members([Member("other", public_key=old.credentials.key.public_key)])
 

@@ -1,8 +1,9 @@
+from coframe.formats import get_round_format
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member
 from coframe.protocol.rounds import Commitment, Refusal, Submission, Verdict
 from coframe.protocol.signatures import SigningKey
-from coframe.protocol.standings import is_suspended, update_standings
+from coframe.protocol.standings import is_suspended
 
 MEMBER = Member("site")
 
@@ -14,7 +15,7 @@ def apply_verdicts(reasons_by_round, version=2):
             Commitment(round_number, "0" * 64, 0, "site", "0" * 64, 1, "0" * 64)
         )
         submission = Submission(commitment, (), Verdict(reason and Refusal(reason, "")), 0)
-        standings = update_standings(standings, round_number, [submission], version)
+        standings = get_round_format(version).records.update_standings(standings, round_number, [submission])
     return standings.get("site")
 
 
@@ -62,3 +63,7 @@ def test_reinstatement_lifts_only_earlier_offenses():
     member = Member("site", reinstated_round=2)
     assert list_suspended_rounds(apply_verdicts({1: Reason.AUDIT_FAILED}), member) == []
     assert list_suspended_rounds(apply_verdicts({1: Reason.AUDIT_FAILED, 3: Reason.AUDIT_FAILED}), member)[0] == 4
+
+
+def test_forged_probe_embedding_suspends_from_version_3():
+    assert apply_verdicts({1: Reason.PROBE_MISMATCH}, 3) == apply_verdicts({1: Reason.AUDIT_FAILED}, 3)

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, get_args
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from coframe.admin.backup import Backup, BackupManifest
 from coframe.aggregation.partial_sum import (
@@ -26,10 +27,11 @@ from coframe.model.rounding import DeltaLayer
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
-from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
+from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.read_tokens import create_read_token, verify_read_token
-from coframe.protocol.report_proofs import ReportIndex, ReportProof, verify_report_proof
+from coframe.protocol.report_proofs import ReportIndex, ReportProof
+from coframe.protocol.rounds import Receipt
 from coframe.protocol.status import MaintenanceStatus
 from coframe.replay.pool_history import PoolHistory
 from coframe.site import evidence
@@ -82,8 +84,9 @@ def test_message(page: str, name: str) -> None:
 @pytest.mark.parametrize(("participant", "expected"), [("north", vectors.SUBMISSIONS[1]), ("south", None)])
 def test_report_proof(participant: str, expected: Any) -> None:
     vector = read_vector("proofs", f"ReportProof for {participant}")
-    assert encode_message(ReportIndex(vectors.REPORT_2).build_proof(participant)) == vector
-    assert verify_report_proof(decode_message(vector, ReportProof), vectors.RESULT_2, participant) == expected
+    receipt = Receipt(1, participant, hash_message(replace(vectors.COMMITMENT, participant=participant)))
+    assert encode_message(ReportIndex(vectors.REPORT_2).prove_receipt(receipt)) == vector
+    assert decode_message(vector, ReportProof).verify_submission(vectors.RESULT_2.summary, receipt) == expected
 
 
 def append_site_history(directory: Path) -> None:

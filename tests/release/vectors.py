@@ -21,7 +21,7 @@ from coframe.protocol.gate_config import GateConfig, GateHistory, IncreaseGate, 
 from coframe.protocol.members import KeyCertificate, KeyChange, Member, PoolIdentity, Role, Roster, Standing
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.report_proofs import build_round_result
+from coframe.protocol.record_rules import VERSION_2_RECORDS
 from coframe.protocol.restore import HeadReport
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
@@ -98,7 +98,9 @@ LATE_ATTEMPT = RefusedAttempt("south", Refusal(Reason.LATE, "closed"), 1)
 REPORT_2 = RoundReport(
     RECORD_2, SECRET, SUBMISSIONS, REVISION_2, None, None, 0, {}, 2, (LATE_ATTEMPT,), RoundReview({}, GateHistory())
 )
-RESULT_2 = build_round_result(REPORT_2, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT_2)), REVISION_2)
+RESULT_2 = VERSION_2_RECORDS.build_result(
+    REPORT_2, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT_2)), REVISION_2
+)
 
 # By page and name. The files with a reader and a writer of their own are in test_format_vectors.py.
 MESSAGES: dict[tuple[str, str], Message] = {

@@ -6,13 +6,15 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from coframe.protocol.api import JoinRequest, RosterEntry, RoundStatus
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member
-from coframe.protocol.rounds import Commitment, Refusal
+from coframe.protocol.roster_copies import encrypt_roster
+from coframe.protocol.rounds import Commitment, Receipt, Refusal
 from coframe.protocol.signatures import Signed
 from tests.site.mock_pool import MockPool, Slot, wait_until
 
@@ -52,6 +54,8 @@ class MockNode:
                 web.get("/v1/capacity", self._get_capacity),
                 web.get("/v1/rounds/{round}/roster-entry", self._get_roster_entry),
                 web.get("/v1/rounds/{round}/proof", self._get_proof),
+                web.post("/v1/rounds/{round}/proof", self._get_proof),
+                web.get("/v1/rounds/{round}/roster-copy", self._get_roster_copy),
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/revisions", self._list_revisions),
@@ -149,7 +153,16 @@ class MockNode:
         return build_reply(RosterEntry(next(iter(public_keys.values()), None), 0, len(public_keys)))
 
     async def _get_proof(self, request: web.Request) -> web.Response:
-        return build_reply(self.pool.proofs[int(request.match_info["round"])])
+        index = self.pool.indices[int(request.match_info["round"])]
+        if request.method == "POST":
+            proof = index.prove_receipt(decode_message(await request.read(), Signed[Receipt]).message)
+        else:
+            proof = index.build_proof(next(iter(self.pool.roster.public_keys)))
+        return build_reply(replace(proof, **self.pool.proof_changes))
+
+    async def _get_roster_copy(self, request: web.Request) -> web.Response:
+        blob = self.pool.records[int(request.match_info["round"]) - 1].roster
+        return build_reply(encrypt_roster(self.pool.key, blob, self.pool.blobs[blob.digest]))
 
     async def _wait_for_change(self, request: web.Request, condition: Callable[[], bool]) -> None:
         with contextlib.suppress(TimeoutError):

@@ -18,10 +18,11 @@ from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import derive_bytes, encode_message, hash_message
+from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.report_proofs import ReportIndex, ReportProof, build_round_result
+from coframe.protocol.report_proofs import ReportIndex
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Commitment,
@@ -61,7 +62,8 @@ class MockPool:
         self.records: list[RoundRecord] = []
         self.results: dict[int, tuple[RoundResult, Revision | None]] = {}
         self.slots: dict[int, Slot] = {}
-        self.proofs: dict[int, ReportProof] = {}
+        self.indices: dict[int, ReportIndex | EntryIndex] = {}
+        self.proof_changes: dict[str, object] = {}
         self.has_capacity = True
         self.seed_salt = b""
         # Everything that the site ever sent, including what the pool refused.
@@ -114,8 +116,9 @@ class MockPool:
             revision, skip = self._create_revision(record, submissions), None
             self.revisions.append(revision)
         report = RoundReport(record, ROUND_SECRET, submissions, revision, skip, None, 0, {}, record.version)
-        result = build_round_result(report, self.add_blob(encode_message(report)), self.revisions[-1])
-        self.proofs[record.round_number] = ReportIndex(report).build_proof(next(iter(self.roster.public_keys), ""))
+        rules = get_round_format(record.version).records
+        result = rules.build_result(report, self.add_blob(encode_message(report)), self.revisions[-1])
+        self.indices[record.round_number] = rules.index_type(report)
         self.results[record.round_number] = (result, revision)
 
     def publish_revisions(self, count: int) -> None:

@@ -12,7 +12,7 @@ from coframe.protocol.api import RosterEntry
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Roster
-from coframe.protocol.report_proofs import verify_report_proof
+from coframe.protocol.rounds import Verdict
 from coframe.protocol.signatures import verify_message
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.contributor import Contributor
@@ -21,7 +21,6 @@ from coframe.site.evidence import ForkError, Violation, load_evidence
 from coframe.site.follower import ROSTER_COPY_COUNT, is_roster_replica
 from coframe.site.state import DirectoryLockedError, read_history, read_state
 from coframe.site.work_directory import get_work_directory
-from tests.site.conftest import SITE_NAME
 from tests.site.mock_pool import wait_until
 
 
@@ -188,7 +187,7 @@ async def test_site_does_not_train_on_a_parent_older_than_its_head(pool, create_
     assert read_state(tmp_path).head.message.number == 2
 
 
-@pytest.fixture(params=[2])
+@pytest.fixture(params=[2, 3])
 def version(request, pool):
     pool.config = replace(pool.config, version=request.param)
     return request.param
@@ -205,22 +204,20 @@ async def test_dropped_delta_leaves_a_proof(pool, nodes, version, create_site, t
     assert entry.error_code == evidence.violation == Violation.DROPPED_DELTA
     assert verify_message(evidence.receipt, pool.key.public_key).round_number == 1
     assert verify_message(evidence.result, pool.key.public_key).round_number == 1
-    assert verify_report_proof(evidence.proof, evidence.result.message, SITE_NAME) is None
+    proof = evidence.proof or evidence.entry_proof
+    assert proof.verify_submission(evidence.result.message.summary, evidence.receipt.message) is None
     assert count_report_downloads(pool, nodes) == 0
 
 
-@pytest.mark.parametrize(("changes", "download_count"), [({}, 0), ({"entries": ()}, 1), ({"acceptance": None}, 1)])
-async def test_report_is_downloaded_only_after_an_invalid_proof(pool, nodes, create_site, changes, download_count):
-    pool.config = replace(pool.config, version=2)
+@pytest.mark.parametrize("omitted_part", [None, "entry", "acceptance"])
+async def test_verdict_counts_only_with_a_valid_proof(pool, nodes, version, create_site, omitted_part):
+    entry_changes = {"entries": ()} if version == 2 else {"entry": None}
+    pool.proof_changes = {None: {}, "entry": entry_changes, "acceptance": {"acceptance": None}}[omitted_part]
     async with create_site() as site:
-        pool.open_round()
-        running = asyncio.create_task(site.run_round())
-        await wait_until(lambda: pool.is_audited(1) or running.done())
-        pool.end_round()
-        pool.proofs[1] = replace(pool.proofs[1], **changes)
-        entry = await running
-    assert (entry.verdict.refusal, entry.error_code) == (None, None)
-    assert count_report_downloads(pool, nodes) == download_count
+        entry = await run_audited_round(pool, site)
+    expected = (Verdict(None), None) if omitted_part is None else (None, Violation.INVALID_REPORT)
+    assert (entry.verdict, entry.error_code) == expected
+    assert count_report_downloads(pool, nodes) == 0
 
 
 @pytest.mark.parametrize(

@@ -42,7 +42,6 @@ from coframe.protocol.rounds import (
     Refusal,
     RoundRecord,
     Verdict,
-    derive_trace_context,
 )
 
 _PUBLICATION_THREAD_COUNT = 8  # Every site waits for the revision, and the evaluator threads are idle by then.
@@ -122,14 +121,13 @@ class RoundContext:
     ) -> Verdict:
         """Audit, align and gate a delta, and add it to ``partial_sum`` if it is accepted.
 
-        The caller has checked ``payload`` against the commitment's hash. No content of it or of ``answers`` raises.
+        The caller has checked the commitment's record and payload hashes. No ``payload`` or ``answers`` raises.
         The verdict does not depend on ``thread_count``. Above 1, the audit runs on one more thread, beside the gates.
         ``has_passed_audit`` may verify the audit elsewhere, from the payload and the answers.
         """
 
         def audit_delta() -> None:
-            trace_context = derive_trace_context(self.record, commitment.participant)
-            audit = DeltaAudit(self.audit, self.config, self.secret, commitment, trace_context)
+            audit = DeltaAudit(self.audit, self.config, self.secret, commitment, commitment.trace_context)
             # The gates refuse a sheared frame, with the more useful reason.
             if check_frame(parsed.frame) is None and not has_passed_audit(audit, [payload, *answers]):
                 audit.verify_answers(start_layers, parsed, answers)

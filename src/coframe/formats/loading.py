@@ -45,6 +45,7 @@ class ContextLoader:
     ) -> None:
         self._run_in_thread = run_in_thread
         self._read_blob = read_blob
+        self.reads_withheld = True  # Without those episodes, a context computes the update but cannot judge it.
         self._assets: tuple[BlobRef, PoolAssets] | None = None
         self._withheld: tuple[BlobRef, Episodes] | None = None
 
@@ -60,7 +61,7 @@ class ContextLoader:
             return await self._run_in_thread(partial(create_context, None))
         if record.best_weights != record.base_weights:
             best_weights = np.frombuffer(await self._read_blob(record.best_weights), "<i4")
-        withheld = await self._load_withheld(config.withheld) if config.withheld else None
+        withheld = await self._load_withheld(config.withheld) if config.withheld and self.reads_withheld else None
         previous_update = await self._read_blob(record.previous_update) if record.previous_update else None
         return await self._run_in_thread(partial(create_context, best_weights, withheld, previous_update))
 

@@ -47,7 +47,7 @@ class RosterEntry(Message, frozen=True):
     """The caller's part of a round's roster."""
 
     public_key: Digest | None  # None if the caller is not on the roster.
-    index: Count  # Among the sorted names; ``roster_size`` if the caller is not on the roster.
+    index: Count  # In a secret order of the sites; ``roster_size`` if the caller is not on the roster.
     roster_size: Count
 
 

@@ -10,7 +10,8 @@ from msgspec import UNSET, UnsetType
 from coframe.protocol.encoding import Count, Digest, Message
 
 MemberName = Annotated[str, msgspec.Meta(min_length=1, max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
-
+Salt = Annotated[str, msgspec.Meta(min_length=64)]
+"""32 secret bytes in hexadecimal, so that nobody can confirm a guess of a blob from its hash, and then padding."""
 
 _JOINERS = "\u200c\u200d"  # Persian and Indic spellings need them.
 
@@ -78,7 +79,8 @@ class Roster(Message, frozen=True):
     """The sites that may submit in a round."""
 
     public_keys: dict[MemberName, Digest]
-    version: Literal[1] = 1
+    version: Literal[1, 3] = 1
+    salt: Salt | UnsetType = UNSET  # Version 3.
 
 
 class Standing(Message, frozen=True):

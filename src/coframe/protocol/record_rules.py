@@ -1,20 +1,86 @@
 """What the signed records of a round contain in each format version."""
 
+import dataclasses
+import secrets
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, replace
 from functools import partial
+from typing import TypeVar
 
-from coframe.protocol.members import Standing
-from coframe.protocol.rounds import Submission
+from msgspec.structs import replace
+
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.encoding import derive_bytes, encode_message, hash_message
+from coframe.protocol.entry_proofs import EntryIndex, EntryProof
+from coframe.protocol.errors import Reason
+from coframe.protocol.members import Roster, Standing
+from coframe.protocol.report_proofs import ReportIndex, ReportProof
+from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult, Submission
+from coframe.protocol.signatures import SigningKey
 from coframe.protocol.standings import update_standings
 
+# A restricted blob is padded to a multiple of this many bytes times its number of sites plus PADDING_SITE_MARGIN.
+# Its size is public, and would otherwise tell the total length of the names, and so which site is absent.
+ROSTER_PADDING_BYTES = 128
+REPORT_PADDING_BYTES = 256
+PADDING_SITE_MARGIN = 16
 
-@dataclass(frozen=True, kw_only=True)
+SaltedT = TypeVar("SaltedT", Roster, RoundReport)
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
 class RecordRules:
     """The part of a ``RoundFormat`` that builds and reads records, reports and results."""
 
     update_standings: Callable[[Mapping[str, Standing], int, Iterable[Submission]], dict[str, Standing]]
+    index_type: type[ReportIndex] | type[EntryIndex]
+    proof_type: type[ReportProof] | type[EntryProof]
+    has_summary: bool  # Whether a result has the roots and counts that a proof needs.
+    hides_sites: bool  # Whether the record holds no name, and the roster and the report are salted and padded.
+
+    def build_roster(self, public_keys: dict[str, str], pool_key: SigningKey) -> Roster:
+        """The same keys give the same roster, so it is stored and copied only when it changes."""
+        roster = Roster(public_keys)
+        if not self.hides_sites:
+            return roster
+        salt = derive_bytes("roster salt", pool_key.seed, encode_message(roster)).hex()
+        return _add_salt(replace(roster, version=3), salt, len(public_keys), ROSTER_PADDING_BYTES)
+
+    def redact_record(self, record: RoundRecord) -> RoundRecord:
+        """Return the record to sign, from one with the round's penalties."""
+        return record.with_penalties({}) if self.hides_sites else record
+
+    def complete_report(self, report: RoundReport, penalties: dict[str, int]) -> RoundReport:
+        """Return the report to store. ``penalties`` are those that applied in its round."""
+        if not self.hides_sites:
+            return report
+        report = replace(report, penalties=penalties)
+        return _add_salt(report, secrets.token_hex(32), len(report.submissions), REPORT_PADDING_BYTES)
+
+    def build_result(self, report: RoundReport, report_blob: BlobRef, head: Revision) -> RoundResult:
+        """Return the result of the round of ``report``. ``head`` is the newest revision after that round."""
+        record = report.record
+        result = RoundResult(record.round_number, report_blob, head.number, hash_message(head), report.skip)
+        if not self.has_summary:
+            return result
+        return replace(result, version=record.version, summary=self.index_type(report).build_summary())
 
 
-VERSION_2_RECORDS = RecordRules(update_standings=partial(update_standings, version=2))
-VERSION_3_RECORDS = replace(VERSION_2_RECORDS)
+def _add_salt(message: SaltedT, salt: str, site_count: int, bytes_per_site: int) -> SaltedT:
+    block_size = bytes_per_site * (site_count + PADDING_SITE_MARGIN)
+    return replace(message, salt=salt + "0" * (-len(encode_message(replace(message, salt=salt))) % block_size))
+
+
+VERSION_2_RECORDS = RecordRules(
+    update_standings=update_standings,
+    index_type=ReportIndex,
+    proof_type=ReportProof,
+    has_summary=True,
+    hides_sites=False,
+)
+VERSION_3_RECORDS = RecordRules(
+    update_standings=partial(update_standings, forgery_reasons=(Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH)),
+    index_type=EntryIndex,
+    proof_type=EntryProof,
+    has_summary=True,
+    hides_sites=True,
+)

@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.members import MemberName, Roster
 from coframe.protocol.rounds import Revision, RoundRecord
@@ -23,8 +25,9 @@ class HeadReport(Message, frozen=True):
     restore_id: Digest  # A report cannot be replayed in a later restore.
     head: Signed[Revision] | None
     record: Signed[RoundRecord] | None
-    roster: Roster | None  # The roster that ``record`` names, if the site has it.
+    roster: Roster | None  # The roster that ``record`` names, if the site has it in plain text.
     version: Literal[1] = 1
+    encrypted_roster: bytes | UnsetType = UNSET  # Otherwise, the ciphertext of its ``RosterCopy``.
 
 
 class RestoreProgress(Message, frozen=True):

@@ -11,7 +11,7 @@ from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, Rou
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
 from coframe.protocol.hash_tree import HashTree
-from coframe.protocol.members import MemberName, Standing
+from coframe.protocol.members import MemberName, Salt, Standing
 from coframe.protocol.signatures import Signed
 
 ZERO_DIGEST = "0" * 64
@@ -55,6 +55,10 @@ class RoundRecord(Message, frozen=True):
     def get_history(self) -> GateHistory:
         return GateHistory() if self.history is UNSET else self.history
 
+    def with_penalties(self, penalties: dict[str, int]) -> "RoundRecord":
+        """Return the record that the gates read. The signed record of version 3 has no penalty, and another hash."""
+        return self if self.history is UNSET else replace(self, history=replace(self.history, penalties=penalties))
+
 
 class Commitment(Message, frozen=True):
     """What a site signs before it uploads. The payload holds its starting frame, probe embeddings and delta."""
@@ -71,6 +75,10 @@ class Commitment(Message, frozen=True):
     @property
     def payload(self) -> BlobRef:
         return BlobRef(BlobKind.SUBMISSION, self.round_number, self.payload_hash, self.payload_size)
+
+    @property
+    def trace_context(self) -> bytes:
+        return _derive_trace_context(self.round_record_hash, self.participant)
 
 
 class Receipt(Message, frozen=True):
@@ -112,6 +120,10 @@ class Submission(Message, frozen=True):
     def is_accepted(self) -> bool:
         return self.verdict.refusal is None
 
+    def matches_receipt(self, receipt: Receipt) -> bool:
+        commitment = self.commitment.message
+        return commitment.participant == receipt.participant and hash_message(commitment) == receipt.commitment_hash
+
     def list_blobs(self) -> list[BlobRef]:
         return [self.commitment.message.payload, *self.answers]
 
@@ -125,7 +137,7 @@ class RefusedAttempt(Message, frozen=True):
 
 
 class RoundReport(Message, frozen=True):
-    """Everything that is needed, beside the blobs that it names, to recheck a round."""
+    """Everything that is needed, beside the blobs that it names, to recheck a round. No site reads it."""
 
     record: RoundRecord
     secret: Digest
@@ -138,29 +150,41 @@ class RoundReport(Message, frozen=True):
     version: RoundVersion = 1
     refused_attempts: tuple[RefusedAttempt, ...] | UnsetType = UNSET  # Sorted by participant.
     review: RoundReview | UnsetType = UNSET
+    penalties: dict[MemberName, PositiveCount] | UnsetType = UNSET  # Version 3. Those that applied in this round.
+    salt: Salt | UnsetType = UNSET  # Version 3.
+
+    def get_private_record(self) -> RoundRecord:
+        """Return the record with the round's penalties."""
+        return self.record if self.penalties is UNSET else self.record.with_penalties(self.penalties)
 
     def get_next_history(self) -> GateHistory:
         return GateHistory() if self.review is UNSET else self.review.history
 
-    def list_shared_blobs(self) -> list[BlobRef]:
-        """Return the blobs that this report names directly and that every member may read."""
-        blobs = [self.record.config, self.record.roster, self.record.base_weights, self.record.best_weights]
+    def list_weight_blobs(self) -> list[BlobRef]:
+        """Return the weights and updates that this report names. Every member may read them."""
+        blobs = [self.record.base_weights, self.record.best_weights]
         if self.record.previous_update is not UNSET:
             blobs.append(self.record.previous_update)
         if self.revision is not None and self.revision.update is not None:
             blobs += [self.revision.weights, self.revision.update]
         return blobs
 
+    def list_shared_blobs(self) -> list[BlobRef]:
+        """Return the blobs that this report names directly and that belong to no submission."""
+        return [self.record.config, self.record.roster, *self.list_weight_blobs()]
+
+    def list_submitted_blobs(self) -> list[BlobRef]:
+        return [blob for submission in self.submissions for blob in submission.list_blobs()]
+
     def list_blobs(self) -> list[BlobRef]:
         """Return every blob that this report names directly."""
-        submitted = (blob for submission in self.submissions for blob in submission.list_blobs())
-        return list(dict.fromkeys([*self.list_shared_blobs(), *submitted]))
+        return list(dict.fromkeys([*self.list_shared_blobs(), *self.list_submitted_blobs()]))
 
 
 class ReportSummary(Message, frozen=True):
-    """What a site needs to verify a ``ReportProof`` without the report."""
+    """What a site needs to verify a proof of its entry without the report."""
 
-    submissions_root: Digest  # Of the ``HashTree`` over ``hash_message`` of each of the report's submissions.
+    submissions_root: Digest  # Of a ``HashTree`` with one leaf for each of the report's submissions.
     submission_count: Count
     accepted_count: Count
 
@@ -186,8 +210,11 @@ def hash_round_secret(secret: str) -> str:
 
 
 def hash_accepted_commitments(commitments: Iterable[Commitment], version: RoundVersion = 1) -> str:
+    return combine_commitment_hashes(sorted(map(hash_message, commitments)), version)
+
+
+def combine_commitment_hashes(commitment_hashes: Sequence[str], version: RoundVersion) -> str:
     """Return ``Revision.accepted_hash``. From version 2 it is a Merkle root, so one commitment has a short proof."""
-    commitment_hashes = sorted(map(hash_message, commitments))
     if version == 1:
         return derive_bytes("accepted commitments", *map(bytes.fromhex, commitment_hashes)).hex()
     return HashTree(commitment_hashes).root
@@ -210,7 +237,11 @@ def build_revision(record: RoundRecord, accepted: Iterable[Submission], update: 
 
 def derive_trace_context(record: RoundRecord, participant: str) -> bytes:
     """Return the 32 bytes that bind a trace commitment to one round and one participant."""
-    return derive_bytes("trace context", bytes.fromhex(hash_message(record)), participant.encode())
+    return _derive_trace_context(hash_message(record), participant)
+
+
+def _derive_trace_context(record_hash: str, participant: str) -> bytes:
+    return derive_bytes("trace context", bytes.fromhex(record_hash), participant.encode())
 
 
 def derive_challenge_seed(secret: str, commitment: Commitment, earlier_answers: Sequence[BlobRef]) -> bytes:

@@ -5,7 +5,6 @@ from contextlib import contextmanager
 
 from msgspec import UNSET
 
-from coframe.aggregation.review import update_penalties
 from coframe.formats import get_round_format
 from coframe.formats.base_weights import needs_conversion
 from coframe.protocol.encoding import Message, hash_message
@@ -13,7 +12,6 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.report_proofs import build_round_result
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Commitment,
@@ -24,7 +22,7 @@ from coframe.protocol.rounds import (
     hash_round_secret,
 )
 from coframe.protocol.signatures import Signed, verify_message
-from coframe.replay.pool_history import PoolHistory, is_round_lost
+from coframe.replay.pool_history import PoolHistory, is_round_aborted, is_round_lost
 
 
 @contextmanager
@@ -81,9 +79,10 @@ def check_chain(history: PoolHistory) -> None:
     require_equal("the newest revision in the history", len(history.revisions) - 1, head)
 
 
-def check_report(history: PoolHistory, result: RoundResult, report: RoundReport, config: PoolConfig) -> None:
-    """Check that ``report`` agrees with its signed result, with the chain and with its configuration."""
-    record = report.record
+def check_record(
+    history: PoolHistory, result: RoundResult, record: RoundRecord, secret: str, config: PoolConfig
+) -> None:
+    """Check that ``record`` agrees with its signed result, with the chain and with its configuration."""
     parent = _get_revision(history, result.head_revision - (result.skip is None))
     require_equal("the pool", record.pool, history.pool)
     require_equal("the report's round number", record.round_number, result.round_number)
@@ -99,28 +98,25 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
         is_converted = number == record.base_revision and needs_conversion(revision, config)  # The caller checks it.
         require_equal(f"the {name} weights blob", weights, record.base_weights if is_converted else revision.weights)
     require_equal("the quorum", record.quorum, config.rounds.quorum)
-    require_equal("the hash of the round secret", hash_round_secret(report.secret), record.secret_hash)
+    require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
+    require_equal("the record's version", record.version, config.version)
+
+
+def check_report(history: PoolHistory, result: RoundResult, report: RoundReport, config: PoolConfig) -> None:
+    check_record(history, result, report.record, report.secret, config)
     require_equal("the report's skip", report.skip, result.skip)
     published = None if result.skip else _get_revision(history, result.head_revision)
     require_equal("the report's revision", report.revision, published)
     participants = [submission.commitment.message.participant for submission in report.submissions]
     if participants != sorted(set(participants)):
         raise IntegrityError("the report lists a site twice, or its sites are not sorted")
-    require_equal("the record's version", record.version, config.version)
     require_equal("the report's version", report.version, config.version)
-    _check_penalties(report, config)
-    require_equal("the result", result, build_round_result(report, result.report, published or parent))
-
-
-def _check_penalties(report: RoundReport, config: PoolConfig) -> None:
-    """The penalties follow from the report's multiplicities, so a site can check them without any delta."""
-    expected = report.record.get_history().penalties
-    if report.review is not UNSET and config.gates.review is not UNSET:
-        multiplicities = {name: comparison.multiplicity for name, comparison in report.review.comparisons.items()}
-        expected = update_penalties(config.gates.review, expected, multiplicities)
-    actual = report.get_next_history().penalties
-    for name in sorted(actual.keys() | expected.keys()):
-        require_equal(f"the penalty of site {name!r}", actual.get(name, 0), expected.get(name, 0))
+    if is_round_aborted(report):  # Otherwise the review is recomputed.
+        expected = report.get_private_record().get_history()
+        require_equal("the history of the gates after an abort", report.get_next_history(), expected)
+    rules, head = get_round_format(config.version).records, _get_revision(history, result.head_revision)
+    require_equal("the round record", report.record, rules.redact_record(report.record))
+    require_equal("the result", result, rules.build_result(report, result.report, head))
 
 
 def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
@@ -133,7 +129,11 @@ def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
         require_equal("the best revision after a revert", record.best_revision, record.base_revision)
     elif record.best_revision != record.base_revision:
         require_equal("the best revision", record.best_revision, previous.best_revision if previous else 0)
-    _check_gate_history(record, previous)
+    _check_gate_history(report.get_private_record(), previous)
+    # An administrator's revert drops the momentum.
+    if record.previous_update is not UNSET or record.best_revision != record.base_revision:
+        expected_update = get_round_format(record.version).combining.select_previous_update(previous, record)
+        require_equal("the previous update", record.previous_update, expected_update)
     standings = get_round_format(record.version).records.update_standings(
         previous.standings if previous else {}, record.round_number, report.submissions
     )

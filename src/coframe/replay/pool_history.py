@@ -39,8 +39,8 @@ def is_round_lost(result: RoundResult) -> bool:
     return result.skip is not None and result.skip.reason == Reason.ROUND_LOST
 
 
-def is_round_aborted(report: RoundReport) -> bool:
-    return report.skip is not None and report.skip.reason == Reason.ROUND_ABORTED
+def is_round_aborted(ended: RoundReport | RoundResult) -> bool:
+    return ended.skip is not None and ended.skip.reason == Reason.ROUND_ABORTED
 
 
 def is_recomputable(submission: Submission) -> bool:

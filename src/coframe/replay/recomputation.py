@@ -13,7 +13,7 @@ from coframe.concurrency.tasks import TaskCache
 from coframe.formats.loading import BlobReader, ContextLoader
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message
-from coframe.protocol.rounds import RoundReport, Submission, Verdict, select_accepted
+from coframe.protocol.rounds import RoundRecord, RoundReport, Submission, Verdict, select_accepted
 from coframe.replay.sources import BlobSource
 from coframe.replay.worker import ReplayWorker, read_submission
 
@@ -37,6 +37,15 @@ class Evaluations(NamedTuple):
 
 def list_accepted(report: RoundReport) -> list[Submission]:
     return select_accepted(report.submissions)
+
+
+def compute_update(
+    computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes]
+) -> tuple[Bytes, int]:
+    """Return the update before any halving, and the checksum of the sums."""
+    context, partial_sum = computation
+    (stripe,) = context.split_stripes(1)
+    return context.combine_stripe(stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted)
 
 
 def _choose_thread_count() -> int:
@@ -85,14 +94,19 @@ class Recomputer:
     async def run_in_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
 
+    def omit_withheld_episodes(self) -> None:
+        """A site cannot read them. From now on, only ``compute_update`` gives the nodes' result."""
+        self._loader.reads_withheld = False
+
     def start_workers(self, submission_count: int) -> None:
         """Use up to one worker process for each submission from now on, if there is a source."""
         if self._source is not None and self.thread_count > 1:
             for index in range(len(self._workers), min(self.thread_count, submission_count)):
                 self._workers.append(ReplayWorker(self._source, index, self.thread_count))
 
-    async def start_round(self, report: RoundReport) -> RoundComputation:
-        context = await self._loader.load_context(report.record, report.secret)
+    async def start_round(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundComputation:
+        """``record`` has the round's penalties."""
+        context = await self._loader.load_context(record, secret, is_for_verdicts)
         self._partial_sum = context.create_partial_sum(self._partial_sum)
         return RoundComputation(context, self._partial_sum)
 
@@ -129,13 +143,10 @@ class Recomputer:
         self, computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes] = ()
     ) -> tuple[Bytes, FinishedRevision]:
         """Return the update blob and its result. The sums together must hold exactly the ``accepted`` deltas."""
-        context, partial_sum = computation
+        context = computation.context
 
         def compute_revision() -> tuple[Bytes, FinishedRevision]:
-            (stripe,) = context.split_stripes(1)
-            update, checksum = context.combine_stripe(
-                stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted
-            )
+            update, checksum = compute_update(computation, accepted, worker_sums)
             return context.halve_update(update, context.finish_revision(update, [checksum], accepted), accepted)
 
         return await self.run_in_thread(compute_revision)

@@ -18,7 +18,7 @@ async def measure_removal_effects(
     if report.metrics is None:
         raise CoframeError(f"round {report.record.round_number} combined no deltas, so there is nothing to recompute")
     accepted = select_accepted(report.submissions)
-    computation = await recomputer.start_round(report)
+    computation = await recomputer.start_round(report.get_private_record(), report.secret)
 
     async def accumulate_payload(submission: Submission, payload: Bytes, sign: Literal[1, -1]) -> None:
         if (measurements := submission.verdict.measurements) is not None:

@@ -10,21 +10,45 @@ from coframe.formats import get_round_format
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import IntegrityError, Reason
-from coframe.protocol.rounds import Refusal, RoundReport, Submission, Verdict, build_revision, select_accepted
+from coframe.protocol.rounds import (
+    Refusal,
+    Revision,
+    RoundRecord,
+    RoundReport,
+    Submission,
+    Verdict,
+    build_revision,
+    combine_commitment_hashes,
+    select_accepted,
+)
 from coframe.replay.history_checks import locate_errors, require_equal
 from coframe.replay.pool_history import is_recomputable
-from coframe.replay.recomputation import Evaluations, Recomputer, RoundComputation
+from coframe.replay.recomputation import Evaluations, Recomputer, RoundComputation, compute_update
 from coframe.replay.worker import read_submission
 
 
 async def recompute_round(recomputer: Recomputer, report: RoundReport) -> None:
     """Recompute every verdict, the revision and the review. Raises ``IntegrityError`` with the first difference."""
-    computation = await recomputer.start_round(report)
+    computation = await recomputer.start_round(report.get_private_record(), report.secret)
     verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
     best_revision = report.record.best_revision
     if _check_quorum(report):
         best_revision = await _recompute_revision(recomputer, computation, report, worker_sums)
     require_equal("the next best revision", report.best_revision, best_revision)
+    _check_review(computation, report, verdicts)
+
+
+async def recompute_open_round(recomputer: Recomputer, report: RoundReport) -> None:
+    """Recompute every verdict, the update and the review, but not what the withheld episodes decide."""
+    computation = await recomputer.start_round(report.get_private_record(), report.secret)
+    verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
+    if _check_quorum(report) and report.revision is not None and report.metrics is not None:
+        accepted, context = select_accepted(report.submissions), computation.context
+        update, _ = await recomputer.run_in_thread(partial(compute_update, computation, accepted, worker_sums))
+        for _ in range(min(report.metrics.halving_count, context.config.gates.max_halving_count)):
+            update = context.rules.update_codec.halve_update(update, len(context.base_weights))
+        expected = describe_blob(BlobKind.REVISION, report.record.round_number, update)
+        require_equal("the update", report.revision.update, expected)
     _check_review(computation, report, verdicts)
 
 
@@ -52,21 +76,20 @@ async def recompute_verdicts(
     return evaluations
 
 
-async def recompute_header(recomputer: Recomputer, report: RoundReport) -> None:
+async def recompute_header(
+    recomputer: Recomputer, record: RoundRecord, accepted_hashes: Sequence[str], revision: Revision
+) -> None:
     """Recompute the revision hash from the listed commitments and the published update, which is taken as given."""
-    if not _check_quorum(report) or report.revision is None:
-        return
-    record, accepted, update_blob = report.record, select_accepted(report.submissions), report.revision.update
-    if update_blob is None or report.metrics is None:
-        raise IntegrityError("the revision has no update, or the report no measurements")
-    total_weight = sum(entry.verdict.measurements.weight for entry in accepted if entry.verdict.measurements)
-    require_equal("the total weight", report.metrics.total_weight, total_weight)
+    if revision.update is None:
+        raise IntegrityError("the revision has no update")
     base_weights = np.frombuffer(await recomputer.read_cached_blob(record.base_weights), "<i4")
-    update = await recomputer.read_blob(update_blob)
+    update = await recomputer.read_blob(revision.update)
     apply_update = get_round_format(record.version).combining.apply_update
     weights = (await recomputer.run_in_thread(partial(apply_update, base_weights, update))).data.cast("B")
     weights_blob = describe_blob(BlobKind.REVISION, record.round_number, weights)
-    require_equal("the revision", report.revision, build_revision(record, accepted, update_blob, weights_blob))
+    accepted_hash = combine_commitment_hashes(accepted_hashes, record.version)
+    expected = replace(build_revision(record, (), revision.update, weights_blob), accepted_hash=accepted_hash)
+    require_equal("the revision", revision, expected)
     await recomputer.read_cached_blob(weights_blob, weights)
 
 
@@ -103,7 +126,7 @@ async def _recompute_revision(
 def _check_review(computation: RoundComputation, report: RoundReport, recomputed: Mapping[str, Verdict]) -> None:
     verdicts = {entry.participant: recomputed.get(entry.participant, entry.verdict) for entry in report.submissions}
     review = get_round_format(report.record.version).combining.review_round(
-        computation.context.config.gates, report.record, verdicts, report.metrics
+        computation.context.config.gates, report.get_private_record(), verdicts, report.metrics
     )
     require_equal("the review", report.review, review)
 

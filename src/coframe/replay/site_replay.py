@@ -1,19 +1,29 @@
-"""A site's replay. It reads no other site's delta, unless a round has open deltas."""
+"""A site's replay. It reads only its own extract of each report, unless a round has open deltas."""
 
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec import UNSET
 
+from coframe.formats import get_round_format
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import IntegrityError
+from coframe.protocol.entry_proofs import EntryProof, SiteEntry
+from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Receipt, RoundReport, Submission
-from coframe.replay.history_checks import is_blob_missing, require_equal
-from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_round_aborted
+from coframe.protocol.report_extracts import ReportExtract
+from coframe.protocol.rounds import Receipt, RoundReport, RoundResult
+from coframe.replay.history_checks import (
+    check_chain,
+    check_record,
+    check_report,
+    is_blob_missing,
+    locate_errors,
+    require_equal,
+)
+from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_round_aborted, is_round_lost
 from coframe.replay.recomputation import Recomputer
-from coframe.replay.round_replay import recompute_header, recompute_verdicts
-from coframe.replay.verification import ReplaySummary, recompute_all_deltas, replay_live_history
-from coframe.site.reports import describe_dropped_delta, find_submission
+from coframe.replay.round_replay import recompute_header, recompute_open_round, recompute_verdicts
+from coframe.replay.verification import ReplaySummary, check_base_weights, start_useful_workers, summarize_history
+from coframe.site.reports import describe_dropped_delta, find_quorum_defect
 from coframe.site.state import read_history, read_state
 from coframe.site.transport import PoolClient
 
@@ -22,51 +32,116 @@ class SiteReplay:
     """Checks a history against the receipts and the head in a site's directory. Create it before fetching that."""
 
     def __init__(self, client: PoolClient, directory: Path) -> None:
-        self._client = client
+        self._client, self._name = client, client.credentials.name
         state = read_state(directory)
         self._head = state.head.message if state.head else None
         receipts = [entry.receipt for entry in (*read_history(directory).entries, state.pending) if entry]
         self._receipts: dict[int, Receipt] = {item.message.round_number: item.message for item in receipts if item}
-        self._round_count = self._unread_count = self._deleted_count = 0
+        self._previous: ReportExtract | None = None
+        self._submission_count = self._accepted_count = self._unread_count = self._deleted_count = 0
 
     async def replay_history(
         self, recomputer: Recomputer, history: PoolHistory, is_complete: bool, on_progress: ProgressCallback | None
     ) -> ReplaySummary:
         """``is_complete`` says that the pool presented ``history`` as reaching its newest round."""
-        self._round_count = len(history.results)
-        summary = await replay_live_history(self._client, recomputer, history, on_progress, self._check_round)
+        check_chain(history)
+        recomputer.omit_withheld_episodes()
+        for index, result in enumerate(signed.message for signed in history.results):
+            with locate_errors(f"round {result.round_number}"):
+                self._previous = None if is_round_lost(result) else await self._check_round(recomputer, history, result)
+            if on_progress is not None:
+                on_progress(index + 1, len(history.results))
+        summary = summarize_history(history, self._submission_count, self._accepted_count, self._list_unchecked())
         if (head := self._head) is not None and (is_complete or head.round_number <= summary.last_round):
             actual_hash = summary.revision_hashes[head.number] if head.number <= summary.head_revision else "missing"
             require_equal(f"revision {head.number}, which the site holds,", actual_hash, hash_message(head))
-        unchecked = list(summary.unchecked)
-        if self._unread_count:
-            unchecked.append(
-                f"the verdicts on {self._unread_count} deltas of other sites, the similarity between deltas, and that "
-                "each update is their weighted sum; only administrators and auditors read those deltas"
-            )
+        return summary
+
+    def _list_unchecked(self) -> list[str]:
+        unchecked = []
+        if self._submission_count:
+            subject = "the validation of each result"
+            if self._unread_count:
+                subject = (
+                    f"the verdicts on {self._unread_count} deltas of other sites, the penalties from comparing them, "
+                    f"that each update is their weighted sum, and {subject}"
+                )
+            unchecked.append(f"{subject}; only administrators and auditors read the data for that")
         if self._deleted_count:
             unchecked.append(f"the verdicts on {self._deleted_count} of the site's deltas, which the pool has deleted")
-        return replace(summary, unchecked=tuple(unchecked))
+        return unchecked
 
-    async def _check_round(self, recomputer: Recomputer, report: RoundReport) -> None:
-        receipt = self._receipts.get(report.record.round_number)
-        if receipt is not None and find_submission(report, receipt) is None:
+    async def _check_round(self, recomputer: Recomputer, history: PoolHistory, result: RoundResult) -> ReportExtract:
+        extract = await self._client.get_report_extract(result.round_number)
+        record, entry = extract.record, extract.entry
+        config = await recomputer.read_message(record.config, PoolConfig)
+        check_record(history, result, record, extract.secret, config)
+        submission_count = self._check_counts(result, extract)
+        receipt = self._receipts.get(result.round_number)
+        if receipt is not None and (entry is None or not entry.submission.matches_receipt(receipt)):
             raise IntegrityError(describe_dropped_delta(receipt))
-        config = await recomputer.read_message(report.record.config, PoolConfig)
+        if entry is not None:
+            await self._check_entry(result, extract, entry)
+        if is_round_aborted(result):
+            return extract
+        await check_base_weights(recomputer, history, record, config)
         if config.has_open_deltas:
-            await recompute_all_deltas(self._round_count, recomputer, report)
-        elif not is_round_aborted(report):
-            for submission in report.submissions:
-                if submission.participant == self._client.credentials.name:
-                    await self._recompute_own_verdict(recomputer, report, submission)
-                else:
-                    self._unread_count += 1
-            await recompute_header(recomputer, report)
+            report = await recomputer.read_message(result.report, RoundReport)
+            check_report(history, result, report, config)
+            start_useful_workers(len(history.results), recomputer, report)
+            await recompute_open_round(recomputer, report)
+        else:
+            self._unread_count += submission_count - (entry is not None)
+            if entry is not None:
+                await self._recompute_own_verdict(recomputer, extract, entry)
+        if result.skip is None:
+            revision = history.revisions[result.head_revision].message
+            await recompute_header(recomputer, record, extract.accepted_hashes, revision)
+        return extract
 
-    async def _recompute_own_verdict(self, recomputer: Recomputer, report: RoundReport, submission: Submission) -> None:
-        computation = await recomputer.start_round(report)
+    def _check_counts(self, result: RoundResult, extract: ReportExtract) -> int:
+        """Return the number of saved deltas. A version 1 result does not state it, so the accepted ones count."""
+        accepted_count = submission_count = len(extract.accepted_hashes)
+        if list(extract.accepted_hashes) != sorted(set(extract.accepted_hashes)):
+            raise IntegrityError("an accepted commitment is listed twice, or the list is not sorted")
+        if result.summary is not UNSET:
+            require_equal("the signed accepted count", result.summary.accepted_count, accepted_count)
+            submission_count = result.summary.submission_count
+        defect = find_quorum_defect(accepted_count, extract.record)
+        if result.skip is None and defect is not None:
+            raise IntegrityError(defect)
+        if result.skip is not None and result.skip.reason == Reason.BELOW_QUORUM and defect is None:
+            raise IntegrityError(f"the round is reported as below its quorum, but {accepted_count} deltas are accepted")
+        self._submission_count += submission_count
+        self._accepted_count += accepted_count
+        return submission_count
+
+    async def _check_entry(self, result: RoundResult, extract: ReportExtract, entry: SiteEntry) -> None:
+        """Check that the signed result covers ``entry``, and what the entry carries over from the previous round."""
+        submission, rules = entry.submission, get_round_format(extract.record.version).records
+        commitment_hash = hash_message(commitment := submission.commitment.message)
+        require_equal("the entry's site", submission.participant, self._name)
+        if extract.is_record_complete or rules.hides_sites:
+            require_equal("the round record's hash", hash_message(extract.record), commitment.round_record_hash)
+        is_listed = commitment_hash in extract.accepted_hashes
+        require_equal("whether the site's commitment is among the accepted", is_listed, submission.is_accepted)
+        if result.summary is not UNSET:
+            proof = await self._client.get_report_proof(result.round_number, rules.proof_type)
+            receipt = Receipt(result.round_number, self._name, commitment_hash)
+            require_equal("the site's entry", submission, proof.verify_submission(result.summary, receipt))
+            if isinstance(proof, EntryProof):
+                require_equal("the site's entry", entry, proof.entry)
+        if self._previous is not None and (previous := self._previous.entry) is not None:
+            require_equal("the site's penalty", entry.penalty, previous.next_penalty)
+            standings = {self._name: previous.standing} if previous.standing else {}
+            expected = rules.update_standings(standings, result.round_number, [submission]).get(self._name)
+            require_equal("the site's standing", entry.standing, expected)
+
+    async def _recompute_own_verdict(self, recomputer: Recomputer, extract: ReportExtract, entry: SiteEntry) -> None:
+        record = extract.record.with_penalties({self._name: entry.penalty} if entry.penalty else {})
+        computation = await recomputer.start_round(record, extract.secret, is_for_verdicts=True)
         try:
-            await recompute_verdicts(recomputer, computation, [submission])
+            await recompute_verdicts(recomputer, computation, [entry.submission])
         except IntegrityError as error:
             if not is_blob_missing(error):
                 raise

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -11,7 +11,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, Message, hash_message
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import RoundReport, RoundResult, select_accepted
+from coframe.protocol.rounds import RoundRecord, RoundReport, RoundResult, select_accepted
 from coframe.replay.bundle import Bundle
 from coframe.replay.history_checks import (
     check_chain,
@@ -104,14 +104,13 @@ async def replay_live_history(
     recomputer: Recomputer,
     history: PoolHistory,
     on_progress: ProgressCallback | None = None,
-    check_round: RoundCheck | None = None,
 ) -> ReplaySummary:
     """Like ``replay_history``, and also check what the first round carries over from the round before it."""
     previous = None
     if history.first_round > 1:
         for result in await client.list_results(history.first_round - 1, 1):
             previous = await recomputer.read_message(result.message.report, RoundReport)
-    return await replay_history(recomputer, history, on_progress, check_round, previous)
+    return await replay_history(recomputer, history, on_progress, previous=previous)
 
 
 async def replay_history(
@@ -143,6 +142,12 @@ async def replay_history(
         unchecked += _list_unchecked_verdicts(report)
         if on_progress is not None:
             on_progress(index + 1, len(history.results))
+    return summarize_history(history, submission_count, accepted_count, unchecked)
+
+
+def summarize_history(
+    history: PoolHistory, submission_count: int, accepted_count: int, unchecked: Sequence[str]
+) -> ReplaySummary:
     revision_hashes = tuple(hash_message(revision.message) for revision in history.revisions)
     return ReplaySummary(
         pool=history.pool,
@@ -159,13 +164,17 @@ async def replay_history(
 
 
 async def recompute_all_deltas(round_count: int, recomputer: Recomputer, report: RoundReport) -> None:
-    """``round_count`` is the length of the replay, which decides whether worker processes pay."""
     if is_round_aborted(report):
         return
+    start_useful_workers(round_count, recomputer, report)
+    await recompute_round(recomputer, report)
+
+
+def start_useful_workers(round_count: int, recomputer: Recomputer, report: RoundReport) -> None:
+    """``round_count`` is the length of the replay, which decides whether worker processes pay."""
     delta_count = len(report.submissions) * round_count
     if delta_count >= MIN_DELTAS_FOR_PROCESSES or report.record.base_weights.size >= MIN_SIZE_FOR_PROCESSES:
         recomputer.start_workers(len(report.submissions))
-    await recompute_round(recomputer, report)
 
 
 async def _check_records(
@@ -176,12 +185,20 @@ async def _check_records(
     check_report(history, result, report, config)
     check_succession(report, previous)
     check_commitments(report, roster)
-    base = history.revisions[report.record.base_revision].message
-    if needs_conversion(base, config) and not is_round_aborted(report):
+    if not is_round_aborted(report):
+        await check_base_weights(recomputer, history, report.record, config)
+
+
+async def check_base_weights(
+    recomputer: Recomputer, history: PoolHistory, record: RoundRecord, config: PoolConfig
+) -> None:
+    """Recompute the base weights if they are the conversion of a revision that predates an upgrade."""
+    base = history.revisions[record.base_revision].message
+    if needs_conversion(base, config):
         compute_weights = await load_conversion(recomputer.read_blob, history.revisions[0].message, base, config)
         weights = await recomputer.run_in_thread(partial(compute_weights, recomputer.thread_count))
-        expected = describe_blob(BlobKind.REVISION, result.round_number, weights)
-        require_equal("the converted base weights", report.record.base_weights, expected)
+        expected = describe_blob(BlobKind.REVISION, record.round_number, weights)
+        require_equal("the converted base weights", record.base_weights, expected)
 
 
 def _list_unchecked_verdicts(report: RoundReport) -> list[str]:

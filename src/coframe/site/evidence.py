@@ -5,8 +5,10 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.encoding import Message, encode_message, hash_message
+from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundReport, RoundResult
@@ -33,9 +35,15 @@ class Evidence(Message, frozen=True):
     records: tuple[Signed[RoundRecord], ...] = ()
     receipt: Signed[Receipt] | None = None
     result: Signed[RoundResult] | None = None
-    report: RoundReport | None = None
+    report: RoundReport | None = None  # Only in files of earlier releases.
     version: Literal[1, 2, 3] = 1
     proof: ReportProof | UnsetType = UNSET  # Version 2, in place of ``report``.
+    entry_proof: EntryProof | UnsetType = UNSET  # Version 3, in place of ``report``.
+
+    def with_proof(self, proof: ReportProof | EntryProof | None) -> "Evidence":
+        if isinstance(proof, EntryProof):
+            return replace(self, entry_proof=proof)
+        return self if proof is None else replace(self, proof=proof)
 
 
 class ForkError(IntegrityError):

@@ -23,7 +23,7 @@ from coframe.site.state import SiteStore
 from coframe.site.transport import PoolClient
 from coframe.site.weights import WeightsFile
 
-ROSTER_COPY_COUNT = 32  # This many sites keep the whole roster, for a pool that is restored from a backup.
+ROSTER_COPY_COUNT = 32  # This many sites keep a copy of the roster, for a pool that is restored from a backup.
 
 logger = structlog.get_logger()
 
@@ -113,9 +113,19 @@ class PoolFollower:
         if record.roster not in self._roster_entries:
             entry = await self.pool.get_roster_entry(record.round_number)
             if is_roster_replica(entry):
-                await asyncio.to_thread(self.store.save_roster, await self._cache.get_roster(self.pool, record.roster))
+                await self._copy_roster(record)
             self._roster_entries = {record.roster: entry}
         return self._roster_entries[record.roster]
+
+    async def _copy_roster(self, record: RoundRecord) -> None:
+        if get_round_format(record.version).records.hides_sites:
+            await asyncio.to_thread(self.store.save_roster_copy, await self.pool.get_roster_copy(record.round_number))
+            return
+        try:
+            await asyncio.to_thread(self.store.save_roster, await self._cache.get_roster(self.pool, record.roster))
+        except RefusalError as error:
+            if error.reason != Reason.FORBIDDEN:  # A later round has another roster, or the pool was upgraded.
+                raise
 
     def _is_new_record(self, signed: Signed[RoundRecord]) -> bool:
         known, number = self.store.state.record, signed.message.round_number

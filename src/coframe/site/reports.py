@@ -1,34 +1,25 @@
-"""The checks that a site makes on an ended round without downloading any delta."""
+"""The checks that a site makes on an ended round, from a proof of its own entry."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
-import structlog
 from msgspec import UNSET
 
+from coframe.formats import get_round_format
 from coframe.protocol.api import RoundOutcome
 from coframe.protocol.encoding import hash_message
+from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.hash_tree import is_included
-from coframe.protocol.report_proofs import ReportProof, verify_report_proof
-from coframe.protocol.rounds import (
-    Receipt,
-    RoundRecord,
-    RoundReport,
-    RoundResult,
-    Submission,
-    Verdict,
-    hash_accepted_commitments,
-    select_accepted,
-)
+from coframe.protocol.report_proofs import ReportProof
+from coframe.protocol.rounds import Receipt, ReportSummary, RoundRecord, Submission, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.site.evidence import Evidence, Violation
 from coframe.site.transport import PoolClient
 
-logger = structlog.get_logger()
-
 
 class CheckedVerdict(NamedTuple):
-    verdict: Verdict | None  # None if the report omits the delta.
+    verdict: Verdict | None  # None if the report omits the delta, or the pool does not prove it.
     evidence: Evidence | None
 
 
@@ -39,86 +30,60 @@ async def check_outcome(
     result = outcome.result.message
     if result.skip is not None and result.skip.reason == Reason.ROUND_LOST:
         return CheckedVerdict(Verdict(result.skip), None)
-    if result.summary is not UNSET and record is not None:
-        try:
-            proof = await pool.get_report_proof(result.round_number)
-            return _check_proof(proof, result.summary.accepted_count, outcome, receipt, record)
-        except IntegrityError as error:
-            # A proof is not signed, so only the report can show whether the pool or this node's reply is wrong.
-            logger.warning("downloading the whole report", round=result.round_number, cause=str(error))
-    report = await pool.download_message(result.report, RoundReport)
-    entry = find_submission(report, receipt.message)
-    violation, defect = Violation.INVALID_REPORT, find_report_defect(report, result)
-    if entry is None:
-        violation, defect = Violation.DROPPED_DELTA, describe_dropped_delta(receipt.message)
-    evidence = None
-    if defect is not None:
-        evidence = Evidence(violation, defect, receipt=receipt, result=outcome.result, report=report)
-    return CheckedVerdict(None if entry is None else entry.verdict, evidence)
+
+    def build_evidence(violation: Violation, description: str, proof: ReportProof | EntryProof | None) -> Evidence:
+        records = () if record is None else (record,)
+        evidence = Evidence(violation, description, (), records, receipt, outcome.result, version=result.version)
+        return evidence.with_proof(proof)
+
+    dropped_text = describe_dropped_delta(receipt.message)
+    if result.summary is UNSET:  # Version 1 has no proofs. An administrator or an auditor can check the evidence.
+        if outcome.submission is None or outcome.submission.commitment_hash != receipt.message.commitment_hash:
+            return CheckedVerdict(None, build_evidence(Violation.DROPPED_DELTA, dropped_text, None))
+        return CheckedVerdict(outcome.submission.verdict, None)
+    try:
+        proof, submission = await _fetch_proof(pool, outcome, result.summary, receipt)
+    except IntegrityError as error:
+        description = f"the pool does not prove what the report of round {result.round_number} holds: {error}"
+        return CheckedVerdict(None, build_evidence(Violation.INVALID_REPORT, description, None))
+    if submission is None:
+        return CheckedVerdict(None, build_evidence(Violation.DROPPED_DELTA, dropped_text, proof))
+    if record is None or result.head_hash == record.message.parent_hash:
+        return CheckedVerdict(submission.verdict, None)
+    defect = find_quorum_defect(result.summary.accepted_count, record.message)
+    evidence = None if defect is None else build_evidence(Violation.INVALID_REPORT, defect, proof)
+    return CheckedVerdict(submission.verdict, evidence)
 
 
-def _check_proof(
-    proof: ReportProof,
-    accepted_count: int,
-    outcome: RoundOutcome,
-    receipt: Signed[Receipt],
-    record: Signed[RoundRecord],
-) -> CheckedVerdict:
-    """Raises ``IntegrityError`` if ``proof`` is invalid."""
+async def _fetch_proof(
+    pool: PoolClient, outcome: RoundOutcome, summary: ReportSummary, receipt: Signed[Receipt]
+) -> tuple[ReportProof | EntryProof, Submission | None]:
+    """Return a valid proof and what it proves. Raises ``IntegrityError`` if the pool sends none."""
+    result = outcome.result.message
+    proof_type = get_round_format(result.version).records.proof_type
 
-    def build_evidence(violation: Violation, description: str) -> Evidence:
-        return Evidence(violation, description, (), (record,), receipt, outcome.result, version=2, proof=proof)
+    def verify_proof(proof: ReportProof | EntryProof) -> tuple[ReportProof | EntryProof, Submission | None]:
+        submission = proof.verify_submission(summary, receipt.message)
+        if submission is None or not submission.is_accepted or result.skip is not None:
+            return proof, submission
+        if outcome.revision is None or hash_message(outcome.revision.message) != result.head_hash:
+            raise IntegrityError(f"the outcome lacks the published revision {result.head_hash}")
+        leaf, root = receipt.message.commitment_hash, outcome.revision.message.accepted_hash
+        if proof.acceptance is None or not is_included(leaf, proof.acceptance, summary.accepted_count, root):
+            raise IntegrityError(f"commitment {leaf} is not proven to be one of {summary.accepted_count} under {root}")
+        return proof, submission
 
-    entry = verify_report_proof(proof, outcome.result.message, receipt.message.participant)
-    if entry is None or not _matches_receipt(entry, receipt.message):
-        return CheckedVerdict(None, build_evidence(Violation.DROPPED_DELTA, describe_dropped_delta(receipt.message)))
-    head_hash = outcome.result.message.head_hash
-    if head_hash == record.message.parent_hash:
-        return CheckedVerdict(entry.verdict, None)
-    if (defect := _find_quorum_defect(accepted_count, record.message)) is not None:
-        return CheckedVerdict(entry.verdict, build_evidence(Violation.INVALID_REPORT, defect))
-    if outcome.revision is None or hash_message(outcome.revision.message) != head_hash:
-        raise IntegrityError(f"the outcome lacks the published revision {head_hash}")
-    root, commitment_hash = outcome.revision.message.accepted_hash, receipt.message.commitment_hash
-    if entry.is_accepted and not (
-        proof.acceptance and is_included(commitment_hash, proof.acceptance, accepted_count, root)
-    ):
-        raise IntegrityError(f"commitment {commitment_hash} is not proven to be one of {accepted_count} under {root}")
-    return CheckedVerdict(entry.verdict, None)
-
-
-def _matches_receipt(submission: Submission, receipt: Receipt) -> bool:
-    commitment = submission.commitment.message
-    return commitment.participant == receipt.participant and hash_message(commitment) == receipt.commitment_hash
+    with suppress(IntegrityError):
+        return verify_proof(await pool.get_report_proof(result.round_number, proof_type))
+    # Only a receipt obtains a proof of absence.
+    return verify_proof(await pool.prove_receipt(receipt, proof_type))
 
 
 def describe_dropped_delta(receipt: Receipt) -> str:
     return f"the report of round {receipt.round_number} omits a delta that has a receipt"
 
 
-def find_submission(report: RoundReport, receipt: Receipt) -> Submission | None:
-    """Return the entry that ``receipt`` promises, or None if the report lacks it."""
-    return next((submission for submission in report.submissions if _matches_receipt(submission, receipt)), None)
-
-
-def _find_quorum_defect(accepted_count: int, record: RoundRecord) -> str | None:
+def find_quorum_defect(accepted_count: int, record: RoundRecord) -> str | None:
     if accepted_count < record.quorum:
         return f"the revision has {accepted_count} accepted deltas, below the quorum of {record.quorum}"
-    return None
-
-
-def find_report_defect(report: RoundReport, result: RoundResult) -> str | None:
-    """Describe how ``report`` contradicts its result, its own verdicts or its quorum; None if it does not."""
-    if report.record.round_number != result.round_number:
-        return f"the report is for round {report.record.round_number}, expected round {result.round_number}"
-    head_hash = report.record.parent_hash if report.revision is None else hash_message(report.revision)
-    if head_hash != result.head_hash:
-        return f"the report leads to head {head_hash}, but the result names head {result.head_hash}"
-    if report.revision is None:
-        return None
-    accepted = [entry.commitment.message for entry in select_accepted(report.submissions)]
-    if (defect := _find_quorum_defect(len(accepted), report.record)) is not None:
-        return defect
-    if (accepted_hash := hash_accepted_commitments(accepted, report.revision.version)) != report.revision.accepted_hash:
-        return f"the accepted commitments hash to {accepted_hash}, but the revision has {report.revision.accepted_hash}"
     return None

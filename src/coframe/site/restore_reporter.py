@@ -7,6 +7,8 @@ from pathlib import Path
 from typing import Any
 
 import structlog
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.api import MAX_PAGE_SIZE
 from coframe.protocol.blobs import verify_blob
@@ -14,13 +16,21 @@ from coframe.protocol.encoding import decode_message, hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Roster
 from coframe.protocol.restore import HeadReport, RestoreStatus
+from coframe.protocol.roster_copies import RosterCopy
 from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.site.connection import Request
 from coframe.site.key_recovery import recover_key
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
-from coframe.site.work_directory import REVISIONS_FILE_NAME, ROSTER_FILE_NAME, WEIGHTS_FILE_NAME, get_work_directory
+from coframe.site.work_directory import (
+    REVISIONS_FILE_NAME,
+    ROSTER_COPY_FILE_NAME,
+    ROSTER_FILE_NAME,
+    WEIGHTS_FILE_NAME,
+    get_work_directory,
+)
+from coframe.storage.files import read_message_file
 
 _STATUS_TYPE: Any = RestoreStatus | None
 
@@ -50,6 +60,7 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
     if not status.has_reported:
         await recover_key(pool, directory)  # Also if the key works: the pool then refuses older certificates.
         report = HeadReport(status.restore_id, state.head, state.record, _read_roster(directory, state.record))
+        report = replace(report, encrypted_roster=_read_encrypted_roster(directory, state.record))
         await pool.request("POST", "/v1/restore/report", object, report)
         logger.info("reported the head to the restored pool", revision=state.head and state.head.message.number)
     return True
@@ -71,6 +82,14 @@ def _read_roster(directory: Path, record: Signed[RoundRecord] | None) -> Roster 
             verify_blob(record.message.roster, data)
             return decode_message(data, Roster)
     return None
+
+
+def _read_encrypted_roster(directory: Path, record: Signed[RoundRecord] | None) -> bytes | UnsetType:
+    with suppress(FileNotFoundError, CoframeError):
+        copy = read_message_file(get_work_directory(directory) / ROSTER_COPY_FILE_NAME, RosterCopy)
+        if record is not None and copy.roster == record.message.roster:
+            return copy.ciphertext
+    return UNSET
 
 
 async def _send_weights(pool: PoolClient, directory: Path, revisions: list[Revision]) -> None:

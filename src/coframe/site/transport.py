@@ -22,11 +22,14 @@ from coframe.protocol.api import (
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message
+from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.report_proofs import ReportProof
-from coframe.protocol.rounds import Commitment, Revision, RoundResult
+from coframe.protocol.roster_copies import RosterCopy
+from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.site.connection import Attempt, ClientOptions, Connection, Exchange, Request, UploadHook
 from coframe.site.credentials import Credentials
@@ -130,8 +133,22 @@ class PoolClient:
     async def get_roster_entry(self, round_number: int) -> RosterEntry:
         return await self.request("GET", f"/v1/rounds/{round_number}/roster-entry", RosterEntry)
 
-    async def get_report_proof(self, round_number: int) -> ReportProof:
-        return await self.request("GET", f"/v1/rounds/{round_number}/proof", ReportProof)
+    async def get_roster_copy(self, round_number: int) -> RosterCopy:
+        return await self.request("GET", f"/v1/rounds/{round_number}/roster-copy", RosterCopy)
+
+    async def get_report_proof(
+        self, round_number: int, proof_type: type[ReportProof | EntryProof]
+    ) -> ReportProof | EntryProof:
+        """``proof_type`` is that of the round's ``RecordRules``."""
+        return await self.request("GET", f"/v1/rounds/{round_number}/proof", proof_type)
+
+    async def prove_receipt(
+        self, receipt: Signed[Receipt], proof_type: type[ReportProof | EntryProof]
+    ) -> ReportProof | EntryProof:
+        return await self.request("POST", f"/v1/rounds/{receipt.message.round_number}/proof", proof_type, receipt)
+
+    async def get_report_extract(self, round_number: int) -> ReportExtract:
+        return await self.request("GET", f"/v1/rounds/{round_number}/extract", ReportExtract)
 
     async def list_readers(self) -> list[DeltaReader]:
         return await self.request("GET", "/v1/readers", list[DeltaReader])

@@ -23,7 +23,7 @@ from coframe.site.evidence import load_evidence
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.restore_reporter import report_head
 from coframe.site.transport import PoolClient
-from coframe.site.work_directory import ROSTER_FILE_NAME, WEIGHTS_FILE_NAME
+from coframe.site.work_directory import WEIGHTS_FILE_NAME
 from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
@@ -143,7 +143,7 @@ async def test_key_that_was_replaced_after_the_newest_roster_stays_replaced(
             assert not await recover_key(old_client, stolen_directory)
             await pool.allow_rounds(2)
             record = (await new_client.get_round(after=1, wait_ms=20_000)).record.message
-            roster = await new_client.download_message(record.roster, Roster)
+            roster = await pool.administrator.download_message(record.roster, Roster)
             assert roster.public_keys == {"a": new_client.credentials.key.public_key}
             with expect_refusal(Reason.UNAUTHENTICATED, "revoked or replaced"):
                 await old_client.get_member()
@@ -155,7 +155,8 @@ async def test_roster_that_no_site_supplies_stops_the_reconciliation(pool_path):
             await pool.enroll_sites("a")
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.run_round(1)
-        (pool.sites["a"].store.work_directory / ROSTER_FILE_NAME).unlink()
+        (path,) = pool.sites["a"].store.work_directory.glob("roster*.json")
+        path.unlink()
 
         async with restore_cluster(pool):
             await report_heads(pool, "a")

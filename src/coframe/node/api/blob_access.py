@@ -1,16 +1,29 @@
-"""Decides who may read a blob. Every download on the public API passes through ``authorize_read``."""
+"""Decides who may read a blob. Every download on the public API passes through ``authorize_read``.
 
+The caller chooses the kind and the round of a reference, and the store finds a working copy under any kind. So a site
+reads only what an allowlist names, and gets the same refusal for a restricted blob as for one that does not exist.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from coframe.aggregation.assets import decode_assets
+from coframe.formats import get_round_format
 from coframe.node.api.context import ApiContext
+from coframe.node.state.ledger import RoundState
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.encoding import Bytes, decode_message
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Member, Role
+from coframe.protocol.pool_config import PoolConfig
+
+MAX_CONFIG_SIZE = 1 << 16
 
 
 async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> None:
     """Raise ``RefusalError`` with ``FORBIDDEN`` unless ``member`` may read ``blob``."""
     state = context.view.state
-    # No payload or answer belongs to round 0.
-    if blob.round_number == 0 or blob in (state.head.update, state.head.weights):
+    if blob in (state.head.update, state.head.weights):
         return
     if blob.round_number > state.ended_round_number:
         state = await context.view.refresh()
@@ -22,16 +35,77 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
         raise RefusalError(Reason.FORBIDDEN, message)
     if member.role != Role.SITE:
         return
-    # The caller chooses ``blob.kind``, and the store finds a working copy under any kind, so this is an allowlist.
-    ended = await context.records.get_ended_round(state, blob.round_number)
-    own_submission = ended.submissions.get(member.name)
-    own_blobs = own_submission.list_blobs() if own_submission else []
-    if blob in (ended.result.report, *ended.report.list_shared_blobs(), *own_blobs):
-        return
-    config = await context.records.get_config(ended.report.record.config)
-    if not (blob.kind == BlobKind.SUBMISSION and config.has_open_deltas):
+    if blob.round_number == 0:
+        is_readable = await _is_public_pool_blob(context, blob)
+    else:
+        is_readable = await _is_readable_round_blob(context, state, member, blob)
+    if not is_readable:
         raise RefusalError(
             Reason.FORBIDDEN,
-            f"{blob.kind} blob {blob.digest} is not the report, a revision or the submission of {member.name!r} in "
-            f"round {blob.round_number}; only administrators and auditors read other sites' payloads and answers",
+            f"{blob.kind} blob {blob.digest} of round {blob.round_number} is not a configuration, public assets, a "
+            f"revision or a submission of {member.name!r}; only administrators and auditors read reports, rosters and "
+            "other sites' submissions",
         )
+
+
+async def is_retired(context: ApiContext, state: RoundState) -> bool:
+    """Return whether the newest round has ended and ``pool upgrade`` has selected a format that hides the sites."""
+    if state.phase != "ended":
+        return False
+    config = await context.records.get_config((await context.ledger.get_settings()).config)
+    return get_round_format(config.version).records.hides_sites
+
+
+async def _is_readable_round_blob(context: ApiContext, state: RoundState, member: Member, blob: BlobRef) -> bool:
+    ended = await context.records.get_ended_round(state, blob.round_number)
+    own_submission = ended.submissions.get(member.name)
+    if blob in (*ended.report.list_weight_blobs(), *(own_submission.list_blobs() if own_submission else ())):
+        return True
+    config = await context.records.get_config(ended.report.record.config)
+    return config.has_open_deltas and (blob == ended.result.report or blob in ended.submitted_blobs)
+
+
+async def _is_public_pool_blob(context: ApiContext, blob: BlobRef) -> bool:
+    """Decide on a blob that belongs to no round."""
+    if blob in context.public_blobs:
+        return True
+    if await _is_legacy_roster(context, context.view.state, blob):
+        return True
+    if blob == (await context.ledger.get_revision(0)).weights or await _has_public_content(context, blob):
+        context.public_blobs.add(blob)
+        return True
+    return await _is_legacy_roster(context, await context.view.refresh(), blob)
+
+
+async def _is_legacy_roster(context: ApiContext, state: RoundState, blob: BlobRef) -> bool:
+    """A site of release 0.2.0 takes no part in a round until it has copied that round's roster."""
+    if (record := state.record) is None or blob != record.roster:
+        return False
+    return not get_round_format(record.version).records.hides_sites and not await is_retired(context, state)
+
+
+async def _has_public_content(context: ApiContext, blob: BlobRef) -> bool:
+    """Every configuration and all assets are public. Only the reports list those of past rounds, so this decodes."""
+    if blob.kind != BlobKind.RECORD:
+        return False
+
+    async def check_content() -> bool:
+        return await asyncio.to_thread(_is_config_or_assets, await context.runtime.blobs.get(blob))
+
+    try:
+        return await context.content_checks.get_result(blob, check_content)
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND:
+            raise
+        return False
+
+
+def _is_config_or_assets(content: Bytes) -> bool:
+    with suppress(RefusalError, IntegrityError):
+        if len(content) <= MAX_CONFIG_SIZE:
+            decode_message(content, PoolConfig)
+            return True
+    with suppress(IntegrityError):
+        decode_assets(content)
+        return True
+    return False

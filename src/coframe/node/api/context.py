@@ -12,6 +12,7 @@ from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.report_proofs import ReportIndex
 
 
@@ -26,5 +27,7 @@ class ApiContext:
     transfers: TransferMonitor
     downloads: DownloadQueue = field(default_factory=DownloadQueue)
     head_update: TaskCache[BlobRef, memoryview] = field(default_factory=lambda: TaskCache(1))
+    public_blobs: set[BlobRef] = field(default_factory=set)  # Configurations, assets and the genesis weights.
+    content_checks: TaskCache[BlobRef, bool] = field(default_factory=lambda: TaskCache(8))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
-    report_indices: TaskCache[int, ReportIndex] = field(default_factory=lambda: TaskCache(2))
+    report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))

@@ -1,36 +1,54 @@
 """Endpoints that let a site check a round without other sites' data: its own entries, readers and cosignatures."""
 
+from coframe.formats import get_round_format
 from coframe.node.api.calls import ANY_ROLE, SITE_ROLE, Call, Route
 from coframe.protocol.api import DeltaReader, RosterEntry
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.encoding import decode_message, encode_message
+from coframe.protocol.encoding import decode_message, derive_bytes, encode_message
+from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
+from coframe.protocol.report_extracts import ReportExtract, build_extract
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
+from coframe.protocol.roster_copies import RosterCopy, encrypt_roster
+from coframe.protocol.rounds import Receipt
 from coframe.protocol.signatures import Signed, verify_message
 
 COSIGNATURE_PREFIX = "cosignatures/"  # An auditor's name to its cosignature with the highest round number.
 
 
-async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
+async def _get_roster_blob(call: Call) -> BlobRef:
     context, round_number = call.context, call.get_count("round_number")
     state = context.view.state if context.view.state.round_number >= round_number else await context.view.refresh()
     if not 1 <= round_number <= state.round_number:
         message = f"round {round_number} does not exist; the newest round is {state.round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
-    record = state.require_record()
     if round_number <= state.ended_round_number:
-        record = (await context.records.get_ended_round(state, round_number)).report.record
-    public_keys = (await context.records.get_roster(record.roster)).public_keys
+        return (await context.records.get_ended_round(state, round_number)).report.record.roster
+    return state.require_record().roster
+
+
+async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
+    context, blob = call.context, await _get_roster_blob(call)
+    public_keys = (await context.records.get_roster(blob)).public_keys
 
     async def build_index() -> dict[str, int]:
-        return {name: index for index, name in enumerate(sorted(public_keys))}
+        # In the order of the names, a change of a site's index would tell who has joined or left.
+        seed = context.runtime.signing_key.seed + bytes.fromhex(blob.digest)
+        names = sorted(public_keys, key=lambda name: derive_bytes("roster order", seed, name.encode()))
+        return {name: index for index, name in enumerate(names)}
 
-    indices = await context.roster_indices.get_result(record.roster, build_index)
+    indices = await context.roster_indices.get_result(blob, build_index)
     return RosterEntry(public_keys.get(member.name), indices.get(member.name, len(indices)), len(indices))
 
 
-async def get_report_proof(call: Call, member: Member) -> ReportProof:
+async def get_roster_copy(call: Call, _: Member) -> RosterCopy:
+    runtime, blob = call.context.runtime, await _get_roster_blob(call)
+    return encrypt_roster(runtime.signing_key, blob, await runtime.blobs.get(blob))
+
+
+async def _get_report_index(call: Call) -> ReportIndex | EntryIndex:
     context, round_number, state = call.context, call.get_count("round_number"), call.context.view.state
     if state.ended_round_number < round_number:
         state = await context.view.refresh()
@@ -38,10 +56,27 @@ async def get_report_proof(call: Call, member: Member) -> ReportProof:
         message = f"round {round_number} has no report; the newest ended round is {state.ended_round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
 
-    async def build_index() -> ReportIndex:
-        return ReportIndex((await context.records.get_ended_round(state, round_number)).report)
+    async def build_index() -> ReportIndex | EntryIndex:
+        report = (await context.records.get_ended_round(state, round_number)).report
+        return get_round_format(report.record.version).records.index_type(report)
 
-    return (await context.report_indices.get_result(round_number, build_index)).build_proof(member.name)
+    return await context.report_indices.get_result(round_number, build_index)
+
+
+async def get_report_proof(call: Call, member: Member) -> ReportProof | EntryProof:
+    return (await _get_report_index(call)).build_proof(member.name)
+
+
+async def prove_receipt(call: Call, member: Member) -> ReportProof | EntryProof:
+    receipt = verify_message(await call.read_message(Signed[Receipt]), call.context.runtime.identity.public_key)
+    actual, expected = (receipt.round_number, receipt.participant), (call.get_count("round_number"), member.name)
+    if actual != expected:
+        raise RefusalError(Reason.FORBIDDEN, f"the receipt has round and participant {actual}, expected {expected}")
+    return (await _get_report_index(call)).prove_receipt(receipt)
+
+
+async def get_report_extract(call: Call, member: Member) -> ReportExtract:
+    return build_extract(await _get_report_index(call), member.name)
 
 
 async def list_readers(call: Call, _: Member) -> list[DeltaReader]:
@@ -78,6 +113,9 @@ async def put_cosignature(call: Call, member: Member) -> None:
 ROUTES = [
     Route("GET", "/v1/rounds/{round_number}/roster-entry", ANY_ROLE, get_roster_entry),
     Route("GET", "/v1/rounds/{round_number}/proof", SITE_ROLE, get_report_proof),
+    Route("POST", "/v1/rounds/{round_number}/proof", SITE_ROLE, prove_receipt),
+    Route("GET", "/v1/rounds/{round_number}/extract", SITE_ROLE, get_report_extract),
+    Route("GET", "/v1/rounds/{round_number}/roster-copy", SITE_ROLE, get_roster_copy),
     Route("GET", "/v1/readers", ANY_ROLE, list_readers),
     Route("GET", "/v1/cosignatures", ANY_ROLE, list_cosignatures),
     Route("PUT", "/v1/cosignature", frozenset({Role.AUDITOR}), put_cosignature),

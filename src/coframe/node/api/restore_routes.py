@@ -9,7 +9,7 @@ from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import Signed
 
-MAX_BODY_SIZE = 2 << 20  # A page of revisions, or a roster.
+MAX_BODY_SIZE = 4 << 20  # A page of revisions, or a roster.
 MAX_WEIGHTS_UPLOAD_COUNT = 2
 
 _weights_uploads = asyncio.Semaphore(MAX_WEIGHTS_UPLOAD_COUNT)  # Every site offers the same weights at once.

@@ -2,6 +2,7 @@
 
 from aiohttp import web
 
+from coframe.node.api.blob_access import is_retired
 from coframe.node.api.bodies import RequestBody
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, Call, Route
 from coframe.node.rounds.ending import abort_round
@@ -20,6 +21,8 @@ async def get_round(call: Call, member: Member) -> RoundStatus:
     record = view.state.record
     if record is None:
         return RoundStatus(None, view.state.phase, 0)
+    if member.role == Role.SITE and record.get_history().penalties and await is_retired(call.context, view.state):
+        return RoundStatus(None, "ended", 0)  # The version 2 record names sites, and no site needs it any more.
     # Release 0.1.0 always sends ``wait_ms`` and no ``version``. It logs a record that it cannot decode as an outage.
     version = call.get_count("version", 1 if "wait_ms" in call.request.query else record.version)
     if member.role == Role.SITE and version < record.version:

@@ -137,7 +137,7 @@ class RoundFollower:
     async def _prepare_round(self, state: RoundState) -> ActiveRound:
         record, round_number = state.require_record(), state.round_number
         roster = await self._records.get_roster(record.roster)
-        context = await self._loader.load_context(record, state.secret or "")
+        context = await self._loader.load_context(await self._records.get_private_record(state), state.secret or "")
         spare_sum, self._spare_sum = self._spare_sum, None
         partial_sum = await asyncio.to_thread(context.create_partial_sum, spare_sum)
         checkpoint_s = await self._ledger.get_round_time(round_number) / 1000

@@ -13,7 +13,6 @@ from coframe.node.state.records import Records
 from coframe.protocol.encoding import Message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import RoundMetrics, RoundReview
-from coframe.protocol.report_proofs import build_round_result
 from coframe.protocol.rounds import Refusal, RefusedAttempt, Revision, RoundReport, RoundResult, Submission, Verdict
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -59,10 +58,11 @@ async def commit_report(
         saved = {(item.participant, record.round_number) for item in submissions}
         unsaved = tuple(item for item in attempts if (item.participant, item.round_number) not in saved)
         report = replace(report, refused_attempts=unsaved, review=review)
+    report = rules.complete_report(report, (await records.get_private_record(state)).get_history().penalties)
     # The revision's blobs and the report are durable before the transaction that names them.
     report_blob = await records.store_message(report, record.round_number)
     reach_crash_point(CrashPoint.AFTER_REPORT_STORED)
-    ended = await ledger.end_round(state, build_round_result(report, report_blob, revision or state.head), revision)
+    ended = await ledger.end_round(state, rules.build_result(report, report_blob, revision or state.head), revision)
     if ended is not None:
         reach_crash_point(CrashPoint.AFTER_ROUND_ENDED)
     return ended
@@ -96,7 +96,7 @@ async def end_aborted_round(ledger: Ledger, records: Records, state: RoundState,
         await map_concurrently(refuse_slot, pending, ABORT_CONCURRENCY)
         return None
     submissions, attempts = list_submissions(slots), await ledger.list_attempts(state.round_number)
-    review = RoundReview({}, state.require_record().get_history())
+    review = RoundReview({}, (await records.get_private_record(state)).get_history())
     if ended := await commit_report(ledger, records, state, submissions, attempts, Combination(None, abort), review):
         logger.warning("round_aborted", round=state.round_number, message=abort.message)
     return ended

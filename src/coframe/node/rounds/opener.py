@@ -24,7 +24,7 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateHistory
-from coframe.protocol.members import Member, Role, Roster
+from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.round_budget import describe_shortening
 from coframe.protocol.rounds import RoundRecord, hash_round_secret
@@ -130,14 +130,16 @@ class Opener:
         config = await self._records.get_config(settings.config)
         report = await self._records.get_latest_report(state)
         standings = report.standings if report else {}
-        roster = Roster(
+        rules = get_round_format(config.version).records
+        roster = rules.build_roster(
             {
                 member.name: member.public_key
                 for member in await self._ledger.list_members()
                 if member.public_key is not None
                 and _is_enrolled_site(member)
                 and not is_suspended(member, standings.get(member.name), round_number)
-            }
+            },
+            self._runtime.signing_key,
         )
         roster_blob = describe_blob(BlobKind.RECORD, 0, encode_message(roster))
         if report is None or report.record.roster != roster_blob:
@@ -168,7 +170,7 @@ class Opener:
             version=config.version,
         )
         if config.version >= 2:
-            record = replace(record, node_urls=self._runtime.identity.node_urls, history=history)
+            record = rules.redact_record(replace(record, node_urls=self._runtime.identity.node_urls, history=history))
             record = await self._converter.convert_record(record, config, base, best)
         if not (is_revert := settings.revert_to is not None):
             previous_update = get_round_format(config.version).combining.select_previous_update(report, record)

@@ -38,8 +38,11 @@ class Publisher:
         else:
             combination = await self._director.combine_deltas(active, accepted)
         verdicts = {submission.participant: submission.verdict for submission in submissions}
+        private_record = await self._records.get_private_record(state)
         review_round = get_round_format(record.version).combining.review_round
-        review = await asyncio.to_thread(review_round, active.config.gates, record, verdicts, combination.metrics)
+        review = await asyncio.to_thread(
+            review_round, active.config.gates, private_record, verdicts, combination.metrics
+        )
         ended = await commit_report(
             self._ledger, self._records, state, submissions, await attempts, combination, review
         )

@@ -106,7 +106,13 @@ class Membership:
         is_swapped = await self._ledger.swap_members([(member, updated)])
         is_new_key = updated.public_key != member.public_key
         if not is_swapped and is_new_key and await self._ledger.get_member(member.name) == member:
-            await self._ledger.check_keys_unused(filter(None, [updated.public_key]))
+            # The ledger's message names the key's owner, which a site must not learn.
+            try:
+                await self._ledger.check_keys_unused(filter(None, [updated.public_key]))
+            except RefusalError as error:
+                if error.reason != Reason.CONFLICT:
+                    raise
+                raise RefusalError(Reason.CONFLICT, f"public key {updated.public_key} was already registered") from None
 
     async def put_members(self, members: Sequence[Member]) -> None:
         """Create or replace ``members``."""

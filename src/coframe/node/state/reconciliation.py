@@ -11,6 +11,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
+from coframe.formats import get_round_format
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import (
     READ_ONLY_KEY,
@@ -29,6 +30,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import RoundReview
 from coframe.protocol.members import Role, Roster
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
+from coframe.protocol.roster_copies import decrypt_roster
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 
@@ -133,6 +135,10 @@ class Reconciliation:
         hashes = [(head.number, hash_message(head))] if head else []
         hashes += [(record.parent_revision, record.parent_hash)] if record else []
         puts = {REPORT_PREFIX + name: str(max((number for number, _ in hashes), default=0)).encode()}
+        roster = None if report.roster is None else encode_message(report.roster)
+        if record is not None and report.encrypted_roster is not UNSET:
+            # A site cannot check its copy, so a damaged one must not block its report.
+            roster = decrypt_roster(self._runtime.signing_key, record.roster, report.encrypted_roster)
         while True:
             state = updated = await self._require_open_state()
             if report.restore_id != state.restore_id:
@@ -146,8 +152,8 @@ class Reconciliation:
                     raise RefusalError(Reason.CONFLICT, f"the restored chain has another revision {number}")
             if record is not None and (state.record is None or record.round_number > state.record.round_number):
                 updated = replace(state, record=record, roster_round=state.get_roster_round())
-            if record is not None and report.roster is not None and record.round_number > state.get_roster_round():
-                await self._store_blob(record.roster, encode_message(report.roster))
+            if record is not None and roster is not None and record.round_number > state.get_roster_round():
+                await self._store_blob(record.roster, roster)
                 updated = replace(updated, roster=record.roster, roster_round=record.round_number)
             if await self._swap_state(state, updated, puts):
                 return
@@ -263,4 +269,5 @@ class Reconciliation:
         report = RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
         if previous is None or previous.version == 1:
             return report
-        return replace(report, version=previous.version, review=RoundReview({}, previous.get_next_history()))
+        report = replace(report, version=previous.version, review=RoundReview({}, previous.get_next_history()))
+        return get_round_format(previous.version).records.complete_report(report, {})

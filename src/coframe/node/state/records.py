@@ -1,6 +1,7 @@
 """Cached reads of immutable records: configurations, rosters, results, revisions and reports."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import TypeVar
 
 from coframe.concurrency.tasks import TaskCache
@@ -9,7 +10,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.members import Roster, Standing
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Revision, RoundReport, RoundResult, Submission
+from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult, Submission
 from coframe.storage.blobs import BlobStore
 
 MessageT = TypeVar("MessageT", bound=Message)
@@ -20,6 +21,10 @@ class EndedRound:
     result: RoundResult
     report: RoundReport
     submissions: dict[str, Submission]
+
+    @cached_property
+    def submitted_blobs(self) -> frozenset[BlobRef]:
+        return frozenset(self.report.list_submitted_blobs())
 
 
 class Records:
@@ -66,6 +71,11 @@ class Records:
         if state.result is None:
             return None
         return (await self.get_ended_round(state, state.result.round_number)).report
+
+    async def get_private_record(self, state: RoundState) -> RoundRecord:
+        """Return the record of the round that has not ended, with its penalties, which the latest report gives."""
+        report = await self.get_latest_report(state)
+        return state.require_record().with_penalties(report.get_next_history().penalties if report else {})
 
     async def get_standings(self, state: RoundState) -> dict[str, Standing]:
         report = await self.get_latest_report(state)

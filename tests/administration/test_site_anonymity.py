@@ -1,0 +1,235 @@
+"""Requests every route and every stored blob as a site and without credentials, and searches the replies.
+
+The pool runs rounds of version 2 and, after `pool upgrade`, of version 3. They have penalties, a failed audit, a
+suspension and absences.
+"""
+
+import itertools
+import re
+import ssl
+from collections.abc import Iterator
+from contextlib import closing
+from dataclasses import dataclass
+from http.client import HTTPSConnection
+from urllib.parse import urlsplit
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.model.data import Transitions
+from coframe.node.api.application import ROUTES
+from coframe.node.api.member_routes import UNENROLLED_KEY_HANDLERS
+from coframe.protocol.api import format_blob_target
+from coframe.protocol.authorization import RequestClaim, build_authorization
+from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
+from coframe.protocol.members import Roster
+from coframe.protocol.rounds import RoundReport
+from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH
+from coframe.site.contributor import Contributor, TrainingJob
+from coframe.site.transport import PoolClient
+from tests.administration.live_pool import (
+    OPEN_GATES,
+    LivePool,
+    WrongRootContributor,
+    create_definition,
+    invoke_command,
+    start_pool,
+)
+
+pytestmark = pytest.mark.xdist_group("site_anonymity")
+
+OBSERVER = "m-observer"
+COPIERS = ("a-copier", "z-copier")
+OTHER_SITES = (*COPIERS, "b-forger", "c-honest", "d-honest", "x-honest", "y-absent")
+DASHBOARD_PATHS = ("/", "/dashboard", "/dashboard/rounds", "/dashboard/rounds/1", "/dashboard/sites", "/metrics")
+OTHER_PATHS = ("/health", "/ready", "/v1/capacity", "/dashboard/site?name=x", STATUS_PATH, MEMBER_STATUS_PATH)
+
+
+class CopyingContributor(Contributor):
+    def sample_transitions(self, job: TrainingJob) -> Transitions:
+        return self.source.sample_transitions(64 * job.config.recipe.local_steps, b"")
+
+
+@dataclass
+class Snapshot:
+    replies: dict[str, bytes]  # By request.
+    reports: list[RoundReport]
+    secrets: set[str]  # Every value that names or identifies another site.
+
+    def find_leaks(self) -> set[str]:
+        """Return the requests whose replies hold one of ``secrets``, unless the request itself does."""
+        tokens = {secret.encode() for secret in self.secrets}
+        pattern = re.compile(rb"[0-9a-f]{64,128}|" + "|".join(OTHER_SITES).encode())
+        return {
+            request
+            for request, body in self.replies.items()
+            if any(token.decode() not in request for token in tokens.intersection(pattern.findall(body)))
+        }
+
+
+def list_requests(pool: LivePool) -> Iterator[tuple[str, str]]:
+    paths = [(route.method, route.path) for route in ROUTES if "{digest}" not in route.path]
+    paths += [("POST", path) for path in UNENROLLED_KEY_HANDLERS]
+    paths += [("GET", path) for path in (*DASHBOARD_PATHS, *OTHER_PATHS)]
+    for (method, path), number in itertools.product(paths, range(pool.round_number + 2)):
+        yield method, re.sub(r"\{\w+\}", "0", path.replace("{round_number}", str(number)))
+
+
+def list_stored_blobs(pool: LivePool) -> list[BlobRef]:
+    paths = (path for kind in BlobKind for path in (pool.directory / "pool").rglob(f"{kind}/*/*"))
+    return [
+        BlobRef(BlobKind(path.parts[-3]), int(path.parts[-2]), path.name[:64], path.stat().st_size) for path in paths
+    ]
+
+
+def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
+    credentials, replies = pool.sites[OBSERVER].pool.credentials, {}
+    identity = credentials.identity
+    context = ssl.create_default_context(cadata=identity.ca_certificate)
+
+    def send_request(method: str, target: str, is_signed: bool = True, body: bytes = b"") -> None:
+        header = build_authorization(
+            credentials.key, RequestClaim(identity.public_key, method, target, hash_bytes(body))
+        )
+        with closing(HTTPSConnection(urlsplit(identity.node_urls[0]).netloc, context=context)) as connection:
+            connection.request(method, target, body, {"Authorization": header} if is_signed else {})
+            response = connection.getresponse()
+            assert response.status < 500 and response.status != 429
+            replies[f"{method} {target}" + " unsigned" * (not is_signed)] = response.read() + bytes(response.headers)
+
+    for method, target in dict.fromkeys(list_requests(pool)):
+        for is_signed in (True, False):
+            send_request(method, target, is_signed)
+    for report in reports:
+        number = report.record.round_number
+        if (outcome := pool.run_coroutine(pool.sites[OBSERVER].pool.get_outcome(number))).submission is not None:
+            send_request("POST", f"/v1/rounds/{number}/proof", body=encode_message(outcome.submission.receipt))
+    named_blobs = {blob.digest: blob for report in reports for blob in report.list_blobs()}
+    for stored in list_stored_blobs(pool):
+        blob = named_blobs.get(stored.digest, stored)
+        for kind, number in {(blob.kind, blob.round_number), (BlobKind.RECORD, 0), (BlobKind.REVISION, 1)}:
+            send_request("GET", format_blob_target(BlobRef(kind, number, blob.digest, blob.size)))
+
+    secrets = {*OTHER_SITES, *(pool.sites[name].pool.credentials.key.public_key for name in OTHER_SITES)}
+    for submission in (item for report in reports for item in report.submissions if item.participant != OBSERVER):
+        secrets |= {submission.commitment.signature, submission.commitment.message.trace_root}
+        secrets |= {blob.digest for blob in submission.list_blobs()}
+    return Snapshot(replies, list(reports), secrets)
+
+
+async def upgrade_pool(client: PoolClient) -> None:
+    settings, definition = await client.get_settings(), create_definition(20, 2, format_version=3)
+    config = replace(definition.config, assets=await client.put_assets(definition.assets_bytes), withheld=UNSET)
+    await client.put_settings(replace(settings, config=await client.put_config(config)))
+
+
+def open_gates(pool: LivePool) -> None:
+    pool.run_command("configure", *(option for option in OPEN_GATES if "max_penalty" not in option))
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+    with start_pool(tmp_path_factory.mktemp("anonymity"), create_definition(20, 2, format_version=2)) as pool:
+        contributors = {name: CopyingContributor(pool.create_source(1)) for name in COPIERS}
+        contributors["b-forger"] = WrongRootContributor(pool.create_source(2))
+        for name in (OBSERVER, *OTHER_SITES):
+            pool.add_site(name, contributors.get(name))
+        open_gates(pool)
+        yield pool
+
+
+@pytest.fixture(scope="module")
+def snapshots(pool: LivePool) -> dict[str, Snapshot]:
+    def run_round(*absent_names: str) -> None:
+        pool.open_round()
+        names = [name for name in pool.sites if name not in absent_names]
+        reports.append(pool.finish_round(names))
+
+    reports: list[RoundReport] = []
+    run_round()
+    pool.run_command("revoke", "y-absent")
+    run_round("y-absent")
+    snapshots = {"version 2": take_snapshot(pool, reports)}
+    pool.call_api(upgrade_pool)
+    open_gates(pool)
+    snapshots["upgraded"] = take_snapshot(pool, reports)
+    run_round("y-absent")
+    pool.run_command("revoke", OBSERVER)
+    run_round("y-absent", OBSERVER)
+    pool.run_command("reinstate", OBSERVER)
+    return snapshots | {"version 3": take_snapshot(pool, reports)}
+
+
+def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
+    _, second, third, fourth = reports = snapshots["version 3"].reports
+    assert [report.version for report in reports] == [2, 2, 3, 3]
+    assert set(COPIERS) <= second.record.history.penalties.keys() and set(COPIERS) <= third.penalties.keys()
+    assert "b-forger" in fourth.standings
+    assert OBSERVER not in {submission.participant for submission in fourth.submissions}
+    for report in (second, third):
+        reputations = {item.participant: item.verdict.measurements.reputation for item in report.submissions}
+        assert reputations["a-copier"] < reputations[OBSERVER]
+
+
+def test_version_2_pool_discloses_only_what_its_sites_need(snapshots: dict[str, Snapshot]) -> None:
+    snapshot = snapshots["version 2"]
+    roster_target = format_blob_target(snapshot.reports[-1].record.roster)
+    assert snapshot.find_leaks() == {"GET /v1/round", f"GET {roster_target}"}
+
+
+@pytest.mark.parametrize("stage", ["upgraded", "version 3"])
+def test_no_reply_names_another_site_after_the_upgrade(snapshots: dict[str, Snapshot], stage: str) -> None:
+    snapshot = snapshots[stage]
+    assert snapshot.find_leaks() == set()
+    assert OBSERVER.encode() in snapshot.replies["GET /v1/rounds/1/extract"]
+    submitted_blobs = [blob for report in snapshot.reports for blob in report.list_submitted_blobs()]
+    for blob in (blob for blob in submitted_blobs if blob.digest in snapshot.secrets):
+        assert b'"forbidden"' in snapshot.replies[f"GET {format_blob_target(blob)}"][:400]
+
+
+def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Snapshot]) -> None:
+    snapshot = snapshots["version 3"]
+    assert not [request for request, body in snapshot.replies.items() if b"total_weight" in body]
+    assert b'"weight"' not in b"".join(body for request, body in snapshot.replies.items() if "/rounds/4/" in request)
+    third, fourth = (
+        set(re.findall(rb"[0-9a-f]{64}", b"".join(body for key, body in snapshot.replies.items() if prefix in key)))
+        for prefix in ("/rounds/3/", "/rounds/4/")
+    )
+    record, revision = snapshot.reports[3].record, snapshot.reports[2].revision
+    public = encode_message([record, revision, hash_message(revision)]) + snapshot.replies["GET /v1/member"]
+    assert {token for token in third & fourth if token not in public} == set()
+
+
+def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
+    credentials, replies = pool.sites[OBSERVER].pool.credentials, []
+    roster = snapshots["version 3"].reports[0].record.roster
+    for digest in (roster.digest, "0" * 64):
+        target = format_blob_target(BlobRef(roster.kind, 0, digest, roster.size))
+        header = build_authorization(
+            credentials.key, RequestClaim(credentials.identity.public_key, "GET", target, None)
+        )
+        status, body = pool.send_request("GET", target, header)
+        replies.append((status, body.replace(digest, "")))
+    assert replies[0] == replies[1]
+
+
+def test_roster_index_is_not_the_rank_of_the_name(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
+    ranks, indices = [], []
+    for report in snapshots["version 3"].reports[::2]:
+        roster = pool.call_api(lambda client, blob=report.record.roster: client.download_message(blob, Roster))
+        for rank, name in enumerate(sorted(roster.public_keys.keys() - {"y-absent"})):
+            entry = pool.run_coroutine(pool.sites[name].pool.get_roster_entry(report.record.round_number))
+            ranks.append(rank)
+            indices.append(entry.index)
+    assert indices[:6] != ranks[:6] or indices[-6:] != ranks[-6:]  # Both equal by chance less than once in a million.
+
+
+@pytest.mark.parametrize("name", [OBSERVER, "a-copier", "b-forger"])
+def test_site_replays_both_versions_from_its_extracts(
+    pool: LivePool, snapshots: dict[str, Snapshot], name: str
+) -> None:
+    head_hash = hash_message(snapshots["version 3"].reports[-1].revision)
+    for directory in (pool.sites[name].store.directory, *([pool.admin_directory] * (name == OBSERVER))):
+        assert f"Head hash: {head_hash}" in invoke_command("replay", "--credentials", directory, "--threads=1")
