@@ -8,9 +8,10 @@ import pytest
 from coframe.model.stem import Stem
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem
-from coframe.site.logs import LogError, LogOptions, Logs, LogSource, open_logs, read_public_data
+from coframe.site.logs import LogError, LogOptions, LogSource, open_logs, read_public_data
 from coframe.site.logs.source import MINIMUM_TRANSITION_COUNT
 from tests.logs import writers
+from tests.logs.writers import write_random_logs
 
 SMALL = MODEL_PRESETS["small"]
 # The first action features are the episode and twice the frame index.
@@ -34,17 +35,9 @@ def test_transitions_stay_within_episodes_and_cover_them_evenly(tmp_path, stride
         np.testing.assert_array_equal(transitions.next[row], features[episode][index + stride])
 
 
-@pytest.mark.parametrize("episode_count", [12, 120])
-def test_decoding_and_memory_do_not_grow_with_the_logs(tmp_path, monkeypatch, episode_count):
-    def count_images(logs, episode, frames, *arguments, read_images=Logs.read_images):
-        read_counts.append(len(frames) - 1)
-        return read_images(logs, episode, frames, *arguments)
-
-    writers.write_robomimic(tmp_path, (257,))
-    for index in range(1, episode_count):
-        (tmp_path / f"copy_{index}.hdf5").hardlink_to(tmp_path / "demo.hdf5")
-    read_counts = []
-    monkeypatch.setattr(Logs, "read_images", count_images)
+@pytest.mark.parametrize("episode_count", [24, 120])
+def test_decoding_and_memory_do_not_grow_with_the_logs(tmp_path, read_counts, episode_count):
+    write_random_logs(tmp_path / "logs.hdf5", episode_count, 257)
     with closing(LogSource(open_logs(tmp_path), STEM, cache_bytes=1 << 20)) as source:
         seen_ids = set()
         for round_index in range(3):
@@ -53,6 +46,22 @@ def test_decoding_and_memory_do_not_grow_with_the_logs(tmp_path, monkeypatch, ep
             assert sum(read_counts) <= (round_index + 2) * MINIMUM_TRANSITION_COUNT
             assert source.cached_bytes <= 1 << 20
     assert len(seen_ids) > 1.5 * MINIMUM_TRANSITION_COUNT
+
+
+def test_eviction_never_leaves_fewer_transitions_than_were_required(tmp_path):
+    write_random_logs(tmp_path / "logs.hdf5", 300, 21)
+    with closing(LogSource(open_logs(tmp_path), STEM, cache_bytes=1, thread_count=3)) as source:
+        assert 2000 <= source.fill_cache(2000, b"") < 2020
+        for round_index in range(3):
+            assert len(set(source.sample_transitions(2000, bytes([round_index])).transition_ids)) == 2000
+            source.wait_for_refill()
+
+
+def test_copies_of_a_recording_count_once(tmp_path):
+    for name in "abc":
+        write_random_logs(tmp_path / f"{name}.hdf5", 2, 101)
+    with closing(LogSource(open_logs(tmp_path), STEM)) as source:
+        assert (source.transition_count, source.fill_cache(600, b"")) == (600, 200)
 
 
 def test_refill_waits_while_it_is_suspended(tmp_path):

@@ -52,6 +52,16 @@ def encode_image(frame, image_format):
     return buffer.getvalue()
 
 
+def write_random_logs(path, episode_count, frame_count=30, seed=0):
+    """Write a robomimic file in which no two frames are equal."""
+    generator = np.random.default_rng(seed)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with h5py.File(path, "w") as file:
+        for index in range(episode_count):
+            file[f"data/demo_{index}/obs/top_image"] = generator.integers(0, 256, (frame_count, 4, 4, 3), np.uint8)
+            file[f"data/demo_{index}/actions"] = generator.uniform(-1, 1, (frame_count, 3))
+
+
 def _write_video(path, frames):
     path.parent.mkdir(parents=True, exist_ok=True)
     with av.open(str(path), "w") as container:

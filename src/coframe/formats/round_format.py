@@ -21,6 +21,7 @@ class RoundFormat:
     combining: CombiningRules
     records: RecordRules
     compute_round_budget: Callable[[RoundPolicy], RoundBudget]
+    allows_encoder: bool = False  # Whether the stem may have a pretrained encoder.
 
     @property
     def is_trainable(self) -> bool:

@@ -17,6 +17,7 @@ def check_config(config: PoolConfig) -> None:
 
 VERSION_3 = RoundFormat(
     version=3,
+    allows_encoder=True,
     check_config=check_config,
     audit=VERSION_3_AUDIT,
     combining=VERSION_3_COMBINING,

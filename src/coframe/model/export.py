@@ -12,6 +12,7 @@ from coframe.model.stem import FRAME_PROJECTION_SHIFT, Stem
 from coframe.protocol.model_config import ModelConfig
 
 EXPORT_FORMAT = "coframe world model 2"
+ENCODER_EXPORT_FORMAT = "coframe world model 3"  # A reader of format 2 would take the embeddings for pixels.
 
 
 def export_model(model: ModelConfig, stem: Stem, weights: Int32Array, metadata: Mapping[str, str]) -> bytes:
@@ -38,7 +39,8 @@ def export_model(model: ModelConfig, stem: Stem, weights: Int32Array, metadata: 
     }
     if stem.inputs is not None:
         description["inputs"] = msgspec.json.encode(stem.inputs).decode()
-    return safetensors.numpy.save(
-        {name: np.ascontiguousarray(tensor, np.float32) for name, tensor in tensors.items()},
-        {**metadata, **description},
-    )
+    arrays = {name: np.ascontiguousarray(tensor, np.float32) for name, tensor in tensors.items()}
+    if stem.encoder is not None:
+        arrays |= stem.encoder.to_tensors("stem.encoder.")
+        description["coframe_format"] = ENCODER_EXPORT_FORMAT
+    return safetensors.numpy.save(arrays, {**metadata, **description})

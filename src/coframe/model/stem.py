@@ -9,12 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.model.formats import STEM_LIMIT, Int16Array, Int32Array, ShapeError, check_shape, shift_right
+from coframe.model.frame_encoder import MAX_INPUT_SIDE, FrameEncoder
 from coframe.model.inputs import InputSpecification
 from coframe.model.kernels import multiply_matrices
 
 # A centered pixel is below 2**8 in magnitude; honest projections keep the int32 accumulator below 2**30.
 FRAME_PROJECTION_SHIFT = 8
 ACTION_LEVEL_LIMIT = 127
+EMBEDDING_LEVEL_LIMIT = 255  # As for a centered pixel.
 _REQUIRED_TENSORS = ("frame_projection", "frame_bias", "action_center", "action_scale", "action_projection")
 
 CameraFrames = NDArray[np.uint8] | Sequence[NDArray[np.uint8]]
@@ -47,16 +49,57 @@ def center_pixels(frames: NDArray[np.uint8]) -> Int16Array:
     return centered
 
 
-def prepare_pixels(frames: CameraFrames, camera_count: int, frame_size: tuple[int, int]) -> Int16Array:
-    """Resize and center each camera's frames. Return [..., camera_count * height * width * 3]."""
+def _resize_cameras(frames: CameraFrames, camera_count: int, frame_size: tuple[int, int]) -> list[NDArray[np.uint8]]:
     cameras = [frames] if isinstance(frames, np.ndarray) else frames
     if len(cameras) != camera_count:
         raise ShapeError(f"frames are given for {len(cameras)} cameras, expected a list of {camera_count} arrays")
     resized = [resize_frames(camera, *frame_size) for camera in cameras]
     for index, camera in enumerate(resized):
         check_shape(f"resized camera {index}", camera, resized[0].shape)
+    return resized
+
+
+def prepare_pixels(frames: CameraFrames, camera_count: int, frame_size: tuple[int, int]) -> Int16Array:
+    """Resize and center each camera's frames. Return [..., camera_count * height * width * 3]."""
+    resized = _resize_cameras(frames, camera_count, frame_size)
     pixels = np.concatenate([center_pixels(camera) for camera in resized], axis=1)
     return pixels.reshape(*resized[0].shape[:-3], pixels.shape[1])
+
+
+class EncoderMap(NamedTuple):
+    """A pretrained encoder, whose output takes the pixels' role in the frame projection."""
+
+    model: FrameEncoder
+    frame_size: tuple[int, int]
+    center: NDArray[np.float32]  # [camera, row, column, channel]
+    scale: NDArray[np.float32]  # [1]; maps the usual range of an output to +-255
+
+    def quantize_embeddings(self, embeddings: NDArray[np.floating]) -> Int16Array:
+        """Map [frame, camera, row, column, channel] to one row of levels for each frame."""
+        check_shape("the encoder's output", embeddings, (len(embeddings), *self.center.shape))
+        levels = np.rint((embeddings - self.center) * self.scale).clip(-EMBEDDING_LEVEL_LIMIT, EMBEDDING_LEVEL_LIMIT)
+        return np.asarray(levels, np.int16).reshape(len(embeddings), self.center.size)
+
+    def compute_levels(self, frames: CameraFrames) -> Int16Array:
+        """Return [..., camera_count * row * column * channel]."""
+        cameras = _resize_cameras(frames, len(self.center), self.frame_size)
+        batches, side = [camera.reshape(-1, *self.frame_size, 3) for camera in cameras], max(self.center.shape[1:3])
+        embeddings = np.empty((len(batches[0]), *self.center.shape), np.float32)
+        if len(embeddings):
+            embeddings = np.stack([self.model.embed_frames(batch, side) for batch in batches], axis=1)
+        return self.quantize_embeddings(embeddings).reshape(*cameras[0].shape[:-3], self.center.size)
+
+    def to_tensors(self, prefix: str) -> dict[str, NDArray[Any]]:
+        content = np.frombuffer(self.model.content, np.uint8)
+        arrays: list[NDArray[Any]] = [content, np.array(self.frame_size), self.center, self.scale]
+        return {prefix + name: array for name, array in zip(self._fields, arrays, strict=True)}
+
+    @classmethod
+    def from_tensors(cls, tensors: Mapping[str, NDArray[Any]], prefix: str, thread_count: int = 1) -> "EncoderMap":
+        model, frame_size, center, scale = (tensors[prefix + name] for name in cls._fields)
+        if frame_size.shape != (2,) or not all(0 < side <= MAX_INPUT_SIDE for side in frame_size):
+            raise ShapeError(f"the encoder's frame_size is {frame_size}, expected 2 sides of 1 to {MAX_INPUT_SIDE}")
+        return cls(FrameEncoder(model.tobytes(), thread_count), (int(frame_size[0]), int(frame_size[1])), center, scale)
 
 
 def quantize_actions(
@@ -80,9 +123,9 @@ class StateMap(NamedTuple):
 
 @dataclass(frozen=True)
 class Stem:
-    """A fixed affine map for observations (frames and state) and another for actions. Both clip to +-2.0."""
+    """An affine map for observations (pixels or embeddings, and state) and another for actions. Both clip to +-2.0."""
 
-    frame_projection: Int16Array  # [camera_count * height, width, 3, feature]
+    frame_projection: Int16Array  # [camera_count * height, width, channel, feature]
     frame_bias: Int32Array  # [feature], added before FRAME_PROJECTION_SHIFT
     action_center: NDArray[np.float32]  # [action]
     action_scale: NDArray[np.float32]  # [action]; maps the usual range of an action to +-127
@@ -91,10 +134,11 @@ class Stem:
     camera_count: int = 1
     state: StateMap | None = None
     inputs: InputSpecification | None = None  # None in version 1 pools and for the synthetic warehouse.
+    encoder: EncoderMap | None = None
 
     def __post_init__(self) -> None:
-        height, width = self.frame_size
-        expected_shape = (self.camera_count * height, width, 3, self.feature_width)
+        height, width, channel_count = (*self.frame_size, 3) if self.encoder is None else self.encoder.center.shape[1:]
+        expected_shape = (self.camera_count * height, width, channel_count, self.feature_width)
         check_shape("frame_projection", self.frame_projection, expected_shape)
         check_shape("action_scale", self.action_scale, (self.action_width,))
         check_shape("action_projection", self.action_projection, (self.action_width, self.action_feature_width))
@@ -109,6 +153,8 @@ class Stem:
     @property
     def frame_size(self) -> tuple[int, int]:
         """The (height, width) to which each camera's frames are resized."""
+        if self.encoder is not None:
+            return self.encoder.frame_size
         return self.frame_projection.shape[0] // self.camera_count, self.frame_projection.shape[1]
 
     @property
@@ -129,7 +175,12 @@ class Stem:
 
     def compute_frame_features(self, frames: CameraFrames, states: NDArray[np.number] | None = None) -> Int16Array:
         """Map frames of any size, and `states` [..., state] if the stem has a state, to [..., feature]."""
-        pixels = prepare_pixels(frames, self.camera_count, self.frame_size)
+        if self.encoder is not None:
+            return self.project_observations(self.encoder.compute_levels(frames), states)
+        return self.project_observations(prepare_pixels(frames, self.camera_count, self.frame_size), states)
+
+    def project_observations(self, pixels: Int16Array, states: NDArray[np.number] | None) -> Int16Array:
+        """Like `compute_frame_features`, for centered pixels or the encoder's levels."""
         batch_shape, projection = pixels.shape[:-1], self.frame_projection.reshape(-1, self.feature_width)
         projected = multiply_matrices(pixels.reshape(-1, len(projection)), projection) + self.frame_bias
         states = np.empty((*batch_shape, 0)) if states is None else states
@@ -155,6 +206,8 @@ class Stem:
             tensors |= {f"state_{name}": array for name, array in self.state._asdict().items()}
         if self.inputs is not None:
             tensors["inputs"] = np.frombuffer(msgspec.json.encode(self.inputs, order="sorted"), np.uint8)
+        if self.encoder is not None:
+            tensors |= self.encoder.to_tensors("encoder_")
         return {prefix + name: np.ascontiguousarray(tensor) for name, tensor in tensors.items()}
 
     @classmethod
@@ -166,4 +219,6 @@ class Stem:
             fields["state"] = StateMap(*(tensors[f"{prefix}state_{name}"] for name in StateMap._fields))
         if f"{prefix}inputs" in tensors:
             fields["inputs"] = msgspec.json.decode(tensors[f"{prefix}inputs"].tobytes(), type=InputSpecification)
+        if f"{prefix}encoder_model" in tensors:
+            fields["encoder"] = EncoderMap.from_tensors(tensors, f"{prefix}encoder_")
         return cls(frame_stride=tensors[f"{prefix}frame_stride"].item(), **fields)

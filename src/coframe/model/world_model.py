@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from safetensors import SafetensorError, safe_open
 
-from coframe.model.export import EXPORT_FORMAT
+from coframe.model.export import ENCODER_EXPORT_FORMAT, EXPORT_FORMAT
 from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMIT, Int16Array, ShapeError, check_shape
 from coframe.model.layout import LATENT_WIDTH, Part
-from coframe.model.stem import CameraFrames, prepare_pixels, quantize_actions
+from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels, quantize_actions
 from coframe.protocol.errors import CoframeError, IntegrityError
 
 Float32Array = NDArray[np.float32]
@@ -19,7 +19,11 @@ _FEATURE_LIMIT = STEM_LIMIT / BIAS_INPUT
 _ACTIVATION_LIMIT = INT16_LIMIT / BIAS_INPUT
 _NEGATIVE_SLOPES = {"relu": 0.0, "leaky_relu": 2.0**-LEAK_SHIFT}
 # For each readable format, the metadata that it implies.
-_FORMATS = {"coframe world model 1": {"activation": "relu", "camera_count": "1"}, EXPORT_FORMAT: {}}
+_FORMATS = {
+    "coframe world model 1": {"activation": "relu", "camera_count": "1"},
+    EXPORT_FORMAT: {},
+    ENCODER_EXPORT_FORMAT: {},
+}
 
 
 def _apply_weight(values: Int16Array | Float32Array, weight: Float32Array) -> Float32Array:
@@ -39,6 +43,8 @@ class WorldModel:
 
     def __init__(self, tensors: Mapping[str, Float32Array], metadata: Mapping[str, str]) -> None:
         self.tensors, self.metadata = tensors, metadata
+        has_encoder = "stem.encoder.model" in tensors
+        self._encoder = EncoderMap.from_tensors(tensors, "stem.encoder.", thread_count=0) if has_encoder else None
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> "WorldModel":
@@ -74,7 +80,10 @@ class WorldModel:
     def compute_features(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
         """Map the arguments of `encode_frames` to the stem's features [..., feature]."""
         weight = self.tensors["stem.frame.weight"]
-        pixels = prepare_pixels(frames, self.camera_count, (weight.shape[1] // self.camera_count, weight.shape[2]))
+        if self._encoder is None:
+            pixels = prepare_pixels(frames, self.camera_count, (weight.shape[1] // self.camera_count, weight.shape[2]))
+        else:
+            pixels = self._encoder.compute_levels(frames)
         features = _apply_weight(pixels, weight) + self.tensors["stem.frame.bias"]
         state_values = np.empty((*pixels.shape[:-1], 0)) if states is None else np.asarray(states)
         check_shape("states", state_values, (*pixels.shape[:-1], self.state_width))
@@ -87,7 +96,11 @@ class WorldModel:
 
         With several cameras, `frames` is a list of such arrays. `states` [..., state] are in the logs' units.
         """
-        return self._run_layers("encoder", self.compute_features(frames, states))
+        return self.encode_features(self.compute_features(frames, states))
+
+    def encode_features(self, features: Float32Array) -> Float32Array:
+        """Map the result of `compute_features` to latents. All revisions of a pool have the same features."""
+        return self._run_layers("encoder", features)
 
     def decode_latents(self, latents: ArrayLike) -> Float32Array:
         """Map latents [..., 64] to estimates of the stem's features [..., feature]."""

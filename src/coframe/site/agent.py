@@ -1,38 +1,32 @@
 """The daemon behind ``coframe site run``: it takes part in every round until it is stopped."""
 
 import asyncio
-import time
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
 import structlog
 
 from coframe.alignment.frames import fold_rotation
-from coframe.model.data import Episodes, Transitions
 from coframe.model.export import export_model
-from coframe.model.stem import Stem
-from coframe.model.variety import check_variety
-from coframe.protocol.config_files import ConfigError
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.encoding import Bytes, hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
 from coframe.site.advice import ACCEPTED_CODE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.client import SiteClient
-from coframe.site.contributor import Contribution, Contributor, TrainingJob
+from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.site.credentials import Credentials, load_credentials
-from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
 from coframe.site.evidence import ForkError
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.local_gates import predict_refusal
-from coframe.site.logs import Logs, LogSource, open_logs
-from coframe.site.network_settings import SETTINGS_FILE_NAME, build_client_options
+from coframe.site.network_settings import build_client_options
 from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
 from coframe.site.site_frame import align_to_site_frame
+from coframe.site.site_logs import SiteLogs
 from coframe.site.state import HistoryEntry
 from coframe.site.transport import ClientOptions, Exchange, PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_file, write_output_file
@@ -44,66 +38,16 @@ POLL_INTERVAL_S = 15.0
 logger = structlog.get_logger()
 
 
-def open_site_logs(directory: Path, settings: SiteSettings) -> Logs:
-    if settings.data is None:
-        raise ConfigError(f"no logs are configured: pass --data, or set `data` in {directory / SETTINGS_FILE_NAME}")
-    return open_logs(settings.data, settings.logs, allow_any_camera=True)  # LogSource selects the pool's cameras.
+@dataclass(frozen=True)
+class _PrioritizedResponder:
+    """Answers an audit without competition from the background decoding."""
 
+    responder: AuditResponder
+    logs: SiteLogs
 
-class SiteLogs:
-    """The site's logs as a ``TransitionSource``. The index is rebuilt periodically, to include new recordings."""
-
-    def __init__(self, directory: Path, settings: SiteSettings) -> None:
-        self._directory = directory
-        self._settings = settings
-        self._source: LogSource | None = None
-        self._stem: Stem | None = None
-        self.reference: Episodes | None = None  # The pool's public episodes, which set the scale of the variety check.
-        self._index_logs()
-
-    def _index_logs(self) -> None:
-        self._indexed_at = time.monotonic()
-        self._logs = logs = open_site_logs(self._directory, self._settings)
-        self.close()
-        logger.info(
-            "logs indexed",
-            episodes=logs.episode_count,
-            transitions=logs.transition_count,
-            missing_episodes=logs.missing_episode_count,
-        )
-        for problem in logs.unreadable:
-            logger.warning("a log file is unreadable", cause=problem)
-        for note in logs.findings.summarize():
-            logger.info("logs", note=note)
-
-    def rescan_if_due(self) -> None:
-        if time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
-            self._index_logs()
-
-    def select_stem(self, stem: Stem) -> LogSource:
-        if self._source is None or stem is not self._stem:
-            self.close()
-            self._source, self._stem = LogSource(self._logs, stem), stem
-            for note in self._source.adjustments:
-                logger.info("logs", note=note)
-        return self._source
-
-    def sample_transitions(self, count: int, seed: bytes) -> Transitions:
-        """Raises ``DisclosureError`` or ``InsufficientVarietyError`` if a delta would disclose frames or actions."""
-        if self._source is None or self.reference is None:
-            raise CoframeError("the stem and the reference must be set before sample_transitions")
-        policy = self._settings.disclosure
-        check_transition_count(self._source.transition_count, count, policy)  # Before any decoding.
-        cached_count = self._source.fill_cache(get_required_transition_count(policy, count), seed)
-        check_transition_count(cached_count, count, policy)
-        transitions = self._source.sample_transitions(count, seed)
-        check_variety(transitions, self.reference)
-        return transitions
-
-    def close(self) -> None:
-        if self._source is not None:
-            self._source.close()
-            self._source = None
+    def answer(self, exchange_index: int, seed: bytes) -> Bytes:
+        with self.logs.suspend_refill():
+            return self.responder.answer(exchange_index, seed)
 
 
 class LogContributor(Contributor):
@@ -115,17 +59,21 @@ class LogContributor(Contributor):
         super().__init__(self.logs, thread_count=settings.thread_count)
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
-        source, self.logs.reference = self.logs.select_stem(job.assets.stem), job.assets.validation
+        self.logs.select_stem(job.assets.stem, job.config)
+        self.logs.reference = job.assets.validation
         if self._frame_directory is not None:
             alignment = align_to_site_frame(self._frame_directory, job.config.model, job.assets, job.base_weights)
             self.frame = alignment.rotation
-        with source.suspend_refill():
+        with self.logs.suspend_refill():
             contribution = super().build_contribution(job)
             warning = predict_refusal(job, contribution.payload)
         if warning is not None:
             advice = get_advice(warning.reason)
             logger.warning("a refusal is likely", round=job.record.round_number, cause=warning.message, advice=advice)
         return replace(contribution, warning=warning)
+
+    def create_prover(self, directory: Path) -> AuditResponder:
+        return _PrioritizedResponder(super().create_prover(directory), self.logs)
 
 
 async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
@@ -202,7 +150,8 @@ class SiteAgent:
             self._settings = msgspec.structs.replace(settings, disclosure=policy)
             site.options = replace(options, disclosure_limits=policy)
             # Logs that do not fit the pool's model are a configuration error, which ends the process.
-            contributor.logs.select_stem((await options.cache.get_assets(site.pool, config.assets)).stem)
+            stem = (await options.cache.get_assets(site.pool, config.assets)).stem
+            await asyncio.to_thread(contributor.logs.prepare_sample, stem, config)
             while self._remaining_round_count != 0:
                 try:
                     self._record_entry(await site.run_round())

@@ -20,13 +20,14 @@ from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.rounds import Commitment, derive_trace_context
-from coframe.site.agent import LogContributor, open_site_logs
+from coframe.site.agent import LogContributor
 from coframe.site.contributor import TrainingJob
 from coframe.site.disclosure_policy import check_round_disclosure, get_required_transition_count
 from coframe.site.logs import LogSource
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
+from coframe.site.site_logs import open_site_logs
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 

@@ -8,8 +8,11 @@ import msgspec
 from msgspec.structs import replace
 
 from coframe.aggregation.definition import PoolDefinition
+from coframe.formats import get_round_format
+from coframe.model.data import Episodes
+from coframe.model.frame_encoder import EncoderError, FrameEncoder
 from coframe.node.settings import NodeOptions
-from coframe.protocol.config_files import convert_config, read_toml, suggest_nearest
+from coframe.protocol.config_files import ConfigError, convert_config, read_toml, suggest_nearest
 from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, Count, Message, PositiveCount
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.nodes import NODE_COUNTS
@@ -18,9 +21,10 @@ from coframe.protocol.pool_file import apply_changes
 from coframe.simulation.calibration import StageCallback
 from coframe.simulation.genesis import create_open_config, create_pool_definition
 from coframe.simulation.public_data import PublicData
-from coframe.site.logs import LogOptions, open_logs, read_public_data
+from coframe.site.logs import LogOptions, open_logs, read_public_data, read_validation_episodes
 
 DEFAULT_QUORUM = 3
+_PATH_KEYS = ("public_logs", "validation_logs", "encoder")
 SOURCE = "the pool's configuration"
 
 
@@ -31,7 +35,9 @@ class PoolPlan(Message, frozen=True):
     preset: str = "small"
     model: ModelConfig | None = None  # Instead of the preset.
     public_logs: Path | None = None
-    logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read ``public_logs``.
+    validation_logs: Path | None = None  # Withheld from the sites. By default, a part of ``public_logs``.
+    encoder: Path | None = None  # An ONNX model that replaces the pixel stem.
+    logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read both kinds of logs.
     site_count: PositiveCount | None = None
     seed: Count = 1
     format_version: Literal[2, 3] | None = None  # Sites of release 0.2.0 can join only a pool of version 2.
@@ -48,6 +54,9 @@ class PoolPlan(Message, frozen=True):
             raise ValueError(f"unknown preset {self.preset!r}, {suggest_nearest(self.preset, MODEL_PRESETS)}")
         if self.public_logs is None and self.logs != LogOptions():
             raise ValueError("log options are set, but public_logs is not")
+        for key in _PATH_KEYS:
+            if self.public_logs is None and getattr(self, key) is not None:
+                raise ValueError(f"{key} is set, but public_logs is not")
         if self.hosts and self.get_node_count() != len(self.hosts):
             raise ValueError(f"node_count is {self.node_count}, but there are {len(self.hosts)} hosts")
         if self.get_node_count() not in NODE_COUNTS:
@@ -70,7 +79,28 @@ def load_plan(path: Path | None, overrides: dict[str, Any]) -> PoolPlan:
         elif isinstance(table.setdefault(key, {}), dict):
             table[key] |= {name: item for name, item in value.items() if item is not None}
     plan = convert_config(table, PoolPlan, str(path or SOURCE))
-    return replace(plan, public_logs=path.parent / plan.public_logs) if path and plan.public_logs else plan
+    paths = {key: path.parent / value for key in _PATH_KEYS if path and (value := getattr(plan, key))}
+    return replace(plan, **paths)
+
+
+def _load_encoder(path: Path, config: PoolConfig) -> FrameEncoder:
+    if not get_round_format(config.version).allows_encoder:
+        raise ConfigError(f"encoder is set, but format version {config.version} has only the pixel stem")
+    try:
+        return FrameEncoder.from_file(path)
+    except EncoderError as error:
+        raise EncoderError(f"{path}: {error}") from error
+
+
+def _read_logs(
+    plan: PoolPlan, public_logs: Path, config: PoolConfig, progress: StageCallback
+) -> tuple[ModelConfig, PublicData, Episodes | None]:
+    encoder, validation_logs = _load_encoder(plan.encoder, config) if plan.encoder else None, None
+    if plan.validation_logs is not None:  # `episodes` names episodes of the public logs.
+        validation_logs = open_logs(plan.validation_logs, replace(plan.logs, episodes=()))
+    model, stem, episodes = read_public_data(open_logs(public_logs, plan.logs), config.model, progress, encoder)
+    withheld = read_validation_episodes(validation_logs, stem) if validation_logs else None
+    return model, PublicData(stem, episodes), withheld
 
 
 def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
@@ -78,11 +108,17 @@ def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
     # Validates every table before the slow part starts.
     config = create_open_config(model, Recipe(), format_version=plan.format_version or DEFAULT_FORMAT_VERSION)
     requested = plan.apply_tables(replace(config, rounds=RoundPolicy(DEFAULT_QUORUM)))
-    public = None
+    public = withheld = None
     if plan.public_logs is not None:
-        model, stem, episodes = read_public_data(open_logs(plan.public_logs, plan.logs), requested.model, progress)
-        public = PublicData(stem, episodes)
+        model, public, withheld = _read_logs(plan, plan.public_logs, requested, progress)
     definition = create_pool_definition(
-        model, requested.recipe, requested.rounds, plan.seed, public, progress, format_version=config.version
+        model,
+        requested.recipe,
+        requested.rounds,
+        plan.seed,
+        public,
+        progress,
+        format_version=config.version,
+        withheld=withheld,
     )
     return replace_dataclass(definition, config=plan.apply_tables(definition.config))

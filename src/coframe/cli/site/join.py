@@ -13,6 +13,7 @@ from coframe.audit.disclosure import DisclosureError
 from coframe.cli.client import run_with_client, run_with_options
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
+from coframe.model.frame_encoder import EncoderError
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import UnavailableError
@@ -35,8 +36,10 @@ async def _match_pool_inputs(pool: PoolClient, logs: Logs, policy: DisclosurePol
     config, _ = await cache.get_current_config(pool)
     stem = (await cache.get_assets(pool, config.assets)).stem
     try:
+        if stem.encoder is not None:
+            click.echo(f"The pool's pretrained encoder runs on {stem.encoder.model.load()}.", err=True)
         source = await asyncio.to_thread(LogSource, logs, stem)
-    except LogError as error:
+    except (LogError, EncoderError) as error:
         raise LogError(f"{error}\nTo continue, repeat the command with the same invitation and directory.") from error
     for note in source.logs.findings.summarize() + source.adjustments:
         click.echo(f"Logs: {note}", err=True)

@@ -61,6 +61,14 @@ _SETUP_COMMANDS = (
             PATH,
             "Public camera-and-action logs to pre-train on, instead of synthetic episodes.",
         ),
+        create_single_option(
+            "--validation-logs",
+            PATH,
+            "Logs that no site receives, which choose the best revision. By default, a part of the public logs.",
+        ),
+        create_single_option(
+            "--encoder", FILE, "A pretrained ONNX vision encoder, instead of the pixel stem. Needs --public-logs."
+        ),
         Option(["--sites", "site_count"], type=int, help="The expected number of sites, for the storage estimate."),
         Option(["--quorum"], type=int, help="The fewest accepted deltas in a revision (3)."),
         Option(["--local-steps"], type=int, help="Training steps of a site in each round (500)."),

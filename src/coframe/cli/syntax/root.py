@@ -170,6 +170,18 @@ _MODEL_EXPORT_COMMAND = LazyCommand(
     JSON_OPTION,
 )
 
+_MODEL_ENCODER_COMMAND = LazyCommand(
+    "encoder",
+    "encoder:write_encoder",
+    "Convert a pretrained ResNet to an ONNX file for `pool init --encoder`.",
+    Argument(["output_path"], metavar="OUTPUT", type=FILE, help="The ONNX file to write."),
+    Option(["--model"], default="timm/resnet18.a1_in1k", help="A ResNet of timm on Hugging Face, or its directory."),
+    Option(
+        ["--stages", "stage_count"], type=click.IntRange(1, 4), default=3, help="Later stages locate objects worse."
+    ),
+    JSON_OPTION,
+)
+
 _COMMANDS = (
     _DEMO_COMMAND,
     _SIMULATE_COMMAND,
@@ -181,7 +193,11 @@ _COMMANDS = (
     SectionedGroup(
         "data", "Read camera-and-action logs.", {"Commands": [_DATA_INSPECT_COMMAND, _DATA_PREVIEW_COMMAND]}
     ),
-    SectionedGroup("model", "Export a revision.", {"Commands": [_MODEL_EXPORT_COMMAND]}),
+    SectionedGroup(
+        "model",
+        "Export a revision, or build an encoder.",
+        {"Commands": [_MODEL_EXPORT_COMMAND, _MODEL_ENCODER_COMMAND]},
+    ),
 )
 
 ROOT_GROUP = click.version_option(RELEASE, message="%(version)s")(

@@ -4,7 +4,7 @@ from coframe.site.logs.index import open_logs
 from coframe.site.logs.logs import Logs
 from coframe.site.logs.matching import MatchedLogs, MismatchError, match_logs
 from coframe.site.logs.options import LogOptions
-from coframe.site.logs.public import read_public_data
+from coframe.site.logs.public import read_public_data, read_validation_episodes
 from coframe.site.logs.reader import LogError
 from coframe.site.logs.source import LogSource
 
@@ -18,4 +18,5 @@ __all__ = [
     "match_logs",
     "open_logs",
     "read_public_data",
+    "read_validation_episodes",
 ]

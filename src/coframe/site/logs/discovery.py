@@ -23,6 +23,19 @@ class FoundRecording(NamedTuple):
     module_name: str  # Within coframe.site.logs.
     paths: tuple[Path, ...]
 
+    def iterate_files(self) -> Iterator[Path]:
+        """Yield every file whose change can change the recording's index."""
+        for path in self.paths:
+            if self.module_name != "lerobot":
+                yield from (path, Path(f"{path}-wal"))  # The write-ahead log of a SQLite bag.
+                continue
+            visited = set()
+            for directory, subdirectories, names in os.walk(path, followlinks=True):
+                is_new = (real_path := os.path.realpath(directory)) not in visited
+                visited.add(real_path)
+                subdirectories[:] = sorted(name for name in subdirectories if is_new and not name.startswith("."))
+                yield from (Path(directory, name) for name in sorted(names))
+
 
 @dataclass
 class Findings:

@@ -11,10 +11,13 @@ from typing import Any, NamedTuple, overload
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.protocol.encoding import derive_bytes
 from coframe.site.logs.reader import EpisodeReader, LogEpisode
 
-# The 24 bytes of memory for each episode. A period of NaN is unknown.
-ROW_TYPE = np.dtype([("offset", np.int64), ("frame_count", np.int64), ("frame_period_s", np.float64)])
+# The 32 bytes of memory for each episode. A period of NaN is unknown.
+ROW_TYPE = np.dtype(
+    [("offset", np.int64), ("id", np.uint64), ("frame_count", np.int64), ("frame_period_s", np.float64)]
+)
 _LENGTH_SIZE = 8
 
 
@@ -33,6 +36,12 @@ class IndexedEpisode(NamedTuple):
     frame_period_s: float | None
     location: Any
     source: EpisodeSource
+
+
+def _derive_episode_id(recording_name: str, episode_name: str) -> int:
+    episode_name = episode_name.removesuffix(":0")  # A growing bag's first episode gets this suffix with the second.
+    digest = derive_bytes("logged episode", os.fsencode(recording_name), os.fsencode(episode_name), length=8)
+    return int.from_bytes(digest, "little")
 
 
 def _load_record(descriptor: int, offset: int) -> Any:
@@ -59,11 +68,18 @@ class EpisodeFile:
         self._file.write(len(data).to_bytes(_LENGTH_SIZE, "little") + data)
         return offset
 
-    def append_episodes(self, source: EpisodeSource, episodes: Sequence[LogEpisode]) -> NDArray[np.void]:
+    def append_episodes(
+        self, source: EpisodeSource, episodes: Sequence[LogEpisode], recording_name: str
+    ) -> NDArray[np.void]:
         """Return a row of ROW_TYPE for each episode."""
         source_offset = self._append_record(source)
         rows = (
-            (self._append_record((source_offset, *episode)), episode.frame_count, episode.frame_period_s or np.nan)
+            (
+                self._append_record((source_offset, *episode)),
+                _derive_episode_id(recording_name, episode.name),
+                episode.frame_count,
+                episode.frame_period_s or np.nan,
+            )
             for episode in episodes
         )
         table = np.fromiter(rows, ROW_TYPE, len(episodes))
@@ -78,6 +94,7 @@ class EpisodeFile:
 class EpisodeTable(Sequence[IndexedEpisode]):
     def __init__(self, file: EpisodeFile, rows: NDArray[np.void]) -> None:
         self._file, self._rows = file, rows
+        self.ids: NDArray[np.uint64] = rows["id"]
         self.frame_counts: NDArray[np.int64] = rows["frame_count"]
         self.frame_periods_s: NDArray[np.float64] = rows["frame_period_s"]
 

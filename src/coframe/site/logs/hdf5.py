@@ -9,6 +9,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 
+from coframe.site.logs.disk_cache import describe_files
 from coframe.site.logs.images import convert_to_rgb, decode_image
 from coframe.site.logs.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
 from coframe.site.logs.options import LogOptions
@@ -70,6 +71,9 @@ class _Reader:
                         else:  # ALOHA passes RGB arrays to OpenCV, which encodes them as if they were BGR.
                             frame = decode_image(bytes(image))[..., ::-1]
                         on_frame(frame[::-1] if self.is_bottom_up else frame)
+
+    def describe_version(self, location: str) -> object:
+        return describe_files([self.path])
 
     def count_frames(self, group: h5py.Group) -> int:
         """Raises LogError if the arrays of the episode in `group` are inconsistent."""

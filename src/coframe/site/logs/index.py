@@ -2,22 +2,28 @@
 
 import importlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain, pairwise
 from pathlib import Path
 from types import ModuleType
+from typing import TypeVar
 
+import msgspec
 import numpy as np
 
 from coframe.site.logs.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
+from coframe.site.logs.disk_cache import DiskCache, derive_key, describe_files
 from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.site.logs.logs import Logs, is_match
 from coframe.site.logs.naming import format_names, split_words
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import ChoiceError, LogError, Recording
 from coframe.site.logs.workers import Workers
+
+T = TypeVar("T")
 
 _LISTED_EPISODE_COUNT = 20
 _FRAME_RATE_TOLERANCE = 1.1
@@ -32,10 +38,23 @@ def _import_reader(module_name: str, path: Path) -> ModuleType:
         raise LogError(f"reading {path} needs the package {error.name}; {advice}") from error
 
 
-def _index_recording(options: LogOptions, allow_any_camera: bool, found: FoundRecording) -> Recording | LogError:
+def _load_or_compute(cache: DiskCache | None, found: FoundRecording, compute: Callable[[], T], *arguments: object) -> T:
+    """Compute the result again only if a file of `found` has changed. An exception is not stored."""
+    if cache is None:
+        return compute()
+    key = derive_key(found.paths[0], found.paths[0].absolute(), *arguments)
+    return cache.load_or_compute(key, describe_files(found.iterate_files()), compute)
+
+
+def _index_recording(
+    options: LogOptions, allow_any_camera: bool, cache: DiskCache | None, found: FoundRecording
+) -> Recording | LogError:
     try:
         module = _import_reader(found.module_name, found.paths[0])
-        recording: Recording = module.index_recording(found.paths, options, allow_any_camera)
+        index_files = partial(module.index_recording, found.paths, options, allow_any_camera)
+        # The other options apply after indexing.
+        read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
+        recording: Recording = _load_or_compute(cache, found, index_files, read_options, allow_any_camera)
     except ChoiceError:
         raise
     except LogError as error:
@@ -62,15 +81,23 @@ def _mark_split_candidates(recordings: Iterator[FoundRecording]) -> Iterator[tup
             previous_key = key
 
 
-def _read_time_span(candidate: tuple[FoundRecording, bool]) -> tuple[FoundRecording, tuple[int, int] | None]:
+def _read_time_span(
+    cache: DiskCache | None, candidate: tuple[FoundRecording, bool]
+) -> tuple[FoundRecording, tuple[int, int] | None]:
     found, can_be_split = candidate
-    return found, _import_reader("ros.bag", found.paths[0]).read_time_span(found.paths[0]) if can_be_split else None
+    if can_be_split:
+        read_time_span = partial(_import_reader("ros.bag", found.paths[0]).read_time_span, found.paths[0])
+        with suppress(LogError):  # Indexing the file reports it.
+            return found, _load_or_compute(cache, found, read_time_span, "time span")
+    return found, None
 
 
-def _join_split_bags(recordings: Iterator[FoundRecording], gap_ns: int, workers: Workers) -> Iterator[FoundRecording]:
+def _join_split_bags(
+    recordings: Iterator[FoundRecording], gap_ns: int, workers: Workers, cache: DiskCache | None
+) -> Iterator[FoundRecording]:
     """Join each file of a split bag to the previous one if it starts where that one ends."""
     joined, previous_span = None, None
-    for found, span in workers.map_items(_read_time_span, _mark_split_candidates(recordings)):
+    for found, span in workers.map_items(partial(_read_time_span, cache), _mark_split_candidates(recordings)):
         if joined and span and previous_span and _get_split_key(found) == _get_split_key(joined):
             # Messages of different topics are written slightly out of order. Two robots' bags overlap far more.
             max_overlap = min(gap_ns, previous_span[1] - previous_span[0]) // 10
@@ -141,7 +168,11 @@ class _IndexBuilder:
             )
             group = self._groups.setdefault(key, _Group(replace(recording, reader=None, episodes=[])))
             source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names)
-            group.rows += self._file.append_episodes(source, episodes).tobytes()
+            # The name stays the same if the logs move, or if the path changes from a recording to its directory.
+            name = (
+                self._path.absolute().name if recording.path == self._path else recording.path.relative_to(self._path)
+            )
+            group.rows += self._file.append_episodes(source, episodes, str(name)).tobytes()
             group.recording_count += 1
 
     def _is_compatible(self, recording: Recording, reference: Recording) -> bool:
@@ -233,20 +264,27 @@ class _IndexBuilder:
 
 
 def open_logs(
-    path: Path, options: LogOptions | None = None, *, allow_any_camera: bool = False, workers: Workers | None = None
+    path: Path,
+    options: LogOptions | None = None,
+    *,
+    allow_any_camera: bool = False,
+    workers: Workers | None = None,
+    index_cache: DiskCache | None = None,
 ) -> Logs:
     """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
 
     Raises LogError if no episode is readable. With `allow_any_camera`, the first of several cameras is the default.
+    With `index_cache`, unchanged recordings are not read, and `workers` are not used.
     """
-    options, workers = options or LogOptions(), workers or Workers()
+    options, workers = options or LogOptions(), workers if workers and not index_cache else Workers()
     if not path.exists():
         raise LogError(f"{path} does not exist")
     builder = _IndexBuilder(path, options)
-    found = _join_split_bags(find_recordings(path, builder.findings, set()), options.maximum_gap_ms * 10**6, workers)
-    for result in workers.map_items(partial(_index_recording, options, allow_any_camera), found):
+    found = find_recordings(path, builder.findings, set())
+    found = _join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache)
+    for result in workers.map_items(partial(_index_recording, options, allow_any_camera, index_cache), found):
         if isinstance(result, LogError):
             builder.findings.unreadable.append(str(result))
         else:
             builder.add_recording(result)
-    return builder.build_logs()
+    return replace(builder.build_logs(), index_cache=index_cache)

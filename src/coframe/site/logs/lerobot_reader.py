@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet as parquet
 
+from coframe.site.logs.disk_cache import describe_files
 from coframe.site.logs.images import decode_image
 from coframe.site.logs.reader import FrameHandler, LogError, Values, Vectors, attribute_errors
 from coframe.site.logs.tabular import ColumnMasks, join_columns
@@ -165,6 +166,10 @@ class LeRobotReader:
                 for masks in (self.action_masks, self.state_masks)
             )
         return Vectors(rows.get_times(self.fps)[frames.start : frames.stop], actions, states)
+
+    def describe_version(self, location: Location) -> object:
+        paths = [location.data_path, *(video.path for video in location.videos if video)]
+        return describe_files(self.root / path for path in paths), location, self.fps
 
     def read_images(
         self, location: Location, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler

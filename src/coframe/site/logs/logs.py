@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from coframe.model.stem import resize_frames
 from coframe.site.logs.discovery import Findings
+from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.episode_table import EpisodeTable, IndexedEpisode
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import Columns, Frame, LogError, Values, Vectors
@@ -87,6 +88,7 @@ class Logs:
     states: Columns
     episodes: EpisodeTable
     findings: Findings
+    index_cache: DiskCache | None = None  # For indexing the same path with other options.
 
     @property
     def action_width(self) -> int:

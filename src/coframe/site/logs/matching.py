@@ -84,7 +84,7 @@ class _Matcher:
             self.logs = replace(logs, options=options)
             return
         try:
-            self.logs = open_logs(logs.path, options)
+            self.logs = open_logs(logs.path, options, index_cache=logs.index_cache)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
 

@@ -7,7 +7,8 @@ import msgspec
 from msgspec.structs import force_setattr
 
 MAX_FRAME_STRIDE = 256
-MAX_FRAME_SIDE = 128
+MAX_FRAME_SIDE = 512
+MAX_PIXEL_STEM_SIDE = 128
 
 Names = str | tuple[str, ...] | None
 """One name, several names, or several names in one string with commas between them."""

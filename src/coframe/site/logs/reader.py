@@ -44,6 +44,9 @@ class EpisodeReader(Protocol):
     def read_images(self, location: Any, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler) -> None:
         """Call `on_frame` with each frame of the ascending `ranges`."""
 
+    def describe_version(self, location: Any) -> object:
+        """Return a value whose `repr` changes whenever the episode's content may have changed."""
+
 
 class LogEpisode(NamedTuple):
     name: str

@@ -1,101 +1,128 @@
-"""Training transitions from logs of any size, through a bounded cache of stem features."""
+"""Training transitions from logs of any size, through a bounded buffer of stem features."""
 
 import atexit
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import replace
+from functools import partial
+from itertools import chain
 
 import numpy as np
 import structlog
-from numpy.typing import NDArray
 
-from coframe.model.data import Episodes, Transitions, create_generator, sample_indices
-from coframe.model.formats import Int16Array
+from coframe.aggregation.validation import HORIZON
+from coframe.model.data import Episodes, Transitions, create_generator
 from coframe.model.stem import Stem
-from coframe.site.logs.clips import WINDOWS_PER_CLIP, ClipReader
+from coframe.protocol.errors import CoframeError
+from coframe.site.logs.clips import ClipReader, count_windows, join_windows, permute_lazily
+from coframe.site.logs.disk_cache import DiskCache
+from coframe.site.logs.features import FeatureReader
+from coframe.site.logs.held_out import MIN_EPISODE_COUNT, HeldOutSplit
 from coframe.site.logs.logs import Logs
 from coframe.site.logs.matching import match_logs
+from coframe.site.logs.reader import LogError
+from coframe.site.logs.transition_buffer import TransitionBuffer
 
 DEFAULT_CACHE_BYTES = 32 << 20
-# The only decoding that a round waits for, and only while the cache is smaller than this.
-MINIMUM_TRANSITION_COUNT = 1536
+MINIMUM_TRANSITION_COUNT = 1536  # What a sample waits for, if `fill_cache` has not asked for more.
 _MINIMUM_EVALUATION_WINDOW_COUNT = 1536
+_MAX_READS_PER_TRANSITION = 8  # Bounds one call's work if most transitions are equal.
 
 _logger = structlog.get_logger()
 
 
-class _CachedClip(NamedTuple):
-    first_transition_id: int
-    frame_features: Int16Array
-    action_features: Int16Array
-    transitions: NDArray[np.intp]  # [transition, 2]: frame indices
-
-
 class LogSource:
-    """A `TransitionSource` that samples from a cache of random clips.
+    """A `TransitionSource` that samples from a buffer of random clips.
 
-    After each sample, a background thread decodes as many new transitions as the sample had and evicts the oldest.
+    After each sample, a background thread loads as many new transitions as the sample had and evicts the oldest.
     A round therefore waits for no decoding, and successive rounds cover all of the logs. Use one source for all rounds.
     """
 
-    def __init__(self, logs: Logs, stem: Stem, cache_bytes: int = DEFAULT_CACHE_BYTES) -> None:
-        """Raises MismatchError if the logs do not have the inputs of `stem`."""
-        self.logs, step, self.adjustments = match_logs(logs, stem)
-        self._stem, self._cache_limit = stem, cache_bytes
-        self._reader = ClipReader(self.logs, stem.frame_size, step, 1)
-        self._clips: dict[int, _CachedClip] = {}  # Oldest first.
-        self.cached_bytes = 0
-        self._lock = threading.Lock()
+    def __init__(
+        self,
+        logs: Logs,
+        stem: Stem,
+        cache_bytes: int = DEFAULT_CACHE_BYTES,
+        *,
+        feature_cache: DiskCache | None = None,
+        split: HeldOutSplit | None = None,
+        thread_count: int = 1,
+    ) -> None:
+        """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
+        self.logs, self._step, self.adjustments = match_logs(logs, stem)
+        self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
+        episodes = self.logs.episodes
+        self._is_held_out = np.zeros(len(episodes), bool)
+        if split is not None:
+            transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
+            self._is_held_out = split.assign_episodes(episodes.ids, transition_counts, window_counts > 0)
+        self._features = self._create_reader(1, is_held_out=False)
+        self._buffer, self._buffer_lock = TransitionBuffer(cache_bytes), threading.Lock()
+        self._lock = threading.Lock()  # Held by the callers that start or stop the background thread.
         self._thread: threading.Thread | None = None
         self._condition = threading.Condition()
         self._is_stopping, self._suspension_count = False, 0
-        self._reader.on_frame = self._wait_while_suspended
 
     @property
     def transition_count(self) -> int:
-        """The transitions that the logs hold at the pool's step, if no frame is dropped or unreadable."""
-        return self._reader.window_count
+        """The transitions of the training episodes at the pool's step, if none is dropped, unreadable or repeated."""
+        return self._features.reader.window_count
+
+    @property
+    def held_out_episode_count(self) -> int:
+        return int(self._is_held_out.sum())
+
+    @property
+    def cached_bytes(self) -> int:
+        return self._buffer.size
 
     def fill_cache(self, transition_count: int, seed: bytes) -> int:
-        """Decode until the cache holds `transition_count` transitions or all of the logs. Return how many it holds."""
+        """Load until the buffer has `transition_count` distinct transitions, if it can. Return how many it has.
+
+        No later eviction leaves fewer than `transition_count`.
+        """
         with self._lock:
-            # A clip of one transition has two frames, and eviction undershoots the limit by less than one clip.
-            frame_bytes = 2 * (self._stem.feature_width + self._stem.action_feature_width)
-            self._cache_limit = max(self._cache_limit, 2 * (transition_count + 2 * WINDOWS_PER_CLIP) * frame_bytes)
-            if self._count_cached_transitions() < transition_count:
+            self._buffer.min_count = max(self._buffer.min_count, transition_count)
+            if len(self._buffer) < transition_count:
                 self._stop_refill()
-                self._load_clips(transition_count - self._count_cached_transitions(), create_generator(seed))
-            return self._count_cached_transitions()
+                self._fill_buffer(transition_count, create_generator(seed))
+            with self._buffer_lock:
+                return len(self._buffer)
+
+    def start_filling(self, transition_count: int, seed: bytes) -> None:
+        """Do the work of `fill_cache` in the background."""
+        with self._lock:
+            self._buffer.min_count = max(self._buffer.min_count, transition_count)
+            self._start_refill(partial(self._fill_buffer, transition_count, create_generator(seed)))
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
+        if self.fill_cache(min(count, MINIMUM_TRANSITION_COUNT), seed) == 0:
+            raise self._features.reader.create_empty_error()
         generator = create_generator(seed)
-        with self._lock:
-            minimum_count = min(count, MINIMUM_TRANSITION_COUNT)
-            if self._count_cached_transitions() < minimum_count:
-                self._stop_refill()
-                self._load_clips(minimum_count - self._count_cached_transitions(), generator)
-            if not self._clips:
-                raise self._reader.create_empty_error()
-            transitions = self._gather_transitions(count, generator)
-            if len(self._clips) < self._reader.clip_count and not (self._thread and self._thread.is_alive()):
-                self._stop_refill()
-                self._thread = threading.Thread(target=self._load_clips, args=(count, generator), daemon=True)
-                self._thread.start()
-                atexit.register(self.close)  # A decoder must not run while the interpreter shuts down.
+        with self._lock, self._buffer_lock:
+            transitions = self._buffer.sample_transitions(count, generator)
+            if len(self._buffer.clips) < self._features.reader.clip_count:
+                indices = permute_lazily(self._features.reader.clip_count, generator)
+                self._start_refill(partial(self._load_clips, indices, count, None))
         return transitions
 
     def sample_episodes(self, count: int, transition_count: int, seed: bytes) -> Episodes:
-        """Return up to `count` distinct windows of `transition_count` steps. The result depends only on `seed`."""
-        generator = create_generator(seed)
-        reader = ClipReader(self.logs, self._stem.frame_size, self._reader.step, transition_count)
-        clips = list(reader.sample_clips(max(count, _MINIMUM_EVALUATION_WINDOW_COUNT), generator))
-        windows = reader.cut_windows(self._stem, clips)
-        return windows.select(generator.permutation(windows.episode_count)[:count])
+        """Return up to `count` distinct windows of `transition_count` steps from the training episodes."""
+        return self._sample_windows(self._create_reader(transition_count, is_held_out=False), count, seed)
+
+    def sample_held_out(self, count: int, transition_count: int, seed: bytes) -> Episodes:
+        """Like `sample_episodes`, from the held-out episodes. For equal logs, the result depends only on `seed`."""
+        if not self.held_out_episode_count:
+            raise LogError(
+                f"{self.logs.path} has no held-out episode; a site holds out new episodes once it has at least "
+                f"{MIN_EPISODE_COUNT} of {HORIZON} steps or more, and a tenth more than min_transition_count"
+            )
+        return self._sample_windows(self._create_reader(transition_count, is_held_out=True), count, seed)
 
     @contextmanager
     def suspend_refill(self) -> Iterator[None]:
-        """Hold the background thread at its next frame, so that it does not compete with training."""
+        """Hold the background work at its next frame, so that it does not compete with training or an audit."""
         with self._condition:
             self._suspension_count += 1
         try:
@@ -114,19 +141,38 @@ class LogSource:
         with self._lock:
             self._stop_refill()
 
+    def _create_reader(self, transition_count: int, is_held_out: bool) -> FeatureReader:
+        logs = replace(self.logs, episodes=self.logs.episodes[self._is_held_out == is_held_out])
+        reader = ClipReader(logs, self._stem.frame_size, self._step, transition_count, self._thread_count)
+        return FeatureReader(reader, self._stem, self._feature_cache)
+
+    def _sample_windows(self, features: FeatureReader, count: int, seed: bytes) -> Episodes:
+        generator, window_count = create_generator(seed), max(count, _MINIMUM_EVALUATION_WINDOW_COUNT)
+        clips = dict(features.reader.sample_windows(features.read_features, window_count, generator))
+        if not clips:
+            raise features.reader.create_empty_error()
+        windows = join_windows([clips[index] for index in sorted(clips)])
+        return windows.select(generator.permutation(windows.episode_count)[:count])
+
     def _wait_while_suspended(self) -> None:
-        if threading.current_thread() is self._thread:
-            with self._condition:
-                self._condition.wait_for(lambda: self._is_stopping or not self._suspension_count)
+        with self._condition:
+            self._condition.wait_for(lambda: self._is_stopping or not self._suspension_count)
 
-    def _list_cached_clips(self) -> list[_CachedClip]:
-        return list(self._clips.copy().values())  # The copy is atomic, so the refill thread need not pause.
+    def _start_refill(self, load_clips: Callable[[Callable[[], None]], None]) -> None:
+        def run_refill() -> None:
+            try:
+                load_clips(self._wait_while_suspended)
+            except CoframeError as error:
+                _logger.warning("the next sample is not prepared", cause=str(error))
 
-    def _count_cached_transitions(self) -> int:
-        return sum(len(clip.transitions) for clip in self._list_cached_clips())
+        if not (self._thread and self._thread.is_alive()):
+            self._stop_refill()
+            self._thread = threading.Thread(target=run_refill, daemon=True)
+            self._thread.start()
+            atexit.register(self.close)  # A decoder must not run while the interpreter shuts down.
 
     def _stop_refill(self) -> None:
-        """Afterwards, only the caller changes the cache."""
+        """Afterwards, only the caller changes the buffer."""
         with self._condition:
             self._is_stopping = True
             self._condition.notify_all()
@@ -134,34 +180,29 @@ class LogSource:
         self._is_stopping, self._thread = False, None
         atexit.unregister(self.close)
 
-    def _load_clips(self, transition_count: int, generator: np.random.Generator) -> None:
-        stem = self._stem
-        capacity = self._cache_limit // (2 * (stem.feature_width + stem.action_feature_width))
-        transition_count = min(transition_count, max(capacity, WINDOWS_PER_CLIP))
-        for clip in self._reader.sample_clips(transition_count, generator, self._clips.__contains__):
-            features = clip.compute_features(stem)
-            self._clips[clip.clip_index] = _CachedClip(clip.first_transition_id, *features, clip.windows)
-            self.cached_bytes += sum(array.nbytes for array in features)
-            while self.cached_bytes > self._cache_limit and len(self._clips) > 1:
-                oldest = self._clips.pop(next(iter(self._clips)))
-                self.cached_bytes -= oldest.frame_features.nbytes + oldest.action_features.nbytes
-            if self._is_stopping:
-                break
-        if dropped_count := self._reader.dropped_window_count:
-            _logger.info("skipped transitions", count=dropped_count, cause="the logs have no frame one step later")
-            self._reader.dropped_window_count = 0
+    def _fill_buffer(
+        self, transition_count: int, generator: np.random.Generator, on_frame: Callable[[], None] | None = None
+    ) -> None:
+        """Take the clips on disk first, which are a random sample themselves, so that a restart decodes nothing."""
+        cached_indices = generator.permutation(self._features.list_cached_clips()).tolist()
+        excluded = set(cached_indices)
+        others = (i for i in permute_lazily(self._features.reader.clip_count, generator) if i not in excluded)
+        max_read_count = _MAX_READS_PER_TRANSITION * max(transition_count, MINIMUM_TRANSITION_COUNT)
+        self._load_clips(chain(cached_indices, others), max_read_count, transition_count, on_frame)
 
-    def _gather_transitions(self, count: int, generator: np.random.Generator) -> Transitions:
-        clips, stem = self._list_cached_clips(), self._stem
-        offsets = np.cumsum([0] + [len(clip.transitions) for clip in clips])
-        indices = sample_indices(int(offsets[-1]), count, generator)
-        order = np.argsort(indices)
-        current, following = (np.empty((count, stem.feature_width), np.int16) for _ in range(2))
-        actions, transition_ids = np.empty((count, stem.action_feature_width), np.int16), np.empty(count, np.uint64)
-        groups = np.split(order, np.searchsorted(indices[order], offsets[1:-1]))
-        for clip, offset, rows in zip(clips, offsets, groups, strict=False):
-            starts, ends = clip.transitions[indices[rows] - offset].T
-            current[rows], following[rows] = clip.frame_features[starts], clip.frame_features[ends]
-            actions[rows] = clip.action_features[starts]
-            transition_ids[rows] = starts.astype(np.uint64) + np.uint64(clip.first_transition_id)
-        return Transitions(current, following, actions, transition_ids)
+    def _load_clips(
+        self, indices: Iterator[int], max_read_count: int, target_count: int | None, on_frame: Callable[[], None] | None
+    ) -> None:
+        """Add clips until `max_read_count` transitions are read, or until the buffer has `target_count`."""
+        reader, buffer = self._features.reader, self._buffer
+        new_indices = (index for index in indices if index not in buffer.clips)
+        with closing(reader.map_clips(partial(self._features.read_features, on_frame=on_frame), new_indices)) as clips:
+            for index, clip in clips:
+                with self._buffer_lock:
+                    buffer.add_clip(index, clip)
+                max_read_count -= len(clip.windows)
+                if self._is_stopping or max_read_count <= 0 or (target_count and len(buffer) >= target_count):
+                    break
+        if dropped_count := reader.dropped_window_count:
+            _logger.info("skipped transitions", count=dropped_count, cause="the logs have no frame one step later")
+            reader.dropped_window_count = 0

@@ -3,6 +3,7 @@
 import heapq
 import shutil
 import tempfile
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -27,13 +28,13 @@ _FORMATS: dict[str, tuple[str, Callable[[Path], Container]]] = {
     ".bag": ("rosbag1", Ros1Container),
 }
 _OPEN_CONTAINER_COUNT = 2  # A clip can span two files of a split bag.
+_thread_state = threading.local()  # Threads that shared one cache would evict each other's containers.
 
 
 def get_format(path: Path) -> tuple[str, Callable[[Path], Container]]:
     return next(_FORMATS[suffix] for suffix in map(str.lower, reversed(path.suffixes)) if suffix in _FORMATS)
 
 
-@lru_cache(_OPEN_CONTAINER_COUNT)
 def _open_container(path: Path, *_version: int) -> Container:
     _, container_type = get_format(path)
     if path.suffix.lower() not in (".zstd", ".zst"):
@@ -47,7 +48,10 @@ def _open_container(path: Path, *_version: int) -> Container:
 
 def _get_container(path: Path) -> Container:
     status = path.stat()
-    return _open_container(path, status.st_ino, status.st_mtime_ns, status.st_size)
+    if not hasattr(_thread_state, "open_container"):
+        _thread_state.open_container = lru_cache(_OPEN_CONTAINER_COUNT)(_open_container)
+    container: Container = _thread_state.open_container(path, status.st_ino, status.st_mtime_ns, status.st_size)
+    return container
 
 
 def _index_file(path: Path) -> ContainerIndex:
@@ -59,11 +63,8 @@ def _index_file(path: Path) -> ContainerIndex:
 
 
 def read_time_span(path: Path) -> tuple[int, int] | None:
-    """Return the first and the last log time, or None if the file is unreadable or has no message."""
-    try:
-        times = [np.frombuffer(times, np.int64) for times in _index_file(path).times.values()]
-    except LogError:
-        return None
+    """Return the first and the last log time, or None if the file has no message."""
+    times = [np.frombuffer(times, np.int64) for times in _index_file(path).times.values()]
     if not times:
         return None
     # A recorder can repeat latched messages with their old times in each file, so the busiest channel decides.
@@ -99,11 +100,17 @@ class Topic:
             rows = _get_container(path).read_block(int(block["start"]), int(block["stop"]), list(channels))
             return [Message(time, next(sequence_numbers), path, channels[key], data) for key, time, data in rows]
 
+    def _select_blocks(self, first_time: int, last_time: int) -> Blocks:
+        return self.blocks[(self.blocks["last_time"] >= first_time) & (self.blocks["first_time"] <= last_time)]
+
+    def list_paths(self, first_time: int, last_time: int) -> list[Path]:
+        return [self.files[int(index)][0] for index in np.unique(self._select_blocks(first_time, last_time)["file"])]
+
     def iterate_messages(self, first_time: int, last_time: int) -> Iterator[Message]:
         """Yield the messages from `first_time` to `last_time`, inclusive, in order of time. Blocks may overlap."""
         pending: list[Message] = []
         sequence_numbers = count()
-        for block in self.blocks[(self.blocks["last_time"] >= first_time) & (self.blocks["first_time"] <= last_time)]:
+        for block in self._select_blocks(first_time, last_time):
             while pending and pending[0].time < block["first_time"]:
                 yield heapq.heappop(pending)
             for message in self.read_block(block, sequence_numbers):

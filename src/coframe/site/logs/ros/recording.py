@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.site.logs.disk_cache import describe_files
 from coframe.site.logs.naming import (
     VectorKind,
     choose_cameras,
@@ -52,6 +53,11 @@ class _Reader:
             actions = np.hstack([signal.average_values(boundaries)[: len(frames)] for signal in self.actions])
             states = np.hstack([np.empty((len(times), 0)), *(signal.sample_values(times) for signal in self.states)])
         return Vectors((times - times[0]) / 1e9, actions, states)
+
+    def describe_version(self, location: Times) -> object:
+        topics = [camera.topic for camera in self.cameras] + [signal.topic for signal in self.actions + self.states]
+        paths = sorted({path for topic in topics for path in topic.list_paths(location[0, 0], location[0, -1])})
+        return describe_files(paths), location[:, [0, -1]].tolist()
 
     def read_images(self, location: Times, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler) -> None:
         with attribute_errors(self.path):

@@ -1,0 +1,139 @@
+"""Recomputable values on disk. Any failure or corruption is a cache miss, so nothing is synchronized to the disk."""
+
+import os
+import pickle
+import secrets
+import sqlite3
+import threading
+import weakref
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import structlog
+from blake3 import blake3
+
+from coframe.protocol.releases import RELEASE
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
+
+T = TypeVar("T")
+
+KEY_SIZE = 16
+_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_SCHEMA = """
+PRAGMA auto_vacuum = FULL;
+PRAGMA synchronous = OFF;
+CREATE TABLE IF NOT EXISTS entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
+"""
+
+_logger = structlog.get_logger()
+
+
+def derive_key(*parts: object) -> bytes:
+    """Hash values whose `repr` identifies them, and the release, because another one can read the files differently."""
+    return blake3(ascii((RELEASE, parts)).encode()).digest(KEY_SIZE)
+
+
+def describe_files(paths: Iterable[Path]) -> bytes:
+    """Return a value that changes whenever one of the files is written, replaced, created or deleted."""
+    hasher = blake3()
+    for path in paths:
+        with suppress(OSError):
+            status = path.stat()
+            hasher.update(ascii((path.name, status.st_size, status.st_mtime_ns, status.st_ctime_ns)).encode())
+    return hasher.digest(KEY_SIZE)
+
+
+class DiskCache:
+    """Pickled values in a SQLite file that only its owner can access. Several threads and processes may share it.
+
+    It evicts at random: a scan of more entries than fit would never hit in a cache that evicts the oldest.
+    """
+
+    def __init__(self, path: Path, max_size: int = 0) -> None:
+        """With a `max_size` of 0, the cache is only read until `set_max_size` is called."""
+        self._path, self._max_size = path, max_size
+        self._database: sqlite3.Connection | None = None
+        self._lock = threading.Lock()
+        self._last_failure = ""
+
+    def get_size(self) -> int:
+        with suppress(OSError):
+            return self._path.stat().st_size
+        return 0
+
+    def set_max_size(self, max_size: int) -> None:
+        self._max_size = max_size
+        if self.get_size() > max_size:
+            with self._suppress_failures(), self._connect() as database:
+                self._evict_entries(database)
+
+    def list_keys(self, prefix: bytes) -> list[bytes]:
+        with self._suppress_failures():
+            bounds = prefix, prefix + b"\xff" * 64
+            return [
+                key for (key,) in self._connect().execute("SELECT key FROM entries WHERE key BETWEEN ? AND ?", bounds)
+            ]
+        return []
+
+    def load_or_compute(self, key: bytes, version: bytes, compute: Callable[[], T]) -> T:
+        """Return the value that is stored under `key` with an equal `version`. Otherwise compute and store it."""
+        with self._suppress_failures():
+            rows = self._connect().execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchall()
+            for (entry,) in rows:
+                if entry[:KEY_SIZE] == blake3(key + version + entry[KEY_SIZE:]).digest(KEY_SIZE):
+                    value: T = pickle.loads(zlib.decompress(entry[KEY_SIZE:]))
+                    return value
+        value = compute()
+        self._store_value(key, version, value)
+        return value
+
+    def _store_value(self, key: bytes, version: bytes, value: Any) -> None:
+        content = zlib.compress(pickle.dumps(value, pickle.HIGHEST_PROTOCOL), 1)
+        if len(content) < self._max_size:
+            with self._suppress_failures(), self._connect() as database:
+                entry = blake3(key + version + content).digest(KEY_SIZE) + content
+                database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, entry))
+                self._evict_entries(database)
+
+    def _evict_entries(self, database: sqlite3.Connection) -> None:
+        size_query = (
+            "SELECT (page_count - freelist_count) * page_size, (SELECT min(rowid) FROM entries), "
+            "(SELECT max(rowid) FROM entries) FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+        )
+        while True:
+            [(size, first_row, last_row)] = database.execute(size_query).fetchall()
+            if size <= self._max_size or first_row is None:
+                return
+            row = first_row + secrets.randbelow(last_row - first_row + 1)
+            database.execute(
+                "DELETE FROM entries WHERE rowid = (SELECT min(rowid) FROM entries WHERE rowid >= ?)", (row,)
+            )
+
+    def _connect(self) -> sqlite3.Connection:
+        if self._database is None:
+            self._path.parent.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
+            with suppress(FileExistsError):  # Closing a descriptor of an open database would release its locks.
+                os.close(os.open(self._path, os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE))
+            database = sqlite3.connect(self._path, check_same_thread=False)
+            weakref.finalize(self, database.close)
+            database.executescript(_SCHEMA)
+            self._database = database
+        return self._database
+
+    @contextmanager
+    def _suppress_failures(self) -> Iterator[None]:
+        """Hold the lock. Log each new kind of failure, and start with an empty file after a corruption."""
+        with self._lock:
+            try:
+                yield
+            except Exception as error:  # Unpickling raises many types after an upgrade of a library.
+                if str(error) != self._last_failure:
+                    _logger.warning("continuing without the cache", path=str(self._path), cause=str(error))
+                self._last_failure = str(error)
+                if getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES:
+                    self._database = None
+                    with suppress(OSError):
+                        self._path.unlink()

@@ -1,0 +1,41 @@
+"""The stem's features of clips, computed once and then read from a cache on disk."""
+
+import struct
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.model.stem import Stem
+from coframe.protocol.encoding import hash_bytes
+from coframe.site.logs.clips import ClipFeatures, ClipReader
+from coframe.site.logs.disk_cache import KEY_SIZE, DiskCache, derive_key
+
+_CLIP_KEY = struct.Struct("<QQ")  # The episode's id, and the clip's first frame.
+
+
+class FeatureReader:
+    def __init__(self, reader: ClipReader, stem: Stem, cache: DiskCache | None) -> None:
+        self.reader, self._stem, self._cache = reader, stem, cache
+        logs, stem_hashes = reader.logs, [hash_bytes(tensor.tobytes()) for tensor in stem.to_tensors().values()]
+        inputs = logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
+        self._key_prefix = derive_key(stem_hashes, inputs, reader.step, reader.transition_count)
+
+    def read_features(self, clip_index: int, on_frame: Callable[[], object] | None = None) -> ClipFeatures:
+        def compute_features() -> ClipFeatures:
+            return ClipFeatures.from_clip(self.reader.read_clip(clip_index, on_frame), self._stem)
+
+        if self._cache is None:
+            return compute_features()
+        episodes, (episode_index, start) = self.reader.logs.episodes, self.reader.locate_clip(clip_index)
+        episode = episodes[episode_index]
+        key = self._key_prefix + _CLIP_KEY.pack(int(episodes.ids[episode_index]), start)
+        files = episode.source.reader.describe_version(episode.location)
+        version = derive_key(files, episode.frame_count, episode.frame_period_s, episode.source[1:])
+        return self._cache.load_or_compute(key, version, compute_features)
+
+    def list_cached_clips(self) -> NDArray[np.int64]:
+        """Return the indices of the clips that the cache holds, unless their files have changed since."""
+        keys = self._cache.list_keys(self._key_prefix) if self._cache else []
+        episode_ids, starts = np.frombuffer(b"".join(key[KEY_SIZE:] for key in keys), "<u8").reshape(-1, 2).T
+        return self.reader.find_clips(episode_ids, starts.astype(np.int64))

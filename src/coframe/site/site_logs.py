@@ -1,0 +1,141 @@
+"""A site's logs with its caches and its held-out episodes."""
+
+import secrets
+import time
+from contextlib import AbstractContextManager, nullcontext
+from pathlib import Path
+
+import structlog
+
+from coframe.formats import get_round_format
+from coframe.model.data import Episodes, Transitions
+from coframe.model.layout import get_parameter_count
+from coframe.model.stem import Stem
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.variety import check_variety
+from coframe.protocol.config_files import ConfigError
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.pool_config import PoolConfig
+from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
+from coframe.site.logs import Logs, LogSource, open_logs
+from coframe.site.logs.disk_cache import DiskCache
+from coframe.site.logs.held_out import HeldOutSplit
+from coframe.site.network_settings import SETTINGS_FILE_NAME
+from coframe.site.settings import SiteSettings
+
+CACHE_DIRECTORY_NAME = ".coframe-cache"
+HELD_OUT_FILE_NAME = ".coframe-held-out.safetensors"
+_MAX_INDEX_SHARE = 0.25  # Of max_disk_gb.
+_ROUND_SIZE_FACTOR = 2  # Leaves room for temporary copies of a round's files, and for the caches' journals.
+
+logger = structlog.get_logger()
+
+
+def _compute_round_size(config: PoolConfig) -> int:
+    round_format = get_round_format(config.version)
+    if not round_format.is_trainable:
+        return 0
+    trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
+    return 4 * get_parameter_count(config.model) + round_format.get_payload_size(config) + trace_size
+
+
+def _create_index_cache(directory: Path, settings: SiteSettings) -> DiskCache:
+    return DiskCache(
+        directory / CACHE_DIRECTORY_NAME / "index.sqlite", int(_MAX_INDEX_SHARE * settings.max_disk_gb * 1e9)
+    )
+
+
+def open_site_logs(directory: Path, settings: SiteSettings, index_cache: DiskCache | None = None) -> Logs:
+    if settings.data is None:
+        raise ConfigError(f"no logs are configured: pass --data, or set `data` in {directory / SETTINGS_FILE_NAME}")
+    cache = index_cache or _create_index_cache(directory, settings)
+    # LogSource selects the pool's cameras.
+    return open_logs(settings.data, settings.logs, allow_any_camera=True, index_cache=cache)
+
+
+class SiteLogs:
+    """The site's logs as a ``TransitionSource``. The index is rebuilt periodically, to include new recordings."""
+
+    def __init__(self, directory: Path, settings: SiteSettings) -> None:
+        self._directory = directory
+        self._settings = settings
+        self._source: LogSource | None = None
+        self._stem: Stem | None = None
+        self._config: PoolConfig | None = None
+        self._index_cache = _create_index_cache(directory, settings)
+        self._feature_cache = DiskCache(directory / CACHE_DIRECTORY_NAME / "features.sqlite")
+        self.reference: Episodes | None = None  # The pool's public episodes, which set the scale of the variety check.
+        self._index_logs()
+
+    def _index_logs(self) -> None:
+        self._indexed_at = time.monotonic()
+        self._logs = logs = open_site_logs(self._directory, self._settings, self._index_cache)
+        self.close()
+        logger.info(
+            "logs indexed",
+            episodes=logs.episode_count,
+            transitions=logs.transition_count,
+            missing_episodes=logs.missing_episode_count,
+        )
+        for problem in logs.unreadable:
+            logger.warning("a log file is unreadable", cause=problem)
+        for note in logs.findings.summarize():
+            logger.info("logs", note=note)
+
+    def rescan_if_due(self) -> None:
+        if time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
+            self._index_logs()
+            if self._stem is not None and self._config is not None:
+                self.prepare_sample(self._stem, self._config)
+
+    def select_stem(self, stem: Stem, config: PoolConfig | None = None) -> LogSource:
+        """Return the source for ``stem``. With ``config``, the caches get the disk space that its rounds leave."""
+        if self._source is None or stem is not self._stem:
+            self.close()
+            if stem.encoder is not None:
+                logger.info("encoder loaded", provider=stem.encoder.model.load())
+            settings = self._settings
+            split = HeldOutSplit(self._directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count)
+            source = LogSource(
+                self._logs, stem, feature_cache=self._feature_cache, split=split, thread_count=settings.thread_count
+            )
+            self._source, self._stem = source, stem
+            for note in source.adjustments:
+                logger.info("logs", note=note)
+            logger.info(
+                "logs matched",
+                training_transitions=source.transition_count,
+                held_out_episodes=source.held_out_episode_count,
+            )
+        if config is not None:
+            self._config, max_size = config, int(self._settings.max_disk_gb * 1e9)
+            free_size = max(0, max_size - _ROUND_SIZE_FACTOR * _compute_round_size(config))
+            self._index_cache.set_max_size(min(free_size, int(_MAX_INDEX_SHARE * max_size)))
+            self._feature_cache.set_max_size(max(0, free_size - self._index_cache.get_size()))
+        return self._source
+
+    def prepare_sample(self, stem: Stem, config: PoolConfig) -> None:
+        """Start loading what the next round needs. Raises ``MismatchError`` or ``EncoderError``."""
+        example_count = config.recipe.local_steps * BATCH_SIZE
+        transition_count = max(example_count, get_required_transition_count(self._settings.disclosure, example_count))
+        self.select_stem(stem, config).start_filling(transition_count, secrets.token_bytes(32))
+
+    def sample_transitions(self, count: int, seed: bytes) -> Transitions:
+        """Raises ``DisclosureError`` or ``InsufficientVarietyError`` if a delta would disclose frames or actions."""
+        if self._source is None or self.reference is None:
+            raise CoframeError("the stem and the reference must be set before sample_transitions")
+        policy = self._settings.disclosure
+        check_transition_count(self._source.transition_count, count, policy)  # Before any decoding.
+        cached_count = self._source.fill_cache(get_required_transition_count(policy, count), seed)
+        check_transition_count(cached_count, count, policy)
+        transitions = self._source.sample_transitions(count, seed)
+        check_variety(transitions, self.reference)
+        return transitions
+
+    def suspend_refill(self) -> AbstractContextManager[None]:
+        return nullcontext() if self._source is None else self._source.suspend_refill()
+
+    def close(self) -> None:
+        if self._source is not None:
+            self._source.close()
+            self._source = None

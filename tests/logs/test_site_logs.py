@@ -1,0 +1,158 @@
+"""A site's caches on disk, and its held-out episodes."""
+
+import os
+import shutil
+from contextlib import closing
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.simulation.genesis import create_open_config
+from coframe.simulation.warehouse import create_stem
+from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.logs import LogError, LogOptions, hdf5, lerobot
+from coframe.site.logs.disk_cache import DiskCache
+from coframe.site.logs.ros import bag
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs, _compute_round_size, open_site_logs
+from tests.logs import bag_writers, writers
+from tests.logs.writers import write_random_logs
+
+STEM, CONFIG = create_stem(MODEL_PRESETS["small"]), create_open_config(MODEL_PRESETS["small"], Recipe(local_steps=8))
+
+
+def open_source(directory, stem=STEM, min_transition_count=0, data_name="logs", **settings):
+    policy = DisclosurePolicy(min_transition_count=min_transition_count)
+    logs = SiteLogs(directory, SiteSettings(directory / data_name, disclosure=policy, **settings))
+    return closing(logs.select_stem(stem, CONFIG))
+
+
+def collect_frames(episodes):
+    return {frame.tobytes() for frame in episodes.frame_features.reshape(-1, STEM.feature_width)}
+
+
+def read_sides(directory, **options):
+    """Return the training frames and the held-out frames."""
+    with open_source(directory, **options) as source:
+        transitions = source.sample_transitions(source.fill_cache(10**6, b""), b"")
+        training = {frame.tobytes() for frame in (*transitions.current, *transitions.next)}
+        assert collect_frames(source.sample_episodes(10**6, 1, b"")) == training
+        has_held_out = source.held_out_episode_count > 0
+        return training, collect_frames(source.sample_held_out(10**6, 5, b"")) if has_held_out else set()
+
+
+def write_split_bag(directory):
+    frames = writers.create_frames(0, 20)
+    bag_writers.write_split_bag(directory, [*bag_writers.list_images(frames), bag_writers.build_twist(0, 1)])
+
+
+@pytest.mark.parametrize(
+    ("write_logs", "module", "function_name"),
+    [
+        (writers.write_aloha, hdf5, "index_recording"),
+        (writers.write_lerobot_v2, lerobot, "index_recording"),
+        (write_split_bag, bag, "_index_file"),
+    ],
+)
+def test_restart_indexes_only_changed_recordings(tmp_path, monkeypatch, write_logs, module, function_name):
+    def record_call(paths, *arguments, function=getattr(module, function_name)):  # noqa: B008
+        indexed_paths.append(str(paths))
+        return function(paths, *arguments)
+
+    indexed_paths, settings = [], SiteSettings(tmp_path / "logs")
+    for name in ("first", "second"):
+        (settings.data / name).mkdir(parents=True)
+        write_logs(settings.data / name)
+    expected_counts = open_site_logs(tmp_path, settings).episodes.frame_counts.tolist()
+    monkeypatch.setattr(module, function_name, record_call)
+    logs = open_site_logs(tmp_path, settings)
+    assert (logs.episodes.frame_counts.tolist(), indexed_paths) == (expected_counts, [])
+    assert len(logs.read_frames(logs.episodes[0], 0, 5, (1, 1))[0]) == 5
+    os.utime(max(path for path in (settings.data / "second").rglob("*") if path.is_file()), (1, 1))
+    open_site_logs(tmp_path, settings)
+    assert indexed_paths and all("second" in path for path in indexed_paths)
+
+
+def test_restart_decodes_nothing_even_with_new_recordings(tmp_path, read_counts):
+    write_random_logs(tmp_path / "logs/b.hdf5", 7, 1025)
+    with open_source(tmp_path) as source:
+        assert source.fill_cache(1024, b"first") == sum(read_counts) == 1024
+    write_random_logs(tmp_path / "logs/a.hdf5", 7, 1025, seed=1)
+    with open_source(tmp_path) as source:
+        assert source.fill_cache(1024, b"second") == sum(read_counts) == 1024
+
+
+@pytest.mark.parametrize("change", ["file", "stem", "options"])
+def test_features_are_computed_again_after_a_change(tmp_path, change):
+    def sample_features(**options):
+        with open_source(tmp_path, **options) as source:
+            episodes = source.sample_episodes(100, 1, b"")
+            return episodes.frame_features.tobytes(), episodes.action_features.tobytes()
+
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 2)
+    before, options = sample_features(), {}
+    if change == "file":  # The same size and modification time, as after `cp -p`.
+        status = path.stat()
+        write_random_logs(path, 2, seed=1)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    elif change == "stem":
+        options["stem"] = replace(STEM, frame_bias=STEM.frame_bias + 1000)
+    else:
+        options["logs"] = LogOptions(action_scale={"*": -1})
+    after = sample_features(**options)
+    shutil.rmtree(tmp_path / CACHE_DIRECTORY_NAME)
+    assert before != after == sample_features(**options)
+
+
+def test_caches_stay_within_the_disk_space_that_a_round_leaves(tmp_path):
+    write_random_logs(tmp_path / "logs/a.hdf5", 7, 1025)
+    for free_size in (1_500_000, 400_000):
+        with open_source(tmp_path, max_disk_gb=(2 * _compute_round_size(CONFIG) + free_size) / 1e9) as source:
+            assert source.fill_cache(7168, b"") == 7168
+        paths = list((tmp_path / CACHE_DIRECTORY_NAME).iterdir())
+        assert 0.8 * free_size < sum(path.stat().st_size for path in paths) <= free_size
+        assert all(path.stat().st_mode & 0o077 == 0 for path in paths)
+
+
+@pytest.mark.parametrize("position", [0, 0.3, 0.6, 0.9])
+def test_corrupt_cache_gives_the_right_values_and_recovers(tmp_path, position):
+    def count_misses():
+        cache, misses = DiskCache(path, 10**6), []
+        for key, value in values.items():
+            assert cache.load_or_compute(key, b"", lambda value=value: misses.append(value) or value) == value
+        return len(misses)
+
+    path, values = tmp_path / "cache.sqlite", {bytes([key]): np.random.default_rng(key).bytes(9000) for key in range(9)}
+    assert (count_misses(), count_misses()) == (9, 0)
+    with path.open("r+b") as file:
+        file.seek(int(position * path.stat().st_size))
+        file.write(b"\x55" * 5000)
+    assert count_misses() > 0
+    count_misses()
+    assert count_misses() == 0
+
+
+def test_episodes_keep_their_side_across_restarts_new_recordings_and_a_move(tmp_path):
+    write_random_logs(tmp_path / "logs/0.hdf5", 7)
+    training, held_out = read_sides(tmp_path)
+    assert (len(training), held_out) == (7 * 30, set())
+    for seed, (new_count, held_out_count) in enumerate([(1, 1), (12, 2), (30, 5)], 1):
+        write_random_logs(tmp_path / f"logs/{seed}.hdf5", new_count, seed=seed)
+        previous, (training, held_out) = (training, held_out), read_sides(tmp_path)
+        assert training >= previous[0] and held_out >= previous[1] and training.isdisjoint(held_out)
+        assert len(held_out) == 30 * held_out_count
+    (tmp_path / "logs").rename(tmp_path / "moved")
+    assert read_sides(tmp_path, data_name="moved") == (training, held_out)
+
+
+@pytest.mark.parametrize(("minimum", "held_out_count"), [(470, 2), (500, 1), (580, 0), (600, 2)])
+def test_held_out_episodes_do_not_count_and_never_cost_the_minimum(tmp_path, minimum, held_out_count):
+    write_random_logs(tmp_path / "logs/a.hdf5", 20)
+    with open_source(tmp_path, min_transition_count=minimum) as source:
+        assert source.held_out_episode_count == held_out_count
+        assert source.fill_cache(1000, b"") == source.transition_count == 29 * (20 - held_out_count)
+        if held_out_count == 0:
+            with pytest.raises(LogError, match="has no held-out episode"):
+                source.sample_held_out(10, 1, b"")
