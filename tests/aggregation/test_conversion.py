@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.formats.budget import describe_shortening
 from coframe.formats.version1.conversion import convert_weights
 from coframe.model.data import Episodes
 from coframe.model.layout import initialize_weights
@@ -16,7 +17,6 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.round_budget import describe_shortening
 from coframe.simulation import calibration
 from coframe.simulation.federation import Federation, TrainingSite
 from coframe.simulation.genesis import build_assets, create_open_config
@@ -38,7 +38,8 @@ def test_upgraded_pool_predicts_and_publishes(sources, monkeypatch):
     upgraded = derive_upgrade(CONFIG, encode_assets(assets), head)
     config, validation = upgraded.config, decode_assets(upgraded.assets_bytes).validation
     assert (config.version, config.audit, config.recipe) == (2, AuditPolicy(), Recipe(32, delta_encoding="compact"))
-    assert describe_shortening(ROUNDS) and not describe_shortening(config.rounds) and config.rounds.quorum == 2
+    assert describe_shortening(replace(config, rounds=ROUNDS)) and not describe_shortening(config)
+    assert config.rounds.quorum == 2
     assert validation.episode_count == 3072  # Without the episodes that the conversion trains on.
     assert measure_held_out_ratios(config.model, upgraded.genesis_weights, validation).one_step < 0.9
     result = Federation(upgraded, 1, 1).run_round(list(map(TrainingSite, sources)))

@@ -12,6 +12,7 @@ from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state import round_view
 from coframe.node.timing import TICK_S
 from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.round_budget import compute_version_3_budget
 
 HEALTHY = Heartbeat(is_available=True, is_publishing=False, has_capacity=True)
 
@@ -43,7 +44,7 @@ def node(monkeypatch):
     node = SimulatedNode()
     for module in (clock, round_view):
         monkeypatch.setattr(module, "time", node)
-    node.clock = RoundClock(1, 0, RoundTimer(RoundPolicy(1)), node)
+    node.clock = RoundClock(1, 0, RoundTimer(RoundPolicy(1), compute_version_3_budget(RoundPolicy(1))), node)
     return node
 
 

@@ -1,8 +1,11 @@
+from types import SimpleNamespace
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from coframe.formats.budget import compute_round_budget, describe_shortening, fit_round_policy
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state.ledger import Slot
 from coframe.node.timing import FAILOVER_S
@@ -10,7 +13,6 @@ from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
-from coframe.protocol.round_budget import compute_round_budget, describe_shortening, fit_round_policy
 from coframe.protocol.rounds import Commitment, Verdict
 from coframe.protocol.signatures import SigningKey
 
@@ -27,6 +29,15 @@ def create_slot(participant, **fields):
 PINNED = create_slot("slow")
 SAVED = replace(PINNED, node_index=0)
 
+
+def create_config(policy, version=2):
+    return SimpleNamespace(rounds=policy, version=version)
+
+
+def create_timer(config):
+    return RoundTimer(config.rounds, compute_round_budget(config))
+
+
 policies = st.builds(
     RoundPolicy,
     quorum=st.integers(1, 3),
@@ -35,6 +46,7 @@ policies = st.builds(
     extension_ms=st.integers(0, 600_000),
     challenge_timeout_ms=st.integers(100, 600_000),
 )
+configs = st.builds(create_config, policies, st.sampled_from([2, 3]))
 fractions = st.floats(0, 1)
 FAULTS = {
     "disturbance": lambda timer, now, _: timer.record_disturbance(now),
@@ -63,35 +75,67 @@ def is_overdue(timer, now):
 
 @pytest.fixture
 def timer():
-    timer = RoundTimer(POLICY)
+    timer = create_timer(create_config(POLICY))
     timer.record_slot(create_slot("accepted", node_index=0, verdict=Verdict(None)), 10)
     timer.record_slot(PINNED, 80)
     return timer
 
 
 @seeded
-@given(policies)
-def test_budget_fills_the_interval_and_lengthens_no_setting(policy):
-    budget = compute_round_budget(policy)
+@given(configs)
+def test_budget_fills_the_interval_and_lengthens_no_setting(config):
+    policy, budget = config.rounds, compute_round_budget(config)
     assert policy.interval_ms in (0, budget.total_ms)
     assert 0 < budget.deadline_ms <= policy.deadline_ms
     assert 0 <= budget.extension_ms <= policy.extension_ms
     assert 0 < budget.challenge_timeout_ms <= policy.challenge_timeout_ms
     assert budget.allowance_ms >= budget.publication_ms > 0
-    assert compute_round_budget(fit_round_policy(policy)) == budget
+    assert compute_round_budget(create_config(fit_round_policy(config), config.version)) == budget
 
 
-def test_defaults_fit_and_those_of_release_0_1_are_shortened_to_them():
-    assert describe_shortening(RoundPolicy(10)) is None
-    released = RoundPolicy(10, deadline_ms=720_000, extension_ms=120_000)
-    assert fit_round_policy(released) == RoundPolicy(10)
+def test_default_interval_keeps_the_default_deadline():
+    config = create_config(RoundPolicy(10), 3)
+    assert (describe_shortening(config), compute_round_budget(config).deadline_ms) == (None, 780_000)
+    long_extension = create_config(RoundPolicy(10, extension_ms=600_000), 3)
+    assert compute_round_budget(long_extension) == compute_round_budget(config)
+
+
+def test_version_2_shortens_the_defaults_of_release_0_1():
+    released = create_config(RoundPolicy(10, deadline_ms=720_000, extension_ms=120_000))
+    assert fit_round_policy(released) == RoundPolicy(10, deadline_ms=600_000, extension_ms=60_000)
     assert "deadline_s = 600 instead of 720" in describe_shortening(released)
 
 
+@pytest.mark.parametrize(("version", "expected_s"), [(2, 115), (3, 100)])
+def test_answers_share_one_timeout_from_version_3(version, expected_s):
+    timer = create_timer(create_config(POLICY, version))
+    for answer_count, now in enumerate((80, 88, 95)):
+        timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), now)
+    assert (list_reasons(timer, expected_s - 0.1), list_reasons(timer, expected_s)) == ([], [Reason.AUDIT_TIMEOUT])
+
+
+def test_slow_site_whose_node_dies_at_the_deadline_is_included_within_the_default_interval():
+    """At 3 Mbit/s, a payload of 6.7 MB takes 18 s, and answers of 2.6 MB take 7 s."""
+    timer = create_timer(create_config(RoundPolicy(1), 3))
+    timer.record_slot(create_slot("accepted", node_index=0, verdict=Verdict(None)), 10)
+    timer.record_slot(PINNED, 762)
+    for now in range(762, 781):
+        timer.record_transfers(0, {"slow": 0}, now)
+    timer.record_node_loss(0, 780)
+    for now in range(780, 804):
+        if now >= 780 + FAILOVER_S:
+            timer.record_transfers(1, {"slow": 0}, now)
+        assert not is_overdue(timer, now)
+    for answer_count, now in enumerate((803, 804, 805, 813)):
+        assert list_reasons(timer, now) == []
+        timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), now)
+    assert is_overdue(timer, 813)
+
+
 @seeded
-@given(policies, fault_lists, fractions)
-def test_no_site_and_no_fault_pushes_a_round_past_its_budget(policy, faults, saved_fraction):
-    timer = RoundTimer(policy)
+@given(configs, fault_lists, fractions)
+def test_no_site_and_no_fault_pushes_a_round_past_its_budget(config, faults, saved_fraction):
+    timer = create_timer(config)
     latest_close, cutoff = timer.budget.latest_close_ms / 1000, timer.budget.audit_cutoff_ms / 1000
     saved_at = saved_fraction * latest_close
     timer.record_slot(PINNED, 0)
@@ -105,22 +149,23 @@ def test_no_site_and_no_fault_pushes_a_round_past_its_budget(policy, faults, sav
 
 
 @seeded
-@given(policies, fault_lists, fractions, st.lists(st.floats(0, 0.999), min_size=3, max_size=3))
-def test_site_that_answers_within_the_stated_timeout_is_never_refused(policy, faults, saved_fraction, delays):
-    timer = RoundTimer(policy)
+@given(configs, fault_lists, fractions, st.lists(st.floats(0, 0.999), min_size=3, max_size=3))
+def test_site_that_answers_within_the_stated_timeout_is_never_refused(config, faults, saved_fraction, delays):
+    timer = create_timer(config)
     now = saved_fraction * timer.budget.latest_close_ms / 1000
     apply_faults(timer, faults, 0, now)
+    answer_timeout_s = timer.budget.timeout_count * timer.budget.challenge_timeout_ms / 1000 / EXCHANGE_COUNT
     for answer_count, delay in enumerate(delays):
         timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), now)
-        released_at, now = now, now + delay * timer.budget.challenge_timeout_ms / 1000
+        released_at, now = now, now + delay * answer_timeout_s
         apply_faults(timer, faults, released_at, now)
         assert timer.list_timed_out(now) == []
 
 
 @seeded
-@given(policies, fractions, st.lists(fractions, max_size=EXCHANGE_COUNT - 1), st.booleans())
-def test_without_a_fault_every_abandoned_audit_counts(policy, saved_fraction, answer_fractions, is_trickling):
-    timer = RoundTimer(policy)
+@given(configs, fractions, st.lists(fractions, max_size=EXCHANGE_COUNT - 1), st.booleans())
+def test_without_a_fault_every_abandoned_audit_counts(config, saved_fraction, answer_fractions, is_trickling):
+    timer = create_timer(config)
     saved_at, cutoff = saved_fraction * timer.budget.latest_close_ms / 1000, timer.budget.audit_cutoff_ms / 1000
     for answer_count, fraction in enumerate([0, *sorted(answer_fractions)]):
         timer.record_slot(replace(SAVED, answers=(ANSWER,) * answer_count), saved_at + fraction * (cutoff - saved_at))
@@ -130,9 +175,9 @@ def test_without_a_fault_every_abandoned_audit_counts(policy, saved_fraction, an
 
 
 @seeded
-@given(policies, fractions, st.floats(0, 0.99))
-def test_running_out_of_the_allowance_is_no_offense(policy, saved_fraction, delay):
-    timer = RoundTimer(policy)
+@given(configs, fractions, st.floats(0, 0.99))
+def test_running_out_of_the_allowance_is_no_offense(config, saved_fraction, delay):
+    timer = create_timer(config)
     saved_at, cutoff = saved_fraction * timer.budget.latest_close_ms / 1000, timer.budget.audit_cutoff_ms / 1000
     timer.record_slot(SAVED, saved_at)
     waited_ms = 1000 * (cutoff - saved_at) - delay * timer.budget.challenge_timeout_ms
@@ -146,7 +191,7 @@ def test_round_closes_at_the_deadline_although_a_site_is_offline(timer):
 
 
 def test_round_below_quorum_gets_the_bounded_extension():
-    assert RoundTimer(POLICY).get_closing_time(149) == 150
+    assert create_timer(create_config(POLICY)).get_closing_time(149) == 150
 
 
 @pytest.mark.parametrize(("stall_s", "expected"), [(15, 115), (1000, LATEST_CLOSE_S)])

@@ -9,7 +9,7 @@ from coframe.formats.round_format import RoundFormat
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.record_rules import VERSION_2_RECORDS
-from coframe.protocol.round_budget import compute_round_budget
+from coframe.protocol.round_budget import compute_version_2_budget
 
 
 def check_model(config: PoolConfig) -> None:
@@ -31,5 +31,5 @@ VERSION_2 = RoundFormat(
     audit=VERSION_2_AUDIT,
     combining=VERSION_2_COMBINING,
     records=VERSION_2_RECORDS,
-    compute_round_budget=compute_round_budget,
+    compute_round_budget=compute_version_2_budget,
 )

@@ -7,7 +7,7 @@ from coframe.formats.round_format import RoundFormat
 from coframe.formats.version2 import check_model
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.record_rules import VERSION_3_RECORDS
-from coframe.protocol.round_budget import compute_round_budget
+from coframe.protocol.round_budget import compute_version_3_budget
 
 
 def check_config(config: PoolConfig) -> None:
@@ -22,5 +22,5 @@ VERSION_3 = RoundFormat(
     audit=VERSION_3_AUDIT,
     combining=VERSION_3_COMBINING,
     records=VERSION_3_RECORDS,
-    compute_round_budget=compute_round_budget,
+    compute_round_budget=compute_version_3_budget,
 )

@@ -15,12 +15,12 @@ DeltaAccess = Literal["restricted", "open"]
 
 
 class RoundPolicy(Message, frozen=True):
-    """When rounds open and close. ``compute_round_budget`` shortens what does not fit the interval."""
+    """When rounds open and close. The round's format shortens what does not fit the interval."""
 
     quorum: PositiveCount
     interval_ms: Count = 900_000  # 0 opens each round as soon as the previous one has ended.
-    deadline_ms: PositiveCount = 600_000
-    extension_ms: Count = 60_000
+    deadline_ms: PositiveCount = 780_000
+    extension_ms: Count = 30_000
     challenge_timeout_ms: PositiveCount = 60_000
 
 

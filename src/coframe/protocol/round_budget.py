@@ -1,18 +1,17 @@
 """Divides a round's interval among its stages. ``docs/timing.md`` explains the one rule:
 
-deadline + extension + EXCHANGE_COUNT * challenge timeout + allowance + publication <= interval
+deadline + extension + audit + allowance + publication <= interval
 """
 
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.pool_config import RoundPolicy
 
-MAX_RESERVE_MS = 60_000  # For the allowance and publication, half each.
+MAX_RESERVE_MS = 30_000  # For the allowance and publication, half each.
+VERSION_2_MAX_RESERVE_MS = 60_000
 RESERVE_DIVISOR = 5  # The reserve is at most the interval divided by this.
-MIN_SHARE_DIVISOR = 15  # Neither the extension nor the challenge timeout is shortened below this part of the interval.
+MIN_AUDIT_DIVISOR = 5  # The audit is not shortened below the interval divided by this.
 
 
 class RoundBudget(NamedTuple):
@@ -20,9 +19,14 @@ class RoundBudget(NamedTuple):
 
     deadline_ms: int
     extension_ms: int
-    challenge_timeout_ms: int  # What a site has for each answer, however late its delta was saved.
+    challenge_timeout_ms: int  # What a site has for its answers, however late its delta was saved.
+    is_timeout_shared: bool  # Otherwise each answer has a whole challenge timeout.
     allowance_ms: int  # For giving back the time that the coordinator cost a site.
     publication_ms: int
+
+    @property
+    def timeout_count(self) -> int:
+        return 1 if self.is_timeout_shared else EXCHANGE_COUNT
 
     @property
     def latest_close_ms(self) -> int:
@@ -31,43 +35,34 @@ class RoundBudget(NamedTuple):
 
     @property
     def audit_cutoff_ms(self) -> int:
-        return self.deadline_ms + self.extension_ms + self.allowance_ms + EXCHANGE_COUNT * self.challenge_timeout_ms
+        return self.deadline_ms + self.extension_ms + self.allowance_ms + self.timeout_count * self.challenge_timeout_ms
 
     @property
     def total_ms(self) -> int:
         return self.audit_cutoff_ms + self.publication_ms
 
 
-def compute_round_budget(policy: RoundPolicy) -> RoundBudget:
+def compute_version_3_budget(policy: RoundPolicy) -> RoundBudget:
+    """The answers share one timeout, and the extension gets only what the other parts leave."""
+    return _fit_budget(policy, True, MAX_RESERVE_MS, min_extension_ms=0)
+
+
+def compute_version_2_budget(policy: RoundPolicy) -> RoundBudget:
+    min_extension_ms = policy.interval_ms // (MIN_AUDIT_DIVISOR * EXCHANGE_COUNT)
+    return _fit_budget(policy, False, VERSION_2_MAX_RESERVE_MS, min_extension_ms)
+
+
+def _fit_budget(policy: RoundPolicy, is_shared: bool, max_reserve_ms: int, min_extension_ms: int) -> RoundBudget:
     """Fit ``policy`` to its interval: shorten the extension, then the challenge timeout, then the deadline."""
     interval_ms, deadline_ms = policy.interval_ms, policy.deadline_ms
     extension_ms, timeout_ms = policy.extension_ms, policy.challenge_timeout_ms
     if interval_ms == 0:
-        return RoundBudget(deadline_ms, extension_ms, timeout_ms, MAX_RESERVE_MS // 2, MAX_RESERVE_MS // 2)
-    reserve_ms = min(MAX_RESERVE_MS, interval_ms // RESERVE_DIVISOR)
-    available_ms, min_share_ms = interval_ms - reserve_ms, interval_ms // MIN_SHARE_DIVISOR
-    extension_ms = min(extension_ms, max(min_share_ms, available_ms - deadline_ms - EXCHANGE_COUNT * timeout_ms))
-    timeout_ms = min(timeout_ms, max(min_share_ms, (available_ms - deadline_ms - extension_ms) // EXCHANGE_COUNT))
-    after_deadline_ms = extension_ms + EXCHANGE_COUNT * timeout_ms
+        return RoundBudget(deadline_ms, extension_ms, timeout_ms, is_shared, max_reserve_ms // 2, max_reserve_ms // 2)
+    reserve_ms, timeout_count = min(max_reserve_ms, interval_ms // RESERVE_DIVISOR), 1 if is_shared else EXCHANGE_COUNT
+    available_ms, min_timeout_ms = interval_ms - reserve_ms, interval_ms // (MIN_AUDIT_DIVISOR * timeout_count)
+    extension_ms = min(extension_ms, max(min_extension_ms, available_ms - deadline_ms - timeout_count * timeout_ms))
+    timeout_ms = min(timeout_ms, max(min_timeout_ms, (available_ms - deadline_ms - extension_ms) // timeout_count))
+    after_deadline_ms = extension_ms + timeout_count * timeout_ms
     deadline_ms, publication_ms = min(deadline_ms, available_ms - after_deadline_ms), reserve_ms // 2
     allowance_ms = interval_ms - deadline_ms - after_deadline_ms - publication_ms
-    return RoundBudget(deadline_ms, extension_ms, timeout_ms, allowance_ms, publication_ms)
-
-
-def fit_round_policy(policy: RoundPolicy) -> RoundPolicy:
-    """Return ``policy`` with the deadline and the extension that its rounds really have."""
-    budget = compute_round_budget(policy)
-    return replace(policy, deadline_ms=budget.deadline_ms, extension_ms=budget.extension_ms)
-
-
-def describe_shortening(policy: RoundPolicy) -> str | None:
-    """Return a notice that names each setting that does not fit the interval, or None if all fit."""
-    budget = compute_round_budget(policy)
-    changes = [
-        f"{name}_s = {fitted_ms / 1000:g} instead of {configured_ms / 1000:g}"
-        for name in ("deadline", "extension", "challenge_timeout")
-        if (fitted_ms := getattr(budget, f"{name}_ms")) != (configured_ms := getattr(policy, f"{name}_ms"))
-    ]
-    if not changes:
-        return None
-    return f"To end within interval_s = {policy.interval_ms / 1000:g}, rounds use {', '.join(changes)}."
+    return RoundBudget(deadline_ms, extension_ms, timeout_ms, is_shared, allowance_ms, publication_ms)

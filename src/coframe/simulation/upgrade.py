@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
 from coframe.concurrency.resources import count_available_cores
+from coframe.formats.budget import fit_round_policy
 from coframe.formats.upgrade import convert_pool
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.round_budget import fit_round_policy
 from coframe.simulation.calibration import StageCallback, calibrate_gates, choose_calibration_size
 from coframe.simulation.genesis import build_assets, create_open_config
 from coframe.simulation.public_data import generate_calibration_sites, split_sites
@@ -46,6 +46,6 @@ def derive_upgrade(
     else:  # Of its public logs, a pool stores only the validation episodes.
         sites = split_sites(episodes, site_count)
     gates, _, _ = calibrate_gates(definition, sites, round_count, 1, thread_count, progress)
-    rounds = fit_round_policy(config.rounds)
+    rounds = fit_round_policy(replace(upgraded, rounds=config.rounds))
     upgraded = replace(upgraded, gates=gates, rounds=rounds)
     return dataclasses.replace(definition, config=upgraded)

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
+from coframe.formats.budget import compute_round_budget
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, decode_message, hash_message
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.round_budget import compute_round_budget
+from coframe.protocol.round_budget import RoundBudget
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Revision,
@@ -238,7 +239,7 @@ def _check_disclosure(observations: Observations, report: RoundReport, state: Fi
 def _check_inclusion(observed: RoundObservations, ended: EndedRound, profiles: dict[str, SiteProfile]) -> Iterator[str]:
     """An honest site that meets every deadline is neither left out nor treated as a forger."""
     submissions = _get_submissions(ended.report)
-    timeout_s = compute_round_budget(ended.config.rounds).challenge_timeout_ms / 1000
+    budget = compute_round_budget(ended.config)
     for name, site in observed.sites.items():
         if name not in profiles or profiles[name].behavior not in HONEST_BEHAVIORS:
             continue
@@ -248,7 +249,7 @@ def _check_inclusion(observed: RoundObservations, ended: EndedRound, profiles: d
             if time_s < observed.deadline_s - TIMING_TOLERANCE_S:
                 yield f"{name} submitted {observed.deadline_s - time_s:.1f} s before the deadline, but was left out"
         elif (refusal := submission.verdict.refusal) is not None:
-            is_timely = refusal.reason in TIMEOUT_REASONS and _has_answered_in_time(site, submission, timeout_s)
+            is_timely = refusal.reason in TIMEOUT_REASONS and _has_answered_in_time(site, submission, budget)
             if is_timely or refusal.reason in (*FORGERY_REASONS, Reason.EVALUATION_FAILED):
                 yield f"the honest site {name} was refused with {refusal.reason}: {refusal.message}"
 
@@ -268,9 +269,12 @@ def _check_attendance(
             yield f"{name} missed the round: it was idle at {held_s:.1f} s, and did not ask within {deadline_s:g} s"
 
 
-def _has_answered_in_time(site: SiteRound, submission: Submission, timeout_s: float) -> bool:
-    """Return whether the site sent the missing answer well within the timeout of receiving its challenge."""
-    exchange_index = len(submission.answers)
-    received_s = min(site.challenges.get(exchange_index, {}).values(), default=None)
-    sent_s = site.answers_sent_s.get(exchange_index)
-    return received_s is not None and sent_s is not None and sent_s - received_s < timeout_s - TIMING_TOLERANCE_S
+def _has_answered_in_time(site: SiteRound, submission: Submission, budget: RoundBudget) -> bool:
+    """Return whether the site sent the missing answer well within the timeout, counted from its challenges."""
+    last_index, used_s = len(submission.answers), 0.0
+    for exchange_index in range(0 if budget.is_timeout_shared else last_index, last_index + 1):
+        received_s = min(site.challenges.get(exchange_index, {}).values(), default=None)
+        if received_s is None or (sent_s := site.answers_sent_s.get(exchange_index)) is None:
+            return False
+        used_s += sent_s - received_s
+    return used_s < budget.challenge_timeout_ms / 1000 - TIMING_TOLERANCE_S

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
+from coframe.formats.budget import describe_shortening
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.config_files import read_toml
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import apply_changes, describe_config, format_config, list_changes
-from coframe.protocol.round_budget import describe_shortening
 from coframe.site.transport import PoolClient
 
 
@@ -32,7 +32,7 @@ def configure_pool(path: Path | None, credentials: Path, assignments: Sequence[s
 
     update_settings(credentials, set_config)
     before, after = attempts[-1]
-    if shortening := describe_shortening(after.rounds):
+    if shortening := describe_shortening(after):
         click.echo(shortening, err=True)
     if as_json:
         print_json(describe_config(after))

@@ -16,8 +16,8 @@ from coframe.cli.output import print_json
 from coframe.cli.pool.plan import build_definition, load_plan
 from coframe.cli.pool.storage_estimate import describe_estimate, estimate_storage
 from coframe.cli.progress import show_stages
+from coframe.formats.budget import describe_shortening
 from coframe.node.etcd.process import find_etcd_executable
-from coframe.protocol.round_budget import describe_shortening
 
 
 def initialize_pool(
@@ -65,7 +65,7 @@ def initialize_pool(
     identity = create_pool(directory, definition, plan.get_node_count(), plan.tls, addresses, options).identity
     estimate = estimate_storage(plan, definition.config, directory)
     admin_directory = directory / ADMIN_DIRECTORY_NAME
-    if shortening := describe_shortening(definition.config.rounds):
+    if shortening := describe_shortening(definition.config):
         click.echo(shortening, err=True)
     if as_json:
         summary = {"pool": identity.public_key, "node_urls": identity.node_urls, "credentials": admin_directory}

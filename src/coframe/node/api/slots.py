@@ -5,7 +5,7 @@ Every step is idempotent, works on any node and is decided by a conditional writ
 
 from msgspec.structs import replace
 
-from coframe.formats import get_round_format
+from coframe.formats.budget import compute_round_budget
 from coframe.node.api.commitment_checks import check_commitment
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
@@ -114,7 +114,7 @@ class SlotTransitions:
             return None
         config = await self._records.get_config(state.require_record().config)
         seed = derive_challenge_seed(state.secret, slot.commitment.message, slot.answers)
-        budget = get_round_format(config.version).compute_round_budget(config.rounds)
+        budget = compute_round_budget(config)
         return Challenge(len(slot.answers), seed.hex(), budget.challenge_timeout_ms)
 
     async def require_slot(self, round_number: int, participant: str) -> tuple[RoundState, Slot]:

@@ -13,7 +13,7 @@ from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
-from coframe.protocol.round_budget import compute_round_budget
+from coframe.protocol.round_budget import RoundBudget
 from coframe.protocol.rounds import Refusal
 
 
@@ -38,6 +38,7 @@ class _Step:
     slot: Slot
     started_at: float
     initial_disturbed_s: float
+    audit_started_at: float
     earlier_site_time_s: float  # What the site itself took for its earlier answers.
     transfers: dict[int, _Transfer] = field(default_factory=dict)  # By node index.
 
@@ -48,8 +49,8 @@ class _Step:
 class RoundTimer:
     """The decisions depend only on the policy, the ``record_`` calls and ``now``."""
 
-    def __init__(self, policy: RoundPolicy) -> None:
-        self.budget = compute_round_budget(policy)
+    def __init__(self, policy: RoundPolicy, budget: RoundBudget) -> None:
+        self.budget = budget
         self._policy = policy
         self._accepted_count = 0
         self._stall_s = 0.0
@@ -57,17 +58,20 @@ class RoundTimer:
         self._disturbed_s = 0.0  # The total length of the disturbances, up to ``_disturbed_until``.
         self._reported_delays_ms: dict[tuple[int, int, str], int] = {}  # By node, worker and participant.
         self._uploads: dict[str, _Step] = {}
-        self._challenges: dict[str, _Step] = {}  # The oldest is first.
+        self._challenges: dict[str, _Step] = {}  # The oldest audit is first.
 
     def record_slot(self, slot: Slot, now: float) -> None:
         """``slot`` has advanced. Call this once for each write that is seen."""
         self._uploads.pop(slot.participant, None)
-        answered = self._challenges.pop(slot.participant, None)
         self._accepted_count += slot.is_accepted
-        if slot.verdict is None and len(slot.answers) < EXCHANGE_COUNT:
-            site_time_s = answered.earlier_site_time_s + self._get_site_time(answered, now) if answered else 0.0
-            steps = self._challenges if slot.is_saved else self._uploads
-            steps[slot.participant] = _Step(slot, now, self._get_disturbed_time(now), site_time_s)
+        if slot.verdict is not None or len(slot.answers) == EXCHANGE_COUNT:
+            self._challenges.pop(slot.participant, None)
+            return
+        step = _Step(slot, now, self._get_disturbed_time(now), now, 0.0)
+        if (answered := self._challenges.get(slot.participant)) is not None:
+            step.audit_started_at = answered.audit_started_at
+            step.earlier_site_time_s = answered.earlier_site_time_s + self._get_site_time(answered, now)
+        (self._challenges if slot.is_saved else self._uploads)[slot.participant] = step
 
     def record_transfers(
         self, node_index: int, delays_ms: Mapping[str, int], now: float, worker_index: int = 0
@@ -125,7 +129,7 @@ class RoundTimer:
         """Return the slots whose audits end now without an answer, each with its refusal."""
         is_cut_off, timed_out = now >= self.budget.audit_cutoff_ms / 1000, []
         for step in self._challenges.values():
-            if not is_cut_off and now - step.started_at < self._policy.challenge_timeout_ms / 1000:
+            if not is_cut_off and now - step.audit_started_at < self._policy.challenge_timeout_ms / 1000:
                 break
             if (refusal := self._check_challenge(step, now, is_cut_off)) is not None:
                 timed_out.append((step.slot, refusal))
@@ -136,13 +140,16 @@ class RoundTimer:
         site_time_s, timeout_s = self._get_site_time(step, now), timeout_ms / 1000
         subject = f"challenge {len(step.slot.answers) + 1} of {EXCHANGE_COUNT} was not answered"
         # An answer that is arriving may be a second attempt, after a fault that only the site could see.
-        if site_time_s >= timeout_s * (2 if step.is_in_transfer(now) else 1):
+        limit_s = timeout_s * (2 if step.is_in_transfer(now) else 1)
+        if self.budget.is_timeout_shared and step.earlier_site_time_s + site_time_s >= limit_s:
+            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms of the receipt")
+        if site_time_s >= limit_s:
             return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {timeout_ms} ms")
         if not is_cut_off:
             return None
         # Otherwise a forger could run into the cutoff on purpose, and abandon its last challenge at no cost.
-        if step.earlier_site_time_s + site_time_s >= EXCHANGE_COUNT * timeout_s:
-            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {EXCHANGE_COUNT * timeout_ms} ms of the receipt")
+        if step.earlier_site_time_s + site_time_s >= (audit_ms := self.budget.timeout_count * timeout_ms) / 1000:
+            return Refusal(Reason.AUDIT_TIMEOUT, f"{subject} within {audit_ms} ms of the receipt")
         return Refusal(
             Reason.ROUND_TIMEOUT,
             f"{subject} when the round's audits ended, {self.budget.audit_cutoff_ms} ms after its opening; "
