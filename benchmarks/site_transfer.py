@@ -30,7 +30,7 @@ from coframe.protocol.encoding import Bytes, hash_bytes
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.protocol.signatures import SigningKey
-from coframe.site import connection as connection_module
+from coframe.site import attempt as attempt_module
 from coframe.site.connection import Request
 from coframe.site.credentials import Credentials
 from coframe.site.link import MAX_CHUNK_BYTES, MAX_TLS_CHUNK_BYTES
@@ -76,7 +76,7 @@ async def run_benchmark(directory: Path, port: int, ca_certificate: str | None) 
     client = PoolClient(Credentials(identity, "benchmark", SigningKey.generate()))
 
     async def upload_from_mapping(chunk_size: int) -> None:
-        client.connection.options.link.uplink.chunk_size = connection_module.MAX_TLS_CHUNK_BYTES = chunk_size
+        client.connection.options.link.uplink.chunk_size = attempt_module.MAX_TLS_CHUNK_BYTES = chunk_size
         request = Request("PUT", "/upload", body=payload, is_body_signed=False)
         await client.connection.run_operation(lambda attempt: attempt.send_request(request))
 

@@ -10,7 +10,7 @@ import pytest
 
 from coframe.node.state import round_view
 from coframe.node.state.round_view import CONTACT_TIMEOUT_S, RoundView
-from coframe.site.connection import MAX_IDLE_S
+from coframe.site.attempt import MAX_IDLE_S
 from coframe.site.node_monitor import NodeMonitor
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.metadata import MAX_STALL_S

@@ -31,8 +31,10 @@ from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.roster_copies import RosterCopy
 from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
-from coframe.site.connection import Attempt, ClientOptions, Connection, Exchange, Request, UploadHook
+from coframe.site.attempt import Attempt
+from coframe.site.connection import Connection
 from coframe.site.credentials import Credentials
+from coframe.site.requests import ClientOptions, Exchange, Request, UploadHook
 from coframe.storage.files import PRIVATE_FILE_MODE
 
 __all__ = ["ClientOptions", "Exchange", "PoolClient", "UploadHook"]

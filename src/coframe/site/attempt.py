@@ -1,0 +1,222 @@
+"""Signed HTTP requests to one node."""
+
+import re
+import socket
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from http import HTTPStatus
+from typing import Any
+
+import aiohttp
+from yarl import URL
+
+from coframe.protocol.api import SubmissionStatus
+from coframe.protocol.authorization import RequestClaim, build_authorization
+from coframe.protocol.encoding import encode_message, hash_bytes
+from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.releases import RELEASE_HEADER, parse_release
+from coframe.protocol.rounds import Refusal
+from coframe.protocol.routing import build_interim_headers
+from coframe.site.credentials import Credentials
+from coframe.site.http_session import NETWORK_ERRORS, create_session, socket_observer
+from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES
+from coframe.site.node_monitor import NodeMonitor
+from coframe.site.replies import decode_reply
+from coframe.site.requests import ClientOptions, Exchange, Request, UploadHook
+
+# A request to a ready node is sent again on a new connection after this long without a byte. Each retry doubles it.
+MAX_IDLE_S = 10.0
+MIN_IDLE_S = 2.0  # Twice the shortest interval between interim replies.
+ATTEMPTS_PER_CHALLENGE = 4  # The idle timeout is at most the challenge timeout divided by this.
+MAX_REPLY_BYTES = 64 << 20
+MAX_INLINE_BODY_BYTES = 16 << 10
+INITIAL_CHUNK_BYTES = 1 << 16
+SOCKET_BUFFER_BYTES = 8 << 20  # The kernels can accept this much of an upload to a node that is paused.
+_URL_CREDENTIALS_PATTERN = re.compile(r"://[^/\s]*@")  # aiohttp's errors quote the proxy URL with its password.
+
+
+class ProxyLimitError(UnavailableError):
+    """The same request cannot succeed on this node, but another node may be behind another proxy."""
+
+
+class ClientState:
+    """What all attempts of one client share, and what their replies update."""
+
+    def __init__(self, credentials: Credentials, options: ClientOptions) -> None:
+        self.credentials = credentials
+        self.options = options
+        self.monitor = options.monitor or NodeMonitor(credentials.identity, options.proxy)
+        self.node_release: str | None = None  # As the latest reply reports it.
+        self.idle_timeout_s = MAX_IDLE_S
+        self._session: aiohttp.ClientSession | None = None
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+        if self.options.monitor is None:
+            await self.monitor.close()
+
+    def get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = create_session(
+                self.credentials.identity, self.options.proxy, self.options.link.max_unsent_bytes
+            )
+        return self._session
+
+
+def _get_expected_wait(url: URL) -> float:
+    """Return for how many seconds a healthy node may hold back its reply."""
+    wait_ms = url.query.get("wait_ms", "")
+    return int(wait_ms) / 1000 if wait_ms.isdecimal() else 0.0
+
+
+class Attempt:
+    """One try of an operation, whose requests all go to the same node."""
+
+    def __init__(self, client: ClientState, node_index: int, node_url: str) -> None:
+        self.node_index = node_index
+        self.node_url = node_url
+        self._client = client
+        self._link = client.options.link
+        self._active_at = time.monotonic()
+        self._local_wait_count = 0
+        self.upload_duration_s = 0.0  # What a failover would have to repeat.
+        self.expected_wait_s = 0.0
+        self.tcp_socket: socket.socket | None = None  # Of the current request.
+        self._hook_error: Exception | None = None
+
+    def get_idle_duration(self) -> float:
+        """Return for how many seconds this attempt has waited on the node with no byte sent or received."""
+        return 0.0 if self._local_wait_count else time.monotonic() - self._active_at
+
+    async def send_request(self, request: Request) -> Any:
+        """Return the decoded reply, or None if it is empty. Raises ``RefusalError`` for an error reply."""
+        exchange = Exchange(self.node_index, request.method, request.target, request.message, time.monotonic())
+        self.tcp_socket, token = None, socket_observer.set(self._record_socket)
+        try:
+            await self._run_exchange(request, exchange)
+        except NETWORK_ERRORS as error:
+            exchange.error = _URL_CREDENTIALS_PATTERN.sub("://", f"{type(error).__name__}: {error}")
+            if self._hook_error is not None:
+                raise self._hook_error from None
+            raise UnavailableError(exchange.error) from error
+        except BaseException as error:
+            exchange.error = str(error) or type(error).__name__
+            raise
+        finally:
+            socket_observer.reset(token)
+            exchange.ended_at = time.monotonic()
+            if self._client.options.observer is not None:
+                self._client.options.observer(exchange)
+        return exchange.reply
+
+    def _record_socket(self, connection: socket.socket) -> None:
+        self.tcp_socket = connection
+
+    async def _run_exchange(self, request: Request, exchange: Exchange) -> None:
+        credentials = self._client.credentials
+        body = memoryview(request.body if request.message is None else encode_message(request.message)).cast("B")
+        body_hash = hash_bytes(body) if request.is_body_signed and request.method != "GET" else None
+        claim = RequestClaim(credentials.identity.public_key, request.method, request.target, body_hash)
+        headers = {"Authorization": build_authorization(credentials.key, claim)}
+        headers |= build_interim_headers(max(1, int(self._client.idle_timeout_s / 3)))
+        if request.range_start:
+            headers["Range"] = f"bytes={request.range_start}-"
+        data: bytes | AsyncIterator[memoryview] | None
+        if len(body) > MAX_INLINE_BODY_BYTES or (body and request.before_chunk is not None):
+            headers["Content-Length"] = str(len(body))
+            data = self._generate_chunks(body, request.before_chunk, exchange)
+        else:
+            data = bytes(body) or None
+            exchange.sent_bytes, exchange.sent_at = len(body), time.monotonic()
+        url = URL(self.node_url + request.target, encoded=True)
+        self.expected_wait_s, self._active_at = _get_expected_wait(url), time.monotonic()
+        session, middlewares = self._client.get_session(), self._client.options.middlewares
+        async with session.request(
+            request.method, url, data=data, headers=headers, allow_redirects=False, middlewares=middlewares
+        ) as response:
+            exchange.status, self._active_at = response.status, time.monotonic()
+            self._client.monitor.record_advice(response.headers)
+            self._client.node_release = parse_release(response.headers.get(RELEASE_HEADER))
+            await self._read_reply(request, response, exchange)
+
+    async def _generate_chunks(
+        self, body: memoryview, before_chunk: UploadHook | None, exchange: Exchange
+    ) -> AsyncIterator[memoryview]:
+        """Large chunks save CPU time on a fast link. On a slow one, small chunks let the watchdog see progress."""
+        size_limit = self._link.uplink.chunk_size
+        if self._client.credentials.identity.ca_certificate is not None:
+            size_limit = min(size_limit, MAX_TLS_CHUNK_BYTES)
+        if before_chunk is not None:
+            size_limit = min(size_limit, max(INITIAL_CHUNK_BYTES, len(body) // 16))
+        offset, chunk_size = 0, INITIAL_CHUNK_BYTES
+        while offset < len(body):
+            if before_chunk is not None:
+                try:
+                    await self._wait_locally(before_chunk(offset))
+                except Exception as error:
+                    self._hook_error = error  # aiohttp reports it as a connection error.
+                    raise
+            chunk = body[offset : offset + min(chunk_size, size_limit)]
+            await self._wait_locally(self._link.uplink.wait_for_bytes(len(chunk)))
+            exchange.sent_bytes += len(chunk)
+            exchange.sent_at = started_at = time.monotonic()
+            yield chunk
+            offset += len(chunk)
+            self.upload_duration_s = time.monotonic() - exchange.started_at
+            if offset > SOCKET_BUFFER_BYTES:
+                self._client.monitor.record_progress(self.node_index)
+            is_fast = time.monotonic() - started_at < CHUNK_DURATION_S
+            chunk_size = 2 * len(chunk) if is_fast else max(INITIAL_CHUNK_BYTES, len(chunk) // 4)
+
+    async def _read_reply(self, request: Request, response: aiohttp.ClientResponse, exchange: Exchange) -> None:
+        is_success = 200 <= response.status < 300
+        if is_success and request.receive_chunk is not None:
+            if request.range_start and response.status != 206:
+                raise UnavailableError(f"the reply to a Range request has status {response.status}, expected 206")
+            await self._read_chunks(response, request.receive_chunk, exchange)
+            return
+        content = bytearray()
+
+        def append_chunk(chunk: bytes) -> None:
+            content.extend(chunk)
+            if len(content) > MAX_REPLY_BYTES:
+                raise UnavailableError(f"the reply exceeds the limit of {MAX_REPLY_BYTES} bytes")
+
+        await self._read_chunks(response, append_chunk, exchange)
+        if response.status == 204:
+            return
+        try:
+            exchange.reply = decode_reply(response.status, response.headers, content, request.reply_type)
+        except RefusalError as error:
+            # A proxy or a load balancer can answer in place of the node.
+            if response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+                raise ProxyLimitError(
+                    f"a proxy refused a body of {memoryview(request.body).nbytes} bytes with HTTP status 413; "
+                    "raise its body size limit"
+                ) from error
+            raise UnavailableError(f"unexpected reply with HTTP status {response.status}: {error.message}") from error
+        if isinstance(exchange.reply, Refusal):
+            raise RefusalError(exchange.reply.reason, exchange.reply.message)
+        if isinstance(exchange.reply, SubmissionStatus) and exchange.reply.challenge is not None:
+            share_s = exchange.reply.challenge.timeout_ms / 1000 / ATTEMPTS_PER_CHALLENGE
+            self._client.idle_timeout_s = min(max(share_s, MIN_IDLE_S), MAX_IDLE_S)
+
+    async def _read_chunks(
+        self, response: aiohttp.ClientResponse, receive_chunk: Callable[[bytes], None], exchange: Exchange
+    ) -> None:
+        # Unlike readany, readchunk does not copy the buffered chunks into one.
+        while not response.content.at_eof():
+            chunk, _ = await response.content.readchunk()
+            exchange.received_bytes += len(chunk)
+            await self._wait_locally(self._link.downlink.wait_for_bytes(len(chunk)))
+            receive_chunk(chunk)
+
+    async def _wait_locally(self, delay: Awaitable[None]) -> None:
+        """Await a delay that the client causes itself, and record activity."""
+        self._local_wait_count += 1
+        try:
+            await delay
+        finally:
+            self._local_wait_count -= 1
+            self._active_at = time.monotonic()
