@@ -11,6 +11,7 @@ import structlog
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.audit_processes import AuditProcesses
@@ -141,7 +142,8 @@ class RoundFollower:
         spare_sum, self._spare_sum = self._spare_sum, None
         partial_sum = await asyncio.to_thread(context.create_partial_sum, spare_sum)
         checkpoint_s = await self._ledger.get_round_time(round_number) / 1000
-        timer, seen_s = RoundTimer(context.config.rounds), time.monotonic() - self._view.round_seen_at
+        timer = RoundTimer(context.config.rounds, compute_round_budget(context.config))
+        seen_s = time.monotonic() - self._view.round_seen_at
         if checkpoint_s > seen_s:  # This process started during the round, perhaps after all nodes were down.
             timer.record_disturbance(checkpoint_s)
         # A longer preparation may have been an outage.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
+from coframe.formats.budget import compute_round_budget, describe_shortening
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
@@ -26,7 +27,6 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.round_budget import describe_shortening
 from coframe.protocol.rounds import RoundRecord, hash_round_secret
 from coframe.protocol.standings import is_suspended
 from coframe.storage.clock import get_unix_time_ms
@@ -165,7 +165,7 @@ class Opener:
             config=settings.config,
             roster=roster_blob,
             quorum=config.rounds.quorum,
-            deadline_ms=get_round_format(config.version).compute_round_budget(config.rounds).deadline_ms,
+            deadline_ms=compute_round_budget(config).deadline_ms,
             secret_hash=hash_round_secret(secret),
             version=config.version,
         )
@@ -181,7 +181,7 @@ class Opener:
         reach_crash_point(CrashPoint.AFTER_ROUND_OPENED)
         self._blocking_cause = None
         logger.info("round_opened", round=round_number, roster_size=len(roster.public_keys))
-        if (notice := describe_shortening(config.rounds)) is not None:
+        if (notice := describe_shortening(config)) is not None:
             logger.info("round_policy_shortened", round=round_number, notice=notice)
         return opened
 
