@@ -1,4 +1,4 @@
-"""Time indexing, and measure a site's peak memory, for 1 and 10 times a number of recordings in each container.
+"""Time the first and the cached indexing, and measure the peak memory, for 1 and 10 times a number of recordings.
 
 Run it from the checkout's root as `python -m benchmarks.log_indexing`. Each recording has 100 small frames. With
 --sample, it instead times `coframe data inspect` on about 1,000 episodes that are links to a real data set.
@@ -14,12 +14,11 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
 from pathlib import Path
 
-from coframe.protocol.model_config import MODEL_PRESETS
-from coframe.simulation.warehouse import create_stem
-from coframe.site.logs import LogSource, open_logs
+from coframe.site.logs import open_logs
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import open_site_logs
 
 FRAME_COUNT = 100
 BAGS = ("mcap", "mcap-unchunked", "rosbag2-sqlite3-none", "rosbag2-sqlite3-file", "rosbag2-mcap-message", "rosbag1")
@@ -48,16 +47,17 @@ def write_recordings(directory: Path, container: str, recording_count: int) -> N
         getattr(writers, f"write_{container}")(directory, (FRAME_COUNT,) * recording_count)
 
 
-def measure_site(directory: Path, recording_count: int) -> tuple[float, float]:
-    """Return the seconds of indexing, and the peak RSS in MB after the first round's sample."""
-    start = time.perf_counter()
-    logs = open_logs(directory)
-    duration_s = time.perf_counter() - start
-    if (frame_count := logs.transition_count + logs.episode_count) != recording_count * FRAME_COUNT:
-        raise RuntimeError(f"the index has {frame_count} frames, expected {recording_count * FRAME_COUNT}")
-    with closing(LogSource(logs, create_stem(MODEL_PRESETS["small"]))) as source, source.suspend_refill():
-        source.sample_transitions(1536, b"")
-    return duration_s, int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]) / 1024
+def measure_site(directory: Path, recording_count: int) -> tuple[float, float, float]:
+    """Return the seconds of indexing with an empty cache and with a full one, and the peak RSS in MB."""
+    durations_s = []
+    with tempfile.TemporaryDirectory() as site_directory:
+        for _ in range(2):
+            start = time.perf_counter()
+            logs = open_site_logs(Path(site_directory), SiteSettings(directory))
+            durations_s.append(time.perf_counter() - start)
+            if (frame_count := logs.transition_count + logs.episode_count) != recording_count * FRAME_COUNT:
+                raise RuntimeError(f"the index has {frame_count} frames, expected {recording_count * FRAME_COUNT}")
+    return *durations_s, int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]) / 1024
 
 
 def measure_container(container: str, recording_count: int) -> str:
@@ -65,8 +65,9 @@ def measure_container(container: str, recording_count: int) -> str:
     with tempfile.TemporaryDirectory() as name, ProcessPoolExecutor(1, context, max_tasks_per_child=1) as executor:
         write_recordings(Path(name), container, recording_count)
         runs = [executor.submit(measure_site, Path(name), recording_count).result() for _ in range(3)]
-    durations_s, peaks_mb = zip(*runs, strict=True)
-    return f"{min(durations_s):.2f} to {max(durations_s):.2f} s, {max(peaks_mb):.0f} MB"
+    *durations_s, peaks_mb = zip(*runs, strict=True)
+    ranges = [f"{min(values):.2f} to {max(values):.2f} s" for values in durations_s]
+    return f"{ranges[0]}, then {ranges[1]}, {max(peaks_mb):.0f} MB"
 
 
 def time_inspection(sample: Path) -> None:

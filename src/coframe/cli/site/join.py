@@ -21,10 +21,11 @@ from coframe.protocol.members import Role
 from coframe.site.disclosure_policy import DisclosurePolicy, PinnedLimits, check_transition_count, pin_limits
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
-from coframe.site.logs import LogError, LogOptions, Logs, LogSource, open_logs
+from coframe.site.logs import LogError, LogOptions, Logs, LogSource
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import format_initial_settings, load_settings
+from coframe.site.site_logs import open_site_logs
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
@@ -72,9 +73,10 @@ def redeem_invitation(
     if min_transition_count is not None:
         policy = replace(policy, min_transition_count=min_transition_count)
     if data is not None:
-        logs = open_logs(data, options, allow_any_camera=True)  # An error here leaves the invitation unused.
+        # An error here leaves the invitation unused.
+        logs = open_site_logs(directory, replace(settings, data=data.absolute(), logs=options))
     elif settings.data is not None and settings.data.exists():
-        logs = open_logs(settings.data, settings.logs, allow_any_camera=True)
+        logs = open_site_logs(directory, settings)
 
     async def check_logs(pool: PoolClient) -> None:
         nonlocal options

@@ -114,7 +114,8 @@ class DiskCache:
 
     def _connect(self) -> sqlite3.Connection:
         if self._database is None:
-            self._path.parent.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
+            for directory in (self._path.parent.parent, self._path.parent):  # `site join` indexes before it has either.
+                directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
             with suppress(FileExistsError):  # Closing a descriptor of an open database would release its locks.
                 os.close(os.open(self._path, os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE))
             database = sqlite3.connect(self._path, check_same_thread=False)

@@ -54,7 +54,8 @@ def _index_recording(
         index_files = partial(module.index_recording, found.paths, options, allow_any_camera)
         # The other options apply after indexing.
         read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
-        recording: Recording = _load_or_compute(cache, found, index_files, read_options, allow_any_camera)
+        is_any_camera = allow_any_camera and options.camera is None
+        recording: Recording = _load_or_compute(cache, found, index_files, read_options, is_any_camera)
     except ChoiceError:
         raise
     except LogError as error:
