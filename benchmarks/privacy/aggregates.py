@@ -25,6 +25,12 @@ def compute_auc(positives: np.ndarray, negatives: np.ndarray) -> float:
     return float((positives[:, None] > negatives).mean())
 
 
+def build_shelf_maps(seeds: range) -> np.ndarray:
+    """Return [warehouse, pixel]: whether a shelf is there."""
+    pixel_centers = (np.stack(np.mgrid[:FRAME_SIZE, :FRAME_SIZE], axis=-1) + 0.5) / FRAME_SIZE
+    return np.array([Warehouse(seed)._detect_shelves(pixel_centers).ravel() for seed in seeds])
+
+
 def train_delta(base_weights: np.ndarray, episodes: Episodes) -> np.ndarray:
     transitions = EpisodeSource(episodes).sample_transitions(RECIPE.local_steps * BATCH_SIZE, b"")
     return train(MODEL, RECIPE, base_weights, transitions) - base_weights
@@ -36,9 +42,7 @@ def print_shelf_recovery(base_weights: np.ndarray) -> None:
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
         rows = executor.map(lambda seed: train_delta(base_weights, generate_episodes(STEM, seed, 2048)), seeds)
         deltas, simulated = np.split(np.float32(list(rows)), [ATTACKED_SITE_COUNT])
-    pixel_centers = (np.stack(np.mgrid[:FRAME_SIZE, :FRAME_SIZE], axis=-1) + 0.5) / FRAME_SIZE
-    all_maps = np.array([Warehouse(seed)._detect_shelves(pixel_centers).ravel() for seed in seeds])
-    maps, simulated_maps = np.split(all_maps, [ATTACKED_SITE_COUNT])
+    maps, simulated_maps = np.split(build_shelf_maps(seeds), [ATTACKED_SITE_COUNT])
     deltas, simulated, prior = deltas - simulated.mean(0), simulated - simulated.mean(0), simulated_maps.mean(0)
     kernel = simulated @ simulated.T
     kernel += 0.01 * kernel.diagonal().mean() * np.eye(len(kernel))

@@ -42,8 +42,10 @@ class WeightDecoder:
         """If one example dominates a unit's gradient, the unit's weights move by the signs of that example's inputs."""
         matrices = [np.float32(matrix[:-1]) for matrix in split_layers(self._model, delta)]
         rows = [matrices[0].T, *(matrices[layer.index] for layer in list_layers(self._model, "decoder")[-1:])]
-        hidden_rows = matrices[1].T, remove_leading_components(matrices[1].T)
-        return np.vstack([*rows, *map(remove_leading_components, rows), np.vstack(hidden_rows) @ self._mask_inverse])
+        rows += [remove_leading_components(row) for row in rows]
+        if len(list_layers(self._model, "encoder")) > 1:
+            rows.append(np.vstack([matrices[1].T, remove_leading_components(matrices[1].T)]) @ self._mask_inverse)
+        return np.vstack(rows)
 
     def search_memorized_frames(self, delta: np.ndarray) -> np.ndarray:
         """Iterate the trained autoencoder from public frames. It moves them toward the frames that it memorized."""

@@ -11,6 +11,7 @@ from coframe.aggregation.definition import PoolDefinition
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.formats import BIAS_INPUT
 from coframe.model.stem import Stem, center_pixels
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite, create_plain_average
@@ -38,7 +39,7 @@ class Site(NamedTuple):
 
 def create_definition(model: ModelConfig, public_data: PublicData | None, thread_count: int) -> PoolDefinition:
     options = {"thread_count": thread_count, "cache_directory": get_cache_directory(), "require_improvement": False}
-    return create_pool_definition(model, Recipe(), RoundPolicy(quorum=1), 1, public_data, **options)
+    return create_pool_definition(model, Recipe(), RoundPolicy(quorum=1), 1, public_data, format_version=FORMAT_VERSION, **options)
 
 
 def run_rounds(definition: PoolDefinition, sites: list[Episodes], count: int, thread_count: int) -> PoolDefinition:
