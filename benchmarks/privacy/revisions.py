@@ -89,15 +89,20 @@ def observe_rounds(site_seeds: range, arguments: argparse.Namespace) -> Observat
         if skip is None:
             step, update = federation.context.compute_outer_step(metrics.total_weight), federation.weights - base
             exact = update * 2 ** (24 + metrics.halving_count)
-            sums = (exact + base * step.decay_factor - previous_update * step.momentum) / step.sum_factor
+            momentum = step.momentum if federation.context.record.previous_update else 0
+            sums = (exact + base * step.decay_factor - previous_update * momentum) / step.sum_factor
             previous_update = update
             if round_index >= FIRST_ATTACKED_ROUND:
                 observations.mean_deltas.append(np.float32(sums * 2 ** (8 + shift) / metrics.total_weight))
-                factors = (0 if item.refusal else item.measurements.weight * item.measurements.clip for item in verdicts)
+                factors = (
+                    0 if item.refusal else item.measurements.weight * item.measurements.clip for item in verdicts
+                )
                 observations.shares.append([factor / 2**16 / metrics.total_weight for factor in factors])
         if round_index in SIMULATED_ROUNDS:
             seeds = range(1000 * round_index, 1000 * round_index + 100)
-            deltas = [train_delta(federation.context.base_weights, generate_episodes(STEM, seed, 1024)) for seed in seeds]
+            deltas = [
+                train_delta(federation.context.base_weights, generate_episodes(STEM, seed, 1024)) for seed in seeds
+            ]
             observations.simulated_deltas.extend(center_rows(deltas))
             observations.simulated_maps.extend(center_rows(build_shelf_maps(seeds)))
     return observations

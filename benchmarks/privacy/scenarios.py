@@ -18,7 +18,7 @@ from coframe.simulation.federation import Federation, TrainingSite, create_plain
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import PublicData
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
-from coframe.site.logs import open_logs, read_public_data
+from coframe.site.logs import Logs, open_logs, read_public_data
 from coframe.site.logs.clips import ClipReader
 from coframe.site.logs.steps import Step
 
@@ -39,7 +39,9 @@ class Site(NamedTuple):
 
 def create_definition(model: ModelConfig, public_data: PublicData | None, thread_count: int) -> PoolDefinition:
     options = {"thread_count": thread_count, "cache_directory": get_cache_directory(), "require_improvement": False}
-    return create_pool_definition(model, Recipe(), RoundPolicy(quorum=1), 1, public_data, format_version=FORMAT_VERSION, **options)
+    return create_pool_definition(
+        model, Recipe(), RoundPolicy(quorum=1), 1, public_data, format_version=FORMAT_VERSION, **options
+    )
 
 
 def run_rounds(definition: PoolDefinition, sites: list[Episodes], count: int, thread_count: int) -> PoolDefinition:
@@ -53,6 +55,14 @@ def run_rounds(definition: PoolDefinition, sites: list[Episodes], count: int, th
 def describe_frames(stem: Stem, frames: np.ndarray) -> Frames:
     features = stem.compute_frame_features(frames).reshape(-1, stem.feature_width)
     return Frames(features / np.float32(BIAS_INPUT), center_pixels(frames).astype(np.float32))
+
+
+def read_logged_episodes(logs: Logs, stem: Stem, indices: tuple[int, ...]) -> tuple[Episodes, Frames]:
+    subset = replace(logs, episodes=logs.episodes[np.array(indices)])
+    reader = ClipReader(subset, stem.frame_size, Step(stem.frame_stride), 1)
+    clips = [reader.read_clip(index) for index in range(reader.clip_count)]
+    frames = np.unique(np.concatenate([clip.frames[0] for clip in clips]), axis=0)
+    return reader.cut_windows(stem, clips), describe_frames(stem, frames)
 
 
 class WarehouseScenario:
@@ -82,17 +92,10 @@ class LogScenario:
     def __init__(self, model: ModelConfig, path: Path) -> None:
         logs = open_logs(path)
 
-        def read_episodes(indices: tuple[int, ...]) -> tuple[Episodes, Frames]:
-            subset = replace(logs, episodes=logs.episodes[np.array(indices)])
-            reader = ClipReader(subset, self.stem.frame_size, Step(self.stem.frame_stride), 1)
-            clips = [reader.read_clip(index) for index in range(reader.clip_count)]
-            frames = np.unique(np.concatenate([clip.frames[0] for clip in clips]), axis=0)
-            return reader.cut_windows(self.stem, clips), describe_frames(self.stem, frames)
-
         self.model, self.stem, episodes = read_public_data(replace(logs, episodes=logs.episodes[np.arange(2)]), model)
         self.public_data = PublicData(self.stem, episodes)
-        self._public_episodes, self.public_frames = read_episodes((0, 1))
-        self._pairs = [read_episodes(pair) for pair in combinations(range(2, 6), 2)]
+        self._public_episodes, self.public_frames = read_logged_episodes(logs, self.stem, (0, 1))
+        self._pairs = [read_logged_episodes(logs, self.stem, pair) for pair in combinations(range(2, 6), 2)]
 
     def create_site(self, index: int) -> Site:
         """Sites 2i and 2i + 1 swap their training episodes and their unused ones."""
