@@ -1,4 +1,4 @@
-"""Run the weight decoders on deltas of extreme recipes and models, and show whether a default site declines each.
+"""Run the weight decoders on deltas of extreme recipes and models.
 
 python -m benchmarks.privacy.recipes
 """
@@ -28,6 +28,7 @@ CASES: dict[str, tuple[ModelConfig, list[Recipe]]] = {
             *(Recipe(100, size) for size in (12, 24, 128, 1024, 32768, MAX_STEP_SIZE)),
         ],
     ),
+    "full, many deltas": (FULL, [Recipe(count, size) for count in (100, 500) for size in (8192, 32768)]),
     "small": (SMALL, [Recipe(1), Recipe(16), *(Recipe(100, size) for size in (1, 16, 8192, 32768, MAX_STEP_SIZE))]),
     "relu": (replace(FULL, architecture=Architecture(decoder_width=512, activation="relu")), [Recipe(100)]),
     "no decoder": (replace(FULL, architecture=Architecture(loss_terms=("prediction", "whitening"))), [Recipe(100)]),
@@ -46,7 +47,7 @@ def attack_recipe(attacker: Attacker, recipe: Recipe, arguments: argparse.Namesp
         site, base_weights = scenario.create_site(index), attacker.base_weights
         transitions = EpisodeSource(site.episodes).sample_transitions(example_count, b"")
         delta = train(attacker.model, recipe, base_weights, transitions) - base_weights
-        return attacker.attack_weights("delta", delta, site)
+        return attacker.attack_weights("delta", delta, site, arguments.units)
 
     with ThreadPoolExecutor(arguments.threads) as executor:
         return list(executor.map(attack_site, range(arguments.deltas)))
@@ -64,6 +65,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--deltas", type=int, default=8)
+    parser.add_argument("--units", action=argparse.BooleanOptionalAction, default=True, help="The slower decoder.")
     parser.add_argument("--threads", type=int, default=4)
     arguments = parser.parse_args()
     for name in arguments.cases:

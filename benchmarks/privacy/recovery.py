@@ -64,8 +64,8 @@ class Attacker:
         match_counts = (int((values > CORRELATION_LIMIT).sum()) for values in best)
         return Score(len(candidates), *match_counts, *(float(values.max()) for values in best))
 
-    def attack_weights(self, label: str, delta: np.ndarray, site: Site) -> dict[str, Score]:
-        candidates = {"single units": self._decoder.decode_units(delta)}
+    def attack_weights(self, label: str, delta: np.ndarray, site: Site, decodes_units: bool = True) -> dict[str, Score]:
+        candidates = {"single units": self._decoder.decode_units(delta)} if decodes_units else {}
         if self.model.has_decoder:
             candidates["autoencoder search"] = self._decoder.search_memorized_frames(delta)
         return {f"{label}: {name}": self.score_candidates(rows, site) for name, rows in candidates.items()}

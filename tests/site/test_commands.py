@@ -77,7 +77,11 @@ async def test_join_warns_of_small_logs_and_names_the_setting(administrator, tmp
     result = await asyncio.to_thread(CliRunner().invoke, ROOT_GROUP, list(map(str, arguments)))
     assert result.exit_code == 0 and "the logs are too small" in result.stderr
     assert "--min-transition-count 0" in result.stderr
-    assert load_settings(tmp_path / "site").disclosure.min_transition_count == 32_000
+    assert "20 local_steps, min_local_steps is 100" in result.stderr
+    policy, path = load_settings(tmp_path / "site").disclosure, tmp_path / "site" / "site.toml"
+    assert (policy.min_transition_count, policy.min_local_steps) == (32_000, 100)
+    path.write_text(path.read_text().replace("# min_transition_count = 32000", "min_transition_count = 0"))
+    assert load_settings(tmp_path / "site").disclosure.min_local_steps == 20
 
 
 async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_path, logs_path):

@@ -3,15 +3,19 @@
 from pathlib import Path
 from typing import Literal
 
+import numpy as np
+
 from coframe.audit.disclosure import DisclosureError, DisclosureLimits, check_disclosure_limits
+from coframe.model.optimizer import get_step_sizes
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.encoding import Count, Message, encode_message
-from coframe.protocol.model_config import Recipe
+from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 PINNED_LIMITS_FILE_NAME = ".coframe-limits.json"
 DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
+_EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75, less any initial steps of size 0.
 
 
 class DisclosurePolicy(DisclosureLimits, frozen=True):
@@ -20,10 +24,20 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
     min_quorum: Count = 1
     allow_open_deltas: bool = False
     min_transition_count: Count = DEFAULT_EXAMPLE_COUNT  # A model memorizes transitions that it trains on repeatedly.
+    max_step_size: Count = 2 * Recipe().step_size  # Larger steps memorize the last batches.
+    allow_relu: bool = False
+
+    @property
+    def is_trial(self) -> bool:
+        """Whether the operator has accepted that frames can be approximated from a delta."""
+        return self.min_transition_count < DEFAULT_EXAMPLE_COUNT
 
 
 class PinnedLimits(Message, frozen=True):
-    """The lower limits for keys that ``site.toml`` omits. They are fixed at the site's first contact with the pool."""
+    """The lower limits for keys that ``site.toml`` omits. They are fixed at the site's first contact with the pool.
+
+    A ``min_local_steps`` below its default applies only in a trial.
+    """
 
     min_local_steps: Count = 100  # After very few steps, a delta is nearly the gradient of one batch.
     min_quorum: Count = 10  # A revision of very few sites is close to their deltas.
@@ -64,9 +78,36 @@ def check_transition_count(transition_count: int, example_count: int, policy: Di
         )
 
 
+def count_effective_steps(model: ModelConfig, recipe: Recipe) -> float:
+    """Return the number of equal steps that would mix batches as well, in the layer that moves and mixes least.
+
+    Step sizes are rounded down for each layer, so a small ``step_size`` can leave a layer only its first steps.
+    """
+    sizes = get_step_sizes(model, recipe).astype(np.float64)
+    sizes = sizes[sizes.any(axis=1)]
+    return float(np.min(np.square(sizes.sum(axis=1)) / np.square(sizes).sum(axis=1), initial=np.inf))
+
+
+def _check_training(model: ModelConfig, recipe: Recipe, policy: DisclosurePolicy) -> None:
+    """journal/recipe-limits.md has the measurement behind each limit."""
+    step_count, required_count = count_effective_steps(model, recipe), _EFFECTIVE_STEP_SHARE * policy.min_local_steps
+    if step_count < required_count:
+        raise DisclosureError(
+            f"with step_size {recipe.step_size}, one layer's change mixes only as many batches as {step_count:.0f} "
+            f"equal steps, expected {required_count:.0f} for a min_local_steps of {policy.min_local_steps}"
+        )
+    if recipe.step_size > policy.max_step_size:
+        raise DisclosureError(f"the pool's step_size is {recipe.step_size}, max_step_size is {policy.max_step_size}")
+    if model.get_architecture().activation == "relu" and not policy.allow_relu:
+        raise DisclosureError(
+            "the pool's activation is relu, with which single units of a delta show frames, and allow_relu is false"
+        )
+
+
 def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePolicy) -> None:
     """Raise ``DisclosureError`` if ``policy`` forbids a round with ``config`` and ``quorum``."""
     check_disclosure_limits(config.model, config.recipe, config.audit, policy)
+    _check_training(config.model, config.recipe, policy)
     if quorum < policy.min_quorum:
         raise DisclosureError(f"the round's quorum is {quorum}, min_quorum is {policy.min_quorum}")
     if config.has_open_deltas and not policy.allow_open_deltas:

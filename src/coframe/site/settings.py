@@ -36,6 +36,8 @@ def load_settings(directory: Path) -> SiteSettings:
     path = directory / SETTINGS_FILE_NAME
     settings = load_config(path, SiteSettings) if path.exists() else SiteSettings()
     given_keys, pinned = read_toml(path).get("disclosure", {}) if path.exists() else {}, load_pinned_limits(directory)
+    if not settings.disclosure.is_trial:
+        pinned = replace(pinned, min_local_steps=PinnedLimits().min_local_steps)
     limits = {key: getattr(pinned, key) for key in PINNED_KEYS if key not in given_keys}
     return replace(
         settings,
@@ -75,6 +77,8 @@ def format_initial_settings(
     log_keys = {
         key: value for key, value in msgspec.structs.asdict(log_options).items() if value != getattr(defaults.logs, key)
     }
+    # A lower value would apply outside a trial too if it were written here.
+    min_local_steps = limits.min_local_steps if limits.min_local_steps == PinnedLimits().min_local_steps else None
     lines = [
         "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change.",
         format_key("version", defaults.version, None),
@@ -88,7 +92,8 @@ def format_initial_settings(
         format_key("upload_mbit_s", None, 50),
         format_key("download_mbit_s", None, 200),
         "\n[disclosure]",
-        *(format_key(key, getattr(limits, key), None) for key in PINNED_KEYS),
+        format_key("min_local_steps", min_local_steps, PinnedLimits().min_local_steps),
+        format_key("min_quorum", limits.min_quorum, None),
         format_key("min_transition_count", min_transition_count, defaults.disclosure.min_transition_count),
         format_key("allow_open_deltas", None, defaults.disclosure.allow_open_deltas),
     ]

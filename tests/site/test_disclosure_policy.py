@@ -1,0 +1,46 @@
+"""The recipes and models that a site declines."""
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.audit.disclosure import DisclosureError
+from coframe.protocol.model_config import MODEL_PRESETS, Architecture, Recipe
+from coframe.simulation.genesis import create_open_config
+from coframe.site.disclosure_policy import DisclosurePolicy, check_round_disclosure, check_transition_count
+
+POLICY = DisclosurePolicy(min_local_steps=100, min_quorum=10)
+FULL = MODEL_PRESETS["full"]
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+@pytest.mark.parametrize("preset", MODEL_PRESETS)
+@pytest.mark.parametrize("local_steps", [1, 2, 20, 100, 500])
+def test_default_step_size_passes_at_the_site_minimum(preset, local_steps, format_version):
+    config = create_open_config(MODEL_PRESETS[preset], Recipe(local_steps), format_version=format_version)
+    check_round_disclosure(config, 10, replace(POLICY, min_local_steps=local_steps))
+
+
+@pytest.mark.parametrize(
+    ("model", "recipe", "expected", "consent"),
+    [
+        (FULL, Recipe(100, 12), "as 1 equal steps", {"min_local_steps": 1}),
+        (FULL, Recipe(500, 23), "as 1 equal steps", {"min_local_steps": 1}),
+        (FULL, Recipe(100, 24), "expected 60 for a min_local_steps of 100", {"min_local_steps": 50}),
+        (MODEL_PRESETS["small"], Recipe(10_000, 1), "as 1 equal steps", {"min_local_steps": 1}),
+        (FULL, Recipe(500, 32768), "max_step_size is 16384", {"max_step_size": 32768}),
+        (replace(FULL, architecture=Architecture(activation="relu")), Recipe(), "allow_relu", {"allow_relu": True}),
+    ],
+)
+def test_disclosing_recipe_needs_consent(model, recipe, expected, consent):
+    config = create_open_config(model, recipe)
+    with pytest.raises(DisclosureError, match=expected):
+        check_round_disclosure(config, 10, POLICY)
+    check_round_disclosure(config, 10, replace(POLICY, **consent))
+
+
+@pytest.mark.parametrize(("local_steps", "required_count"), [(100, 32_000), (500, 32_000), (10_000, 640_000)])
+def test_no_recipe_trains_on_a_transition_twice(local_steps, required_count):
+    check_transition_count(required_count, 64 * local_steps, POLICY)
+    with pytest.raises(DisclosureError, match=f"expected at least {required_count:,}"):
+        check_transition_count(required_count - 1, 64 * local_steps, POLICY)
+    check_transition_count(1, 64 * local_steps, replace(POLICY, min_transition_count=0))
