@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,7 +19,13 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.members import Role
-from coframe.site.disclosure_policy import DisclosurePolicy, PinnedLimits, check_transition_count, pin_limits
+from coframe.site.disclosure_policy import (
+    DisclosurePolicy,
+    PinnedLimits,
+    check_round_disclosure,
+    check_transition_count,
+    pin_limits,
+)
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
 from coframe.site.logs import LogError, LogOptions, Logs, LogSource
@@ -29,6 +36,14 @@ from coframe.site.site_logs import open_site_logs
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+
+
+@contextlib.contextmanager
+def _warn_of_declined_rounds() -> Iterator[None]:
+    try:
+        yield
+    except DisclosureError as error:
+        click.echo(f"warning: the site will decline every round: {error}", err=True)
 
 
 async def _match_pool_inputs(pool: PoolClient, logs: Logs, policy: DisclosurePolicy) -> LogOptions:
@@ -44,10 +59,8 @@ async def _match_pool_inputs(pool: PoolClient, logs: Logs, policy: DisclosurePol
         raise LogError(f"{error}\nTo continue, repeat the command with the same invitation and directory.") from error
     for note in source.logs.findings.summarize() + source.adjustments:
         click.echo(f"Logs: {note}", err=True)
-    try:
+    with _warn_of_declined_rounds():
         check_transition_count(source.transition_count, config.recipe.local_steps * BATCH_SIZE, policy)
-    except DisclosureError as error:
-        click.echo(f"warning: the site will submit nothing while {error}", err=True)
     return source.logs.options
 
 
@@ -86,13 +99,17 @@ def redeem_invitation(
     network = settings.network if proxy is None else NetworkSettings(proxy)
     join = partial(join_pool, directory, invitation, check_pool=check_logs)
     member = run_with_options(network, invitation.identity, join)
-    limits = PinnedLimits()
+    limits, config = PinnedLimits(), None
     if member.role == Role.SITE:
         with contextlib.suppress(UnavailableError):  # The invitation is spent, so the settings must be written anyway.
-            limits = pin_limits(directory, run_with_client(directory, PoolCache().get_current_config, network)[0])
+            config, _ = run_with_client(directory, PoolCache().get_current_config, network)
+            limits = pin_limits(directory, config)
     if not settings_path.exists() and (member.role == Role.SITE or proxy is not None):
         text = format_initial_settings(data, proxy, options, limits, min_transition_count)
         write_file_atomically(settings_path, text.encode(), PRIVATE_FILE_MODE)
+    if config is not None:
+        with _warn_of_declined_rounds():
+            check_round_disclosure(config, config.rounds.quorum, load_settings(directory).disclosure)
     if as_json:
         print_json(member)
         return
