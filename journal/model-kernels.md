@@ -66,3 +66,26 @@ presets share one recipe.
 
 **`full` widens only the hidden layers.** A 16 x 16 frame has 768 values, so more than 256 features add little, and both
 presets can then share the stem and the assets. A hidden width of 3,072 is the smallest multiple of 64 that gives 80 MB.
+
+## The figures of release 0.2.0
+
+`python benchmarks/model_kernels.py --threads 1 --full-steps 10`, on a heavily loaded AMD EPYC (Zen 5) host. Each range
+runs from the best to the worst of three runs.
+
+| Work, on one thread | `avx512_vnni` | `avx2` |
+|---|---|---|
+| `small`, 500 training steps | 0.17 to 0.18 s | 0.38 to 0.43 s |
+| `full`, 10 training steps | 0.59 to 0.66 s | 1.5 to 1.9 s |
+| `full`, encoding 512 frames with parent + exact delta | 43 to 46 ms | 117 to 126 ms |
+| `full`, predicting 512 latents | 33 to 54 ms | 112 to 158 ms |
+
+`python benchmarks/site_threads.py` trains and commits 500 steps of `full`, which writes 861 MB. The table is for three idle
+virtual machines with 8 AMD EPYC cores and AVX-512, alternating the site's `thread_count`.
+
+| Machine | 1 thread, s | 8 threads, s | Speedup |
+|---|---|---|---|
+| 1 | 47.5, 45.5, 40.5 | 11.5, 10.6, 9.9 | 4.1, 4.3, 4.1 |
+| 2 | 66.9, 63.3, 61.6 | 15.4, 15.1, 14.8 | 4.3, 4.2, 4.2 |
+| 3 | 64.0, 64.7, 64.4 | 15.0, 17.3, 15.2 | 4.3, 3.7, 4.2 |
+
+With only AVX2, 200 steps take 32.7 s and 9.0 s, a speedup of 3.6 (one run on an idle machine).
