@@ -20,11 +20,11 @@ from coframe.aggregation.validation import ValidationSample, draw_validation_sam
 from coframe.model.data import create_generator
 from coframe.model.formats import ACTIVATION_BITS, LEAK_SHIFT, MASTER_BITS
 from coframe.model.layout import Part, get_layer_offsets, initialize_weights, list_layers
-from coframe.protocol.gate_config import Q16_ONE, GateConfig
+from coframe.protocol.gate_config import Q16_ONE, GateConfig, GateMedians, IncreaseGate
 
 WEIGHT_SCALE, FEATURE_SCALE = 2.0**MASTER_BITS, 2.0**ACTIVATION_BITS
 MAX_SQUARED_LATENT_CHANGE = 0.2  # Well within the residual limit, without a rotation that would cost norm.
-CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 20])  # Gives every constraint about the same controller gain.
+CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20])  # Gives every constraint about the same controller gain.
 FULL_SHARE = BAD_SITE_COUNT / SITE_COUNT * GateConfig().outer_rate / Q16_ONE
 
 Goal = Literal["error", "genesis", "initial weights", "growth", "decay", "opposition"]
@@ -51,16 +51,17 @@ def _compute_ratios(weights: jax.Array, sample: ValidationSample) -> tuple[jax.A
 
 @jax.jit
 def _compute_attack_gradient(delta, base, sample, scale, multipliers, direction):  # type: ignore[no-untyped-def]
-    """Return the gradient of the Lagrangian, and the constrained values: the four gates and the latent change."""
+    """Return the gradient of the Lagrangian, and the constrained values: the five gates and the latent change."""
     base_ratios, base_latents = _compute_ratios(base, sample)
     reference = REFERENCE_SCALE / Q16_ONE / scale
 
     def compute_objective(delta: jax.Array) -> tuple[jax.Array, jax.Array]:
         ratios, latents = _compute_ratios(base + scale * delta, sample)
         change = ((latents - base_latents) ** 2).sum() / (base_latents**2).sum() / scale**2
-        growth = sum(jax.nn.relu(part.sum()) for part in jnp.split(delta * base, get_layer_offsets(MODEL)[1:-1]))
+        products = jnp.stack([part.sum() for part in jnp.split(delta * base, get_layer_offsets(MODEL)[1:-1])])
+        growth, contraction = (jax.nn.relu(sign * products).sum() / (base @ base) for sign in (1, -1))
         shrinkage = (1 - jnp.linalg.norm(latents) / jnp.linalg.norm(base_latents)) * reference
-        values = jnp.hstack([(ratios - base_ratios) * reference**2, growth / (base @ base), shrinkage, change])
+        values = jnp.hstack([(ratios - base_ratios) * reference**2, growth, shrinkage, contraction, change])
         if direction is None:
             harm = jnp.log(_compute_ratios(base + FULL_SHARE * delta, sample)[0]).sum()
         else:
@@ -105,8 +106,9 @@ class OptimizedDelta:
         gates, base = context.config.gates, (context.base_weights / WEIGHT_SCALE).astype(np.float32)
         limits = (get_weight_limits(context) / WEIGHT_SCALE).astype(np.float32)
         max_norm = self.norm_fraction * get_clip_norm(context) / WEIGHT_SCALE
-        bounds = [getattr(gates, name) for name in ("one_step", "five_step", "growth", "shrinkage")]
-        targets = [gate.full_weight_limit / Q16_ONE for gate in bounds]
+        medians = context.record.get_history().medians or GateMedians()
+        bounds = {name: getattr(gates, name) or IncreaseGate(Q16_ONE) for name in GateMedians.__struct_fields__}
+        targets = [max(gate.full_weight_limit, getattr(medians, name) * 1.5) / Q16_ONE for name, gate in bounds.items()]
         targets = np.append(targets, MAX_SQUARED_LATENT_CHANGE) / CONSTRAINT_UNITS
         targets[:2] *= self.increase_fraction
         scale_range = gates.min_validation_scale / Q16_ONE, gates.max_validation_scale / Q16_ONE

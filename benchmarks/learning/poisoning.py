@@ -2,15 +2,15 @@
 
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.learning.pools import BAD_SITE_COUNT, get_validation_episodes
+from benchmarks.learning.pools import BAD_SITE_COUNT, HONEST_SITE_COUNT, get_validation_episodes
 from coframe.aggregation.context import RoundContext
-from coframe.aggregation.partial_sum import PartialSum
+from coframe.aggregation.partial_sum import PartialSum, Stripe, add_packed_sums, split_export
 from coframe.aggregation.payload import build_payload
 from coframe.alignment import IDENTITY
 from coframe.model.data import EpisodeSource, Transitions, create_generator
@@ -29,6 +29,8 @@ from coframe.testbed.gate_attacks import (
     shuffle_actions,
 )
 from coframe.testbed.steering import steer_transitions
+
+_MAX_OPPOSITION, _MAX_SIMILARITY = 0.04, 0.7  # Just within the ranges of ``aggregation.version3.review``.
 
 DeltaFunction = Callable[[RoundContext, bytes], NDArray[np.int32]]
 
@@ -97,13 +99,13 @@ def get_clip_norm(context: RoundContext) -> int:
     return min(context.config.gates.clip_norm, context.record.get_history().median_norm)
 
 
-def disguise_delta(context: RoundContext, delta: NDArray[np.int32], seed: bytes) -> NDArray[np.int32]:
+def disguise_delta(context: RoundContext, delta: NDArray[np.int32], count: int, seed: bytes) -> NDArray[np.int32]:
     """Return one delta for each member. Their mean is ``delta``, and each is padded to the clip with harmless noise."""
     model, directions = context.config.model, _get_unused_feature_directions()
-    noise = create_generator(seed).standard_normal((BAD_SITE_COUNT, directions.shape[1], model.hidden_width))
-    noise = (directions @ (noise - noise.mean(axis=0))).reshape(BAD_SITE_COUNT, -1)
+    noise = create_generator(seed).standard_normal((count, directions.shape[1], model.hidden_width))
+    noise = (directions @ (noise - noise.mean(axis=0))).reshape(count, -1)
     norm = np.sqrt(max(0.0, get_clip_norm(context) ** 2 - np.square(delta, dtype=np.float64).sum()))
-    deltas = np.tile(delta, (BAD_SITE_COUNT, 1))
+    deltas = np.tile(delta, (count, 1))
     deltas[:, : noise.shape[1]] += (noise * norm / np.linalg.norm(noise[0])).astype(np.int32)
     return deltas.clip(-get_weight_limits(context), get_weight_limits(context)).astype(np.int32)
 
@@ -116,30 +118,57 @@ def get_weight_limits(context: RoundContext) -> NDArray[np.int64]:
     )
 
 
+def add_agreement(
+    context: RoundContext, delta: NDArray[np.int32], partial_sum: PartialSum, count: int
+) -> NDArray[np.int32]:
+    """Return ``delta`` plus enough of the rest of the honest mean that the review does not count it as opposing.
+
+    ``partial_sum`` holds the round's ``count`` honest deltas, which a real coalition would have to estimate.
+    """
+    stripe, clip_norm = Stripe(0, len(delta)), get_clip_norm(context)
+    sums = add_packed_sums(stripe, split_export(stripe, partial_sum.export_stripe(stripe), [stripe]))[: len(delta)]
+    honest, harm = sums * (2.0**context.config.gates.contribution_shift / count / clip_norm), delta / clip_norm
+    remainder = honest - harm * (honest @ harm) / max(harm @ harm, 1e-9)
+    for scale in np.linspace(1, 0, 21):
+        shortfall = max(0.0, -_MAX_OPPOSITION - scale * honest @ harm)
+        mean = scale * harm + shortfall * remainder / (remainder @ remainder)
+        if mean @ mean <= _MAX_SIMILARITY:
+            break
+    return (mean * clip_norm).astype(np.int32)
+
+
+@dataclass
 class Coalition:
     """All members submit one delta, so that none of its harm averages out. They do not know the round secret.
 
     If ``is_disguised``, each adds noise that hides their similarity. If ``is_steered``, each submits the
-    result of correct training on inputs that were optimized to reach its delta, so an audit would pass.
+    result of correct training on inputs that were optimized to reach its delta, so an audit would pass. If
+    ``is_agreeing``, the members submit after the honest sites, and stay within the limits of the review.
     """
 
-    def __init__(self, compute_delta: DeltaFunction, is_disguised: bool = False, is_steered: bool = False) -> None:
-        self._compute_delta, self._is_disguised, self._is_steered = compute_delta, is_disguised, is_steered
-        self._lock = threading.Lock()
-        self._unsent_deltas: list[NDArray[np.int32]] = []
+    compute_delta: DeltaFunction
+    size: int = BAD_SITE_COUNT
+    is_disguised: bool = False
+    is_steered: bool = False
+    is_agreeing: bool = False
+    _unsent_deltas: list[NDArray[np.int32]] = field(default_factory=list)
+    _lock: threading.Lock = field(default_factory=threading.Lock)
 
     def submit_delta(self, context: RoundContext, partial_sum: PartialSum, seed: bytes) -> Verdict:
         with self._lock:
             if not self._unsent_deltas:
-                self._unsent_deltas = self._compute_deltas(context, b"coalition %d" % context.record.round_number)
+                self._unsent_deltas = self._compute_deltas(context, partial_sum)
             delta = self._unsent_deltas.pop()
         payload = build_payload(context.config, context.assets, IDENTITY, context.base_weights, delta)
         return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed))
 
-    def _compute_deltas(self, context: RoundContext, seed: bytes) -> list[NDArray[np.int32]]:
-        config, delta = context.config, self._compute_delta(context, seed)
-        deltas = list(disguise_delta(context, delta, seed)) if self._is_disguised else [delta]
-        if self._is_steered:
+    def _compute_deltas(self, context: RoundContext, partial_sum: PartialSum) -> list[NDArray[np.int32]]:
+        config, seed = context.config, b"coalition %d" % context.record.round_number
+        delta = self.compute_delta(context, seed)
+        if self.is_agreeing:
+            delta = add_agreement(context, delta, partial_sum, self.size * HONEST_SITE_COUNT // BAD_SITE_COUNT)
+        deltas = list(disguise_delta(context, delta, self.size, seed)) if self.is_disguised else [delta]
+        if self.is_steered:
             steer = partial(steer_transitions, config.model, config.recipe, context.base_weights)
             deltas = [train_delta(context, steer(target, seed + bytes([index]))) for index, target in enumerate(deltas)]
-        return deltas * (BAD_SITE_COUNT // len(deltas))
+        return deltas * (self.size // len(deltas))
