@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from coframe.node.dashboard.round_index import RoundIndex
 from coframe.protocol.errors import Reason
+from coframe.protocol.gate_config import Comparison, GateHistory, RoundReview
 from coframe.protocol.members import Roster
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig
@@ -129,3 +130,11 @@ def test_damped_delta_has_its_weight_and_a_remedy() -> None:
     (item,) = explain_round(build_report(1, {"site": build_verdict(0.1, weight=1)})).contributions
     assert item.describe_outcome().startswith("damped: weight 0.004")
     assert "coframe data preview" in item.message
+
+
+def test_group_of_the_spectral_filter_is_named() -> None:
+    comparisons = {site: Comparison(1 << 16, 0, 64 if site > "honest 6" else 256) for site in HONEST}
+    explanation = explain_round(replace(build_report(1, HONEST, 0.03), review=RoundReview(comparisons, GateHistory())))
+    assert explanation.coalition == ["honest 7", "honest 8"]
+    assert [cause.kind for cause in explanation.causes] == ["coalition"]
+    assert "honest 7, honest 8." in explanation.causes[0].description

@@ -12,7 +12,13 @@ from coframe.simulation.warehouse import generate_episodes
 def definition():
     model, recipe = ModelConfig(64, 16, 64), Recipe(local_steps=32, delta_encoding="exact")  # Tests edit the deltas.
     return create_pool_definition(
-        model, recipe, RoundPolicy(quorum=1), 1, cache_directory=get_cache_directory(), require_improvement=False
+        model,
+        recipe,
+        RoundPolicy(quorum=1),
+        1,
+        cache_directory=get_cache_directory(),
+        require_improvement=False,
+        format_version=2,
     )
 
 

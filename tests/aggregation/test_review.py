@@ -39,7 +39,9 @@ def draw_deltas(count, common_share=0.0):
 
 def create_verdicts(deltas):
     return {
-        f"site-{index}": Verdict(None, Measurements(0, 0, 1000 + index, Q16_ONE, gain=index), compute_sketch(delta))
+        f"site-{index}": Verdict(
+            None, Measurements(0, 0, 1000 + index, Q16_ONE, weight=256, gain=index), compute_sketch(delta)
+        )
         for index, delta in enumerate(deltas)
     }
 

@@ -79,13 +79,19 @@ class Backup:
             if not (path := get_blob_path(self.directory, blob)).exists():
                 raise IntegrityError(f"{path} is missing from the backup")
         for result in self.manifest.history.results:
-            blobs += decode_message(self.read_blob(result.message.report), RoundReport).list_blobs()
+            report = decode_message(self.read_blob(result.message.report), RoundReport)
+            blobs += [*report.list_blobs(), *_list_config_blobs(self.directory, report)]
         return [blob for blob in dict.fromkeys(blobs) if get_blob_path(self.directory, blob).exists()]
 
 
 def _list_configs(history: PoolHistory, settings: PoolSettings) -> list[BlobRef]:
-    """Return the first and the next configuration. An upgrade is the only change of the assets, so these name all."""
+    """Return the first and the next configuration."""
     return [history.revisions[0].message.config, settings.config]
+
+
+def _list_config_blobs(directory: Path, report: RoundReport) -> list[BlobRef]:
+    """Return the assets and the withheld episodes of a round, which a later configuration may have replaced."""
+    return decode_message(_read_verified_blob(directory, report.record.config), PoolConfig).list_blobs()
 
 
 def _read_manifest(path: Path) -> BackupManifest:
@@ -156,9 +162,9 @@ async def write_backup(
     new_results = history.results[saved_round_count:]
     for index, result in enumerate(new_results):
         await save_blob(result.message.report)
-        await save_blobs(
-            decode_message(_read_verified_blob(directory, result.message.report), RoundReport).list_blobs()
-        )
+        report = decode_message(_read_verified_blob(directory, result.message.report), RoundReport)
+        await save_blobs(report.list_blobs())
+        await save_blobs(_list_config_blobs(directory, report))
         if on_progress is not None:
             on_progress(index + 1, len(new_results))
     opened_round = record.message.round_number if record else 0

@@ -5,7 +5,6 @@ from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import Bytes
 
 _Values = NDArray[np.int32]
-_CodedUpdate = tuple[NDArray[np.int8], _Values]
 
 def measure_values(delta: DeltaLayer, weights: _Values, /) -> tuple[int, int, int]:
     """Return the largest magnitude, the sum of squares, and the dot product with ``weights``.
@@ -34,17 +33,14 @@ def encode_update(
 def apply_update(base: _Values, blocks: Bytes, bits: int, limit: int, weights: _Values, /) -> int:
     """Return the squared norm of the update."""
 
-def quantize_update(
-    sums: _Values, base: _Values, sum_factor: int, decay_factor: int, momentum: int, update: _CodedUpdate, /
-) -> None:
-    """Replace the codes and steps of the previous update in ``update`` by the new ones."""
+def encode_chunks(
+    sums: _Values, base: _Values, sum_factor: int, decay_factor: int, momentum: int, previous: Bytes, /
+) -> bytes | None:
+    """Return None if ``previous`` is malformed."""
 
-def apply_codes(base: _Values, update: _CodedUpdate, limit: int, weights: _Values, /) -> int:
-    """Return the squared norm of the update."""
+def apply_chunks(base: _Values, chunks: Bytes, limit: int, weights: _Values, /) -> int:
+    """Return the squared norm of the update, or -1 if ``chunks`` is malformed."""
 
-def count_symbols(symbols: NDArray[np.uint8], counts: NDArray[np.int64], /) -> None: ...
-def encode_stream(lengths: bytes, symbols: Bytes, output: Bytes, /) -> int:
-    """Return the number of bytes written."""
-
-def decode_streams(lengths: bytes, streams: Bytes, sizes: list[int], symbols: Bytes, /) -> bool:
-    """Fill ``symbols``. Return whether ``lengths`` is a complete code and each stream has exactly the needed size."""
+def encode_section(symbols: NDArray[np.uint8], /) -> bytes: ...
+def decode_section(section: Bytes, symbols: NDArray[np.uint8], /) -> bool:
+    """Fill ``symbols``. Return whether ``section`` has a complete code, and each stream exactly the needed size."""

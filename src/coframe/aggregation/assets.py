@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError
 
 from coframe.model.data import Episodes
+from coframe.model.formats import ShapeError
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
@@ -54,7 +55,7 @@ def encode_withheld_episodes(episodes: Episodes) -> bytes:
 def decode_withheld_episodes(data: Bytes) -> Episodes:
     try:
         return _read_episodes("withheld", safetensors.numpy.load(bytes(data)))
-    except (SafetensorError, KeyError, TypeError, ValueError) as error:
+    except (SafetensorError, KeyError, TypeError, ShapeError) as error:
         raise IntegrityError(f"the withheld episodes are not a complete safetensors file: {error!r}") from error
 
 
@@ -78,3 +79,11 @@ def decode_assets(data: Bytes) -> PoolAssets:
         return PoolAssets(Stem.from_tensors(tensors), tensors["probes"], tensors["genesis_embeddings"], validation)
     except (SafetensorError, KeyError, msgspec.DecodeError) as error:
         raise IntegrityError(f"pool assets are not a complete safetensors file: {error!r}") from error
+
+
+def check_assets_or_episodes(data: Bytes) -> None:
+    """Raise the ``IntegrityError`` of ``decode_assets`` unless ``data`` holds assets or withheld episodes."""
+    try:
+        decode_withheld_episodes(data)
+    except IntegrityError:
+        decode_assets(data)

@@ -1,7 +1,5 @@
 """The update of format versions 1 and 2: equal blocks of fixed-width codes. Its size gives the bits per weight."""
 
-from collections.abc import Sequence
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,7 +17,7 @@ class BlockCodec(UpdateCodec):
     stripe_multiple = BLOCK_LENGTH
 
     def encode_part(
-        self, sums: NDArray[np.int32], base_weights: NDArray[np.int32], step: OuterStep, previous: Sequence[Bytes] = ()
+        self, sums: NDArray[np.int32], base_weights: NDArray[np.int32], step: OuterStep, previous: Bytes = b""
     ) -> Bytes:
         output = np.empty(self.estimate_size(len(base_weights), step.bits), np.uint8).data
         _native.encode_update(sums, base_weights, step.sum_factor, step.decay_factor, step.bits, output)
@@ -32,9 +30,9 @@ class BlockCodec(UpdateCodec):
     def get_chunk_size(self, prefix: Bytes, start: int, weight_count: int, update_size: int) -> int:
         return self.estimate_size(min(CHUNK_LENGTH, weight_count - start), self._find_bits(weight_count, update_size))
 
-    def apply_chunk(self, base_weights: NDArray[np.int32], chunk: Bytes, out: NDArray[np.int32]) -> int:
-        bits = self._find_bits(len(base_weights), len(chunk))
-        return _native.apply_update(base_weights, chunk, bits, MASTER_LIMIT, out)
+    def apply_part(self, base_weights: NDArray[np.int32], chunks: Bytes, out: NDArray[np.int32]) -> int:
+        bits = self._find_bits(len(base_weights), len(chunks))
+        return _native.apply_update(base_weights, chunks, bits, MASTER_LIMIT, out)
 
     def halve_update(self, update: Bytes, weight_count: int) -> memoryview:
         halved = np.frombuffer(update, np.uint8).copy()

@@ -100,7 +100,7 @@ class RoundContext:
         self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
         self._gates = rules.gates_type(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
         self._result_check: ResultCheck | None = None
-        self._previous_chunks: Sequence[Bytes] = ()
+        self._previous_chunks: list[memoryview] = []  # The previous update from each chunk on.
         if result_inputs is not None:
             best_weights, withheld, previous_update = result_inputs
             references = References(
@@ -108,7 +108,8 @@ class RoundContext:
             )
             self._result_check = rules.result_check_type(config, assets, record, bytes.fromhex(secret), references)
             if previous_update is not None:
-                self._previous_chunks = rules.update_codec.split_chunks(previous_update, len(base_weights))
+                offsets = rules.update_codec.list_chunk_offsets(previous_update, len(base_weights))
+                self._previous_chunks = [memoryview(previous_update)[offset:] for offset in offsets]
 
     def evaluate_submission(
         self,
@@ -199,7 +200,7 @@ class RoundContext:
             start, end = parts[index]
             sums = add_packed_sums(parts[index], [export[index] for export in exports])
             checksum = _native.compute_checksum(sums, start, self._checksum_key)
-            previous = self._previous_chunks[start // CHUNK_LENGTH :]
+            previous = self._previous_chunks[start // CHUNK_LENGTH] if self._previous_chunks else b""
             return self.rules.update_codec.encode_part(sums, self.base_weights[start:end], step, previous), checksum
 
         updates, checksums = zip(

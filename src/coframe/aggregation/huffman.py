@@ -1,10 +1,9 @@
-"""Huffman coding of the sections of a payload or an update.
+"""Huffman coding of a payload's sections.
 
 Every node and every replay must agree on whether a payload is malformed. General compression libraries leave that
 to the decoder's version and the CPU, and are slower on these few symbols (``journal/compact-delta.md``).
 """
 
-import heapq
 import struct
 
 import numpy as np
@@ -19,29 +18,9 @@ _SECTION_HEADER = struct.Struct(f"<{SYMBOL_COUNT}s{STREAM_COUNT}I")  # Codeword 
 Symbols = NDArray[np.uint8]
 
 
-def _compute_lengths(counts: list[int], min_count: int = 1) -> bytes:
-    """Return Huffman's codeword lengths. Raising ``min_count`` shortens the longest ones."""
-    heap = [(max(count, min_count), [symbol]) for symbol, count in enumerate(counts) if count]
-    if len(heap) == 1:  # A complete code has at least two codewords.
-        heap.append((0, [1 if counts[0] else 0]))
-    heapq.heapify(heap)
-    lengths = np.zeros(SYMBOL_COUNT, np.uint8)
-    while len(heap) > 1:
-        (left_count, left), (right_count, right) = heapq.heappop(heap), heapq.heappop(heap)
-        lengths[left + right] += 1
-        heapq.heappush(heap, (left_count + right_count, left + right))
-    return lengths.tobytes() if lengths.max() <= MAX_CODEWORD_LENGTH else _compute_lengths(counts, 2 * min_count)
-
-
 def encode_section(symbols: Symbols) -> bytes:
     """``symbols`` has a positive multiple of ``STREAM_COUNT`` entries."""
-    parts = np.ascontiguousarray(symbols).reshape(STREAM_COUNT, -1)
-    counts = np.empty(SYMBOL_COUNT, np.int64)
-    _native.count_symbols(parts, counts)
-    lengths = _compute_lengths(counts.tolist())
-    buffer = np.empty(parts.shape[1] * MAX_CODEWORD_LENGTH // 8 + 8, np.uint8).data
-    streams = [bytes(buffer[: _native.encode_stream(lengths, part.data, buffer)]) for part in parts]
-    return b"".join([_SECTION_HEADER.pack(lengths, *map(len, streams)), *streams])
+    return _native.encode_section(np.ascontiguousarray(symbols))
 
 
 def decode_section(data: memoryview, symbols: Symbols) -> tuple[Symbols, memoryview]:
@@ -51,7 +30,7 @@ def decode_section(data: memoryview, symbols: Symbols) -> tuple[Symbols, memoryv
     lengths, *sizes = _SECTION_HEADER.unpack_from(data)
     if len(data) < (end := start + sum(sizes)):
         raise _create_refusal(f"has {len(data)} bytes, expected {end}")
-    if not _native.decode_streams(lengths, data[start:end], sizes, symbols.data):
+    if not _native.decode_section(data[:end], symbols):
         raise _create_refusal(f"is not a prefix coding of {symbols.size} symbols")
     return np.flatnonzero(np.frombuffer(lengths, np.uint8)).astype(np.uint8), data[end:]
 

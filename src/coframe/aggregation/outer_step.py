@@ -8,10 +8,13 @@ FACTOR_BITS = 24  # A weight (Q8) times a clip (Q16), and both factors of the ou
 _TYPICAL_WEIGHT = 160  # Of an honest delta.
 
 
+def compute_rate_limit(record: RoundRecord, total_weight: int) -> int:
+    """A rate above 1 would overshoot with the noisy mean of few or poor deltas, and with the large first updates."""
+    return max(8, min(total_weight // _TYPICAL_WEIGHT, 8 + record.parent_revision)) * Q16_ONE // 8
+
+
 def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: int) -> OuterStep:
-    # A rate above 1 would overshoot with the noisy mean of few or poor deltas, and with the large first updates.
-    eighths = min(total_weight // _TYPICAL_WEIGHT, 8 + record.parent_revision)
-    rate_limit = max(8, eighths) * Q16_ONE // 8
+    rate_limit = compute_rate_limit(record, total_weight)
     full_rate = min(limits.outer_rate, rate_limit) << FACTOR_BITS - 16
     rate = min(full_rate, full_rate * limits.full_rate_revisions // (record.parent_revision + 1))
     rate >>= record.get_history().rate_halving_count

@@ -7,7 +7,6 @@ format version.
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +19,7 @@ from coframe.protocol.errors import IntegrityError
 # A power of two keeps BLAKE3 on its widest SIMD path, and a chunk's weights stay in the cache for the hash.
 CHUNK_LENGTH = 1 << 17
 CHUNK_PREFIX_SIZE = 4  # A chunk's size follows from this many of its first bytes.
+_CHUNKS_PER_PART = 10
 
 
 class OuterStep(NamedTuple):
@@ -38,9 +38,9 @@ class UpdateCodec(ABC):
 
     @abstractmethod
     def encode_part(
-        self, sums: NDArray[np.int32], base_weights: NDArray[np.int32], step: OuterStep, previous: Sequence[Bytes] = ()
+        self, sums: NDArray[np.int32], base_weights: NDArray[np.int32], step: OuterStep, previous: Bytes = b""
     ) -> Bytes:
-        """Return the update for consecutive weights. ``previous`` holds the previous update's chunks from there on."""
+        """Return the update for consecutive weights. ``previous`` is the previous update from their first chunk on."""
 
     @abstractmethod
     def estimate_size(self, weight_count: int, bits: int) -> int:
@@ -51,34 +51,35 @@ class UpdateCodec(ABC):
         """Return the size of the chunk for the weights from index ``start`` on."""
 
     @abstractmethod
-    def apply_chunk(self, base_weights: NDArray[np.int32], chunk: Bytes, out: NDArray[np.int32]) -> int:
-        """Write the updated weights to ``out``, which may be ``base_weights``. Return the chunk's squared norm."""
+    def apply_part(self, base_weights: NDArray[np.int32], chunks: Bytes, out: NDArray[np.int32]) -> int:
+        """Write the updated weights to ``out``, which may be ``base_weights``. Return the update's squared norm."""
 
     @abstractmethod
     def halve_update(self, update: Bytes, weight_count: int) -> memoryview:
         """Return a copy of ``update`` with every step halved."""
 
-    def split_chunks(self, update: Bytes, weight_count: int) -> list[memoryview]:
-        data, chunks, offset = memoryview(update).cast("B"), [], 0
+    def list_chunk_offsets(self, update: Bytes, weight_count: int) -> list[int]:
+        """Return the offset of each chunk, and then the size of ``update``."""
+        data, offsets = memoryview(update).cast("B"), [0]
         for start in range(0, weight_count, CHUNK_LENGTH):
-            size = self.get_chunk_size(data[offset : offset + CHUNK_PREFIX_SIZE], start, weight_count, len(data))
-            chunks.append(data[offset : offset + size])
-            offset += size
-        if offset != len(data):
-            raise IntegrityError(f"update has {len(data)} bytes, expected {offset} for {weight_count} weights")
-        return chunks
+            prefix = data[offsets[-1] : offsets[-1] + CHUNK_PREFIX_SIZE]
+            offsets.append(offsets[-1] + self.get_chunk_size(prefix, start, weight_count, len(data)))
+        if offsets[-1] != len(data):
+            raise IntegrityError(f"update has {len(data)} bytes, expected {offsets[-1]} for {weight_count} weights")
+        return offsets
 
     def apply_and_measure_update(
         self, base_weights: NDArray[np.int32], update: Bytes, out: NDArray[np.int32], thread_count: int = 1
     ) -> int:
         """Write the updated weights to ``out``, which may be ``base_weights``. Return the Q24 norm of the update."""
-        chunks = self.split_chunks(update, len(base_weights))
+        data, offsets = memoryview(update).cast("B"), self.list_chunk_offsets(update, len(base_weights))
 
-        def apply_chunk(index: int) -> int:
-            indices = slice(index * CHUNK_LENGTH, (index + 1) * CHUNK_LENGTH)
-            return self.apply_chunk(base_weights[indices], chunks[index], out[indices])
+        def apply_part(first: int) -> int:
+            last = min(first + _CHUNKS_PER_PART, len(offsets) - 1)
+            indices = slice(first * CHUNK_LENGTH, last * CHUNK_LENGTH)
+            return self.apply_part(base_weights[indices], data[offsets[first] : offsets[last]], out[indices])
 
-        return math.isqrt(sum(map_in_threads(apply_chunk, range(len(chunks)), thread_count)))
+        return math.isqrt(sum(map_in_threads(apply_part, range(0, len(offsets) - 1, _CHUNKS_PER_PART), thread_count)))
 
     def apply_update(
         self, base_weights: NDArray[np.int32], update: Bytes, out: NDArray[np.int32] | None = None

@@ -8,6 +8,7 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, select_accepted
@@ -22,7 +23,7 @@ MAX_LISTED_NAMES = 10
 
 
 class Cause(Struct, frozen=True):
-    kind: Literal["site", "absence", "refusal", "configuration", "participation", "unknown"]
+    kind: Literal["site", "coalition", "absence", "refusal", "configuration", "participation", "unknown"]
     site: str | None
     effect: float | None
     description: str
@@ -35,6 +36,7 @@ class Explanation(Struct, frozen=True):
     contributions: list[Contribution]  # The outliers, then the other accepted ones by effect, then the refused ones.
     absent_sites: list[str]  # On the roster, and neither saved a delta nor were refused.
     notes: list[str]  # Facts that are no cause.
+    coalition: list[str]  # The sites whose deltas the spectral filter singles out as a group.
 
     @property
     def causes_heading(self) -> str:
@@ -90,12 +92,15 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     elif summary.skip_reason == Reason.BELOW_QUORUM:
         causes = _list_absence_causes(facts, absent_sites)
         causes += [Cause("refusal", item.site, None, item.describe_outcome()) for item in contributions if item.reason]
+    comparisons = facts.report.review.comparisons if facts.report.review else {}
+    if coalition := sorted(site for site, comparison in comparisons.items() if comparison.is_in_coalition):
+        causes = [cause for cause in causes if cause.kind != "unknown"] + [_describe_coalition(coalition)]
     # An outlier that the gates damped has almost no effect, but it is the site to look at.
     outliers = {cause.site for cause in causes if cause.kind == "site"}
     contributions.sort(key=lambda item: item.site not in outliers)
     notes = _list_notes(facts.report, summary)
     return Explanation(
-        summary, "estimated" if effects is None else "recomputed", causes, contributions, absent_sites, notes
+        summary, "estimated" if effects is None else "recomputed", causes, contributions, absent_sites, notes, coalition
     )
 
 
@@ -117,6 +122,14 @@ def _list_absence_causes(facts: RoundFacts, absent_sites: Sequence[str]) -> list
         suffix = "; it has been revoked since the round opened" if states.get(site) == "revoked" else ""
         causes.append(Cause("absence", site, None, f"on the roster, but saved no delta{suffix}"))
     return causes
+
+
+def _describe_coalition(sites: Sequence[str]) -> Cause:
+    description = (
+        f"these sites together shift the mean in a direction of their own: {', '.join(sites)}. Similar scenes or a "
+        "coalition can cause that; `gates.max_coalition_penalty` lowers their weights"
+    )
+    return Cause("coalition", None, None, description)
 
 
 def _list_change_causes(facts: RoundFacts, summary: RoundSummary, accepted: Sequence[Contribution]) -> list[Cause]:
@@ -163,6 +176,11 @@ def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
         kind = "an automatic revert to the best revision" if record.get_history().reverts_to_best else "a revert"
         notes.append(
             f"After {kind}: the round started from revision {record.base_revision}, not {record.parent_revision}."
+        )
+    if is_best_released(record.get_history()):
+        notes.append(
+            f"{MAX_REVERT_COUNT} reverts gave no better result, so this round's result becomes the best revision. "
+            "If it is worse at the sites, use `coframe pool revert`, and `coframe pool configure --validation-logs`."
         )
     if summary.shuffled_after is not None and summary.shuffled_after - (summary.one_step_after or 0) < MIN_ACTION_GAP:
         notes.append(

@@ -38,7 +38,7 @@ class UpdateStream:
             if len(self._buffer) < size:
                 return
             weights = self._weights[self._start : self._start + CHUNK_LENGTH]
-            self._codec.apply_chunk(weights, self._buffer[:size], weights)
+            self._codec.apply_part(weights, self._buffer[:size], weights)
             self._hasher.update(weights.data.cast("B"))
             self._start += len(weights)
             del self._buffer[:size]

@@ -1,24 +1,25 @@
-/* The codes of a version 3 update. docs/formats/aggregation.md specifies the arithmetic. */
+/* The chunks of a version 3 update. docs/formats/aggregation.md specifies the bytes and the arithmetic. */
 #pragma once
 
-#include <stddef.h>
-#include <stdint.h>
+#include "huffman.h"
 
-enum { GROUP_LENGTH = 1 << 14, MAX_UPDATE_CODE = 127, MAX_UPDATE_STEP = 1 << 23 };
+enum { CHUNK_LENGTH = 1 << 17, GROUP_LENGTH = 1 << 14, GROUP_COUNT = CHUNK_LENGTH / GROUP_LENGTH };
 
-/* Value i is codes[i] * steps[i / GROUP_LENGTH]. Each step is 0 to MAX_UPDATE_STEP. */
 typedef struct {
-    int8_t *codes;
-    int32_t *steps;
-} CodedUpdate;
+    const uint8_t *data;
+    size_t size;
+} Chunks;
 
 typedef struct {
     int64_t sum, decay, momentum; /* Q24 */
 } UpdateFactors;
 
-static inline size_t get_group_count(size_t count) { return (count + GROUP_LENGTH - 1) / GROUP_LENGTH; }
+static inline size_t get_chunks_capacity(size_t count) {
+    return (count + CHUNK_LENGTH - 1) / CHUNK_LENGTH * (4 + 4 * GROUP_COUNT + get_section_capacity(CHUNK_LENGTH));
+}
 
-/* Replace the previous round's update by this round's. */
-void quantize_update(const int32_t *sums, const int32_t *base, size_t count, UpdateFactors factors, CodedUpdate update);
-/* Return the squared norm of the update. weights may be base. */
-unsigned __int128 apply_codes(const int32_t *base, CodedUpdate update, int32_t *weights, size_t count, int32_t limit);
+/* Write the chunks for count weights. previous has no bytes, or starts with the same chunks of the previous update.
+ * Return the size of the output, or -1 if previous is malformed. */
+ptrdiff_t encode_chunks(const int32_t *sums, const int32_t *base, size_t count, UpdateFactors factors, Chunks previous, uint8_t *output);
+/* Return the squared norm of the update, or -1 unless update is exactly the chunks for count weights. weights may be base. */
+__int128 apply_chunks(const int32_t *base, Chunks update, int32_t *weights, size_t count, int32_t limit);

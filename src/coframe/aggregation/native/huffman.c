@@ -12,7 +12,7 @@ typedef struct {
     uint8_t symbols[ENTRY_SYMBOL_COUNT], symbol_count, bit_count;
 } Entry;
 
-int is_complete_code(const uint8_t *lengths) {
+static int is_complete_code(const uint8_t *lengths) {
     int kraft_sum = 0;
     for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) {
         if (lengths[symbol] > MAX_CODEWORD_LENGTH) return 0;
@@ -50,7 +50,43 @@ static void build_table(const uint8_t *lengths, Entry *table) {
     }
 }
 
-void count_symbols(const uint8_t *symbols, size_t count, int64_t *counts) {
+/* Huffman's algorithm. Of two subtrees with equal counts, the one whose first leaf is the lower symbol is smaller. */
+static void compute_lengths(const int64_t *counts, int64_t min_count, uint8_t *lengths) {
+    struct {
+        int64_t count;
+        int first_symbol;
+    } trees[SYMBOL_COUNT];
+    int symbols[SYMBOL_COUNT], owners[SYMBOL_COUNT], symbol_count = 0, is_too_long = 0;
+    for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++)
+        if (counts[symbol]) symbols[symbol_count++] = symbol;
+    if (symbol_count == 1) symbols[symbol_count++] = counts[0] ? 1 : 0; /* A complete code has at least two codewords. */
+    for (int index = 0; index < symbol_count; index++) {
+        trees[index].count = counts[symbols[index]] > min_count ? counts[symbols[index]] : min_count;
+        trees[index].first_symbol = owners[index] = symbols[index];
+    }
+    memset(lengths, 0, SYMBOL_COUNT);
+    for (int tree_count = symbol_count; tree_count > 1; tree_count--) {
+        for (int last = tree_count - 1; last >= tree_count - 2; last--) /* Move the two smallest to the end. */
+            for (int index = 0; index < last; index++)
+                if (trees[index].count < trees[last].count ||
+                    (trees[index].count == trees[last].count && trees[index].first_symbol < trees[last].first_symbol)) {
+                    __auto_type smaller = trees[index];
+                    trees[index] = trees[last];
+                    trees[last] = smaller;
+                }
+        int left = trees[tree_count - 1].first_symbol, right = trees[tree_count - 2].first_symbol;
+        for (int index = 0; index < symbol_count; index++)
+            if (owners[index] == left || owners[index] == right) {
+                owners[index] = left;
+                is_too_long |= ++lengths[symbols[index]] > MAX_CODEWORD_LENGTH;
+            }
+        trees[tree_count - 2].count += trees[tree_count - 1].count;
+        trees[tree_count - 2].first_symbol = left;
+    }
+    if (is_too_long) compute_lengths(counts, 2 * min_count, lengths);
+}
+
+static void count_symbols(const uint8_t *symbols, size_t count, int64_t *counts) {
     int64_t tables[STREAM_COUNT][SYMBOL_COUNT] = {{0}}; /* With one table, equal symbols wait for each other's stores. */
     for (size_t index = 0; index < count; index += STREAM_COUNT)
         for (int table = 0; table < STREAM_COUNT; table++) tables[table][symbols[index + table]]++;
@@ -59,7 +95,7 @@ void count_symbols(const uint8_t *symbols, size_t count, int64_t *counts) {
         for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) counts[symbol] += tables[table][symbol];
 }
 
-CPU_CLONES size_t encode_stream(const uint8_t *lengths, const uint8_t *symbols, size_t count, uint8_t *restrict output) {
+CPU_CLONES static size_t encode_stream(const uint8_t *lengths, const uint8_t *symbols, size_t count, uint8_t *restrict output) {
     uint16_t codewords[SYMBOL_COUNT];
     assign_codewords(lengths, codewords);
     uint64_t bits = 0, bit_count = 0, size = 0;
@@ -79,13 +115,25 @@ CPU_CLONES size_t encode_stream(const uint8_t *lengths, const uint8_t *symbols, 
     return size + (bit_count > 0);
 }
 
+size_t encode_section(const uint8_t *symbols, size_t count, uint8_t *output) {
+    SectionHeader header;
+    int64_t counts[SYMBOL_COUNT];
+    size_t size = sizeof header, stream_length = count / STREAM_COUNT;
+    count_symbols(symbols, count, counts);
+    compute_lengths(counts, 1, header.lengths);
+    for (int stream = 0; stream < STREAM_COUNT; stream++)
+        size += header.stream_sizes[stream] = encode_stream(header.lengths, symbols + stream * stream_length, stream_length, output + size);
+    memcpy(output, &header, sizeof header);
+    return size;
+}
+
 static inline uint64_t read_bits(const uint8_t *input, size_t position, size_t byte_count) {
     uint64_t bits = 0;
     memcpy(&bits, input + position / 8, byte_count < sizeof bits ? byte_count : sizeof bits);
     return bits >> position % 8;
 }
 
-CPU_CLONES int decode_streams(const uint8_t *lengths, const uint8_t *input, const uint32_t *sizes, size_t count, uint8_t *restrict symbols) {
+CPU_CLONES static int decode_streams(const uint8_t *lengths, const uint8_t *input, const uint32_t *sizes, size_t count, uint8_t *restrict symbols) {
     Entry table[TABLE_SIZE];
     build_table(lengths, table);
     size_t positions[STREAM_COUNT], input_ends[STREAM_COUNT], offsets[STREAM_COUNT]; /* In bits, bytes and symbols. */
@@ -94,7 +142,37 @@ CPU_CLONES int decode_streams(const uint8_t *lengths, const uint8_t *input, cons
         input_ends[stream] = start += sizes[stream];
         offsets[stream] = stream * count;
     }
-    /* Each lookup waits for the stream's previous one, so the streams alternate. */
+    /* Each lookup waits for the stream's previous one, so the streams alternate. One iteration consumes at most 7 bytes
+     * of a stream, so the bounds are checked once for as many iterations as every stream allows. */
+    for (;;) {
+        ptrdiff_t iteration_count = PTRDIFF_MAX;
+        for (size_t stream = 0; stream < STREAM_COUNT; stream++) {
+            ptrdiff_t input_count = ((ptrdiff_t)(input_ends[stream] - positions[stream] / 8) - 1) / 8;
+            ptrdiff_t output_count = ((stream + 1) * count - offsets[stream]) / (LOOKUP_COUNT * sizeof(Entry));
+            iteration_count = input_count < iteration_count ? input_count : iteration_count;
+            iteration_count = output_count < iteration_count ? output_count : iteration_count;
+        }
+        if (iteration_count <= 0) break;
+        uint8_t *outputs[STREAM_COUNT];
+        for (size_t stream = 0; stream < STREAM_COUNT; stream++) outputs[stream] = symbols + offsets[stream];
+        while (iteration_count--) {
+            uint64_t bits[STREAM_COUNT]; /* The leading 1 counts the consumed bits. */
+#pragma GCC unroll 4
+            for (size_t stream = 0; stream < STREAM_COUNT; stream++) bits[stream] = read_bits(input, positions[stream], 8) | (uint64_t)1 << 63;
+#pragma GCC unroll 20
+            for (int lookup = 0; lookup < LOOKUP_COUNT * STREAM_COUNT; lookup++) {
+                const Entry *entry = &table[bits[lookup % STREAM_COUNT] % TABLE_SIZE];
+                int symbol_count = entry->symbol_count;
+                bits[lookup % STREAM_COUNT] >>= entry->bit_count;
+                memcpy(outputs[lookup % STREAM_COUNT], entry, sizeof *entry);
+                outputs[lookup % STREAM_COUNT] += symbol_count;
+            }
+#pragma GCC unroll 4
+            for (size_t stream = 0; stream < STREAM_COUNT; stream++) positions[stream] += __builtin_clzll(bits[stream]);
+        }
+        for (size_t stream = 0; stream < STREAM_COUNT; stream++) offsets[stream] = outputs[stream] - symbols;
+    }
+    /* The streams that remain when the first has nearly ended. */
     for (int has_advanced = 1; has_advanced;) {
         has_advanced = 0;
 #pragma GCC unroll 4
@@ -122,4 +200,14 @@ CPU_CLONES int decode_streams(const uint8_t *lengths, const uint8_t *input, cons
         if ((position + 7) / 8 != end) return 0;
     }
     return 1;
+}
+
+int decode_section(const uint8_t *input, size_t size, size_t count, uint8_t *symbols) {
+    SectionHeader header;
+    if (size < sizeof header) return 0;
+    memcpy(&header, input, sizeof header);
+    uint64_t expected_size = sizeof header;
+    for (int stream = 0; stream < STREAM_COUNT; stream++) expected_size += header.stream_sizes[stream];
+    return size == expected_size && is_complete_code(header.lengths) &&
+           decode_streams(header.lengths, input + sizeof header, header.stream_sizes, count / STREAM_COUNT, symbols);
 }

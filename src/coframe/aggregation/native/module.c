@@ -111,79 +111,68 @@ static PyObject *call_apply_update(PyObject *module, PyObject *arguments) {
     return build_integer(squared_norm);
 }
 
-static int is_coded_update(const Py_buffer *codes, const Py_buffer *steps, Py_ssize_t count) {
-    if (codes->len < count || (size_t)steps->len != 4 * get_group_count(count)) return 0;
-    for (Py_ssize_t index = 0; index < steps->len / 4; index++)
-        if (((const uint32_t *)steps->buf)[index] > MAX_UPDATE_STEP) return 0;
-    return 1;
+/* Return the first size bytes of output, or None for a negative size. This consumes the reference to output. */
+static PyObject *truncate_bytes(PyObject *output, Py_ssize_t size) {
+    PyObject *result = size < 0 ? Py_NewRef(Py_None) : PyBytes_FromStringAndSize(PyBytes_AS_STRING(output), size);
+    Py_DECREF(output);
+    return result;
 }
 
-static PyObject *call_quantize_update(PyObject *module, PyObject *arguments) {
+static PyObject *call_encode_chunks(PyObject *module, PyObject *arguments) {
     BUFFER(sums);
     BUFFER(base);
-    BUFFER(codes);
-    BUFFER(steps);
+    BUFFER(previous);
     long long sum_factor, decay_factor, momentum;
-    if (!PyArg_ParseTuple(arguments, "y*y*LLL(w*w*)", &sums, &base, &sum_factor, &decay_factor, &momentum, &codes, &steps)) return NULL;
-    REQUIRE(sums.len >= base.len && is_coded_update(&codes, &steps, base.len / 4));
+    if (!PyArg_ParseTuple(arguments, "y*y*LLLy*", &sums, &base, &sum_factor, &decay_factor, &momentum, &previous)) return NULL;
+    REQUIRE(sums.len >= base.len);
+    PyObject *output = PyBytes_FromStringAndSize(NULL, get_chunks_capacity(base.len / 4));
+    if (!output) return NULL;
     UpdateFactors factors = {sum_factor, decay_factor, momentum};
-    WITHOUT_GIL(quantize_update(sums.buf, base.buf, base.len / 4, factors, (CodedUpdate){codes.buf, steps.buf}));
-    Py_RETURN_NONE;
+    uint8_t *data = (uint8_t *)PyBytes_AS_STRING(output);
+    Py_ssize_t size;
+    WITHOUT_GIL(size = encode_chunks(sums.buf, base.buf, base.len / 4, factors, (Chunks){previous.buf, previous.len}, data));
+    return truncate_bytes(output, size);
 }
 
-static PyObject *call_apply_codes(PyObject *module, PyObject *arguments) {
+static PyObject *call_apply_chunks(PyObject *module, PyObject *arguments) {
     BUFFER(base);
-    BUFFER(codes);
-    BUFFER(steps);
+    BUFFER(update);
     BUFFER(weights);
     int limit;
-    if (!PyArg_ParseTuple(arguments, "y*(y*y*)iw*", &base, &codes, &steps, &limit, &weights)) return NULL;
-    REQUIRE(weights.len == base.len && is_coded_update(&codes, &steps, base.len / 4));
-    unsigned __int128 squared_norm;
-    WITHOUT_GIL(squared_norm = apply_codes(base.buf, (CodedUpdate){codes.buf, steps.buf}, weights.buf, base.len / 4, limit));
+    if (!PyArg_ParseTuple(arguments, "y*y*iw*", &base, &update, &limit, &weights)) return NULL;
+    REQUIRE(weights.len == base.len);
+    __int128 squared_norm;
+    WITHOUT_GIL(squared_norm = apply_chunks(base.buf, (Chunks){update.buf, update.len}, weights.buf, base.len / 4, limit));
     return build_integer(squared_norm);
 }
 
-static PyObject *call_count_symbols(PyObject *module, PyObject *arguments) {
+static PyObject *call_encode_section(PyObject *module, PyObject *arguments) {
     BUFFER(symbols);
-    BUFFER(counts);
-    if (!PyArg_ParseTuple(arguments, "y*w*", &symbols, &counts)) return NULL;
-    REQUIRE(symbols.len % STREAM_COUNT == 0 && counts.len == SYMBOL_COUNT * sizeof(int64_t));
-    WITHOUT_GIL(count_symbols(symbols.buf, symbols.len, counts.buf));
-    Py_RETURN_NONE;
+    if (!PyArg_ParseTuple(arguments, "y*", &symbols)) return NULL;
+    REQUIRE(symbols.len > 0 && symbols.len % STREAM_COUNT == 0);
+    PyObject *output = PyBytes_FromStringAndSize(NULL, get_section_capacity(symbols.len));
+    if (!output) return NULL;
+    uint8_t *data = (uint8_t *)PyBytes_AS_STRING(output);
+    Py_ssize_t size;
+    WITHOUT_GIL(size = encode_section(symbols.buf, symbols.len, data));
+    return truncate_bytes(output, size);
 }
 
-static PyObject *call_encode_stream(PyObject *module, PyObject *arguments) {
-    BUFFER(lengths);
-    BUFFER(symbols);
-    BUFFER(output);
-    if (!PyArg_ParseTuple(arguments, "y*y*w*", &lengths, &symbols, &output)) return NULL;
-    REQUIRE(lengths.len == SYMBOL_COUNT && is_complete_code(lengths.buf) && output.len >= symbols.len * MAX_CODEWORD_LENGTH / 8 + 8);
-    size_t size;
-    WITHOUT_GIL(size = encode_stream(lengths.buf, symbols.buf, symbols.len, output.buf));
-    return PyLong_FromSize_t(size);
-}
-
-static PyObject *call_decode_streams(PyObject *module, PyObject *arguments) {
-    BUFFER(lengths);
+static PyObject *call_decode_section(PyObject *module, PyObject *arguments) {
     BUFFER(input);
     BUFFER(symbols);
-    uint32_t sizes[STREAM_COUNT];
-    if (!PyArg_ParseTuple(arguments, "y*y*(IIII)w*", &lengths, &input, sizes, sizes + 1, sizes + 2, sizes + 3, &symbols)) return NULL;
-    REQUIRE(lengths.len == SYMBOL_COUNT && symbols.len % STREAM_COUNT == 0);
-    REQUIRE(input.len == (int64_t)sizes[0] + sizes[1] + sizes[2] + sizes[3]);
-    if (!is_complete_code(lengths.buf)) Py_RETURN_FALSE;
+    if (!PyArg_ParseTuple(arguments, "y*w*", &input, &symbols)) return NULL;
+    REQUIRE(symbols.len % STREAM_COUNT == 0);
     int is_valid;
-    WITHOUT_GIL(is_valid = decode_streams(lengths.buf, input.buf, sizes, symbols.len / STREAM_COUNT, symbols.buf));
+    WITHOUT_GIL(is_valid = decode_section(input.buf, input.len, symbols.len, symbols.buf));
     return PyBool_FromLong(is_valid);
 }
 
 static PyMethodDef methods[] = {
-    {"quantize_update", call_quantize_update, METH_VARARGS, NULL},
-    {"apply_codes", call_apply_codes, METH_VARARGS, NULL},
-    {"count_symbols", call_count_symbols, METH_VARARGS, NULL},
-    {"encode_stream", call_encode_stream, METH_VARARGS, NULL},
-    {"decode_streams", call_decode_streams, METH_VARARGS, NULL},
+    {"encode_chunks", call_encode_chunks, METH_VARARGS, NULL},
+    {"apply_chunks", call_apply_chunks, METH_VARARGS, NULL},
+    {"encode_section", call_encode_section, METH_VARARGS, NULL},
+    {"decode_section", call_decode_section, METH_VARARGS, NULL},
     {"measure_values", call_measure_values, METH_VARARGS, NULL},
     {"add_contribution", call_add_contribution, METH_VARARGS, NULL},
     {"compute_checksum", call_compute_checksum, METH_VARARGS, NULL},

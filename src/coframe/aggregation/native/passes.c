@@ -4,7 +4,7 @@
 
 #include "alignment/native/dispatch.h"
 
-enum { PREFETCH_LENGTH = 4 * BLOCK_LENGTH };
+enum { PREFETCH_LENGTH = 4 * BLOCK_LENGTH, SPAN_LENGTH = 16 * BLOCK_LENGTH, FRACTION_BITS = 23 };
 
 static inline size_t get_block_length(size_t start, size_t count) {
     return count - start < BLOCK_LENGTH ? count - start : BLOCK_LENGTH;
@@ -60,7 +60,36 @@ static inline uint32_t get_checksum_multiplier(uint32_t index, uint32_t key) {
     return (mixed ^ (mixed >> 15)) * 0x85EBCA6Bu | 1;
 }
 
+/* In 32-bit lanes: 256 products of a code and 15 bits of a weight sum to at most 2**30. */
+static inline __attribute__((always_inline)) Extent measure_codes(const int8_t *codes, int32_t step, const int32_t *weights, size_t count) {
+    int64_t squared_norm = 0;
+    __int128 dot_product = 0;
+    int8_t minimum = 0, maximum = 0;
+    for (size_t start = 0; start < count; start += SPAN_LENGTH) {
+        size_t length = count - start < SPAN_LENGTH ? count - start : SPAN_LENGTH;
+        int32_t span_norm = 0;
+        for (size_t index = start; index < start + length; index++) {
+            minimum = codes[index] < minimum ? codes[index] : minimum;
+            maximum = codes[index] > maximum ? codes[index] : maximum;
+            span_norm += (int16_t)codes[index] * (int16_t)codes[index];
+        }
+        squared_norm += span_norm;
+        for (size_t block = start; block < start + length; block += BLOCK_LENGTH) {
+            int32_t low = 0, high = 0;
+            prefetch_later_block(weights + block);
+            for (size_t index = block, end = block + get_block_length(block, count); index < end; index++) {
+                low += codes[index] * (weights[index] & 0x7fff);
+                high += codes[index] * (weights[index] >> 15);
+            }
+            dot_product += (int64_t)high * 0x8000 + low;
+        }
+    }
+    int64_t magnitude = -minimum > maximum ? -minimum : maximum;
+    return (Extent){magnitude * step, (unsigned __int128)squared_norm * step * step, dot_product * step};
+}
+
 CPU_CLONES Extent measure_values(Delta delta, const int32_t *weights, size_t count) {
+    if (delta.item_size == 1) return measure_codes((const int8_t *)delta.data, delta.step, weights, count);
     Extent extent = {0, 0, 0};
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
         size_t length = get_block_length(start, count);
@@ -88,8 +117,46 @@ CPU_CLONES uint32_t compute_checksum(const int32_t *values, size_t count, uint32
     return checksum;
 }
 
+/* The contribution of one int8 code, as a fixed-point product that needs no 64-bit lane. */
+typedef struct {
+    int32_t whole, fraction;
+} CodeFactor;
+
+static inline int32_t scale_code(int32_t code, CodeFactor factor) {
+    int32_t value = code * factor.whole + ((code * factor.fraction + (1 << (FRACTION_BITS - 1))) >> FRACTION_BITS);
+    return clamp_int32(value, -CONTRIBUTION_LIMIT, CONTRIBUTION_LIMIT);
+}
+
+/* Return whether the factor gives the exact contribution of every code. About one in a thousand does not. */
+static int find_code_factor(int32_t step, int32_t factor, int shift, CodeFactor *result) {
+    __int128 product = (int64_t)step * factor, fixed_point = (product << FRACTION_BITS) >> shift;
+    if (step < 0 || fixed_point >> FRACTION_BITS > CONTRIBUTION_LIMIT) return 0;
+    *result = (CodeFactor){fixed_point >> FRACTION_BITS, fixed_point & ((1 << FRACTION_BITS) - 1)};
+    for (int code = INT8_MIN; code <= INT8_MAX; code++)
+        if (scale_code(code, *result) != clamp_magnitude(shift_right(code * (int64_t)product, shift), CONTRIBUTION_LIMIT)) return 0;
+    return 1;
+}
+
+static inline __attribute__((always_inline)) uint32_t add_codes(int32_t *restrict sums, const int8_t *restrict codes, size_t count,
+                                                                uint32_t offset, CodeFactor factor, uint32_t key, int32_t sign) {
+    uint32_t checksum = 0;
+    int32_t negation = sign < 0 ? -1 : 0;
+    for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
+        prefetch_later_block(sums + start);
+        for (size_t index = start, end = start + get_block_length(start, count); index < end; index++) {
+            int32_t contribution = scale_code(codes[index], factor);
+            checksum += (uint32_t)contribution * get_checksum_multiplier(offset++, key);
+            sums[index] += (contribution ^ negation) - negation;
+        }
+    }
+    return checksum;
+}
+
 CPU_CLONES uint32_t add_contribution(int32_t *restrict sums, Delta delta, size_t count, uint32_t offset,
                                      int32_t factor, int shift, uint32_t key, int32_t sign) {
+    CodeFactor code_factor;
+    if (sums && delta.item_size == 1 && find_code_factor(delta.step, factor, shift, &code_factor))
+        return add_codes(sums, (const int8_t *)delta.data, count, offset, code_factor, key, sign);
     /* Any larger magnitude gives the same clamped contribution, so every quotient fits 32 bits. */
     int64_t saturating_value = factor ? ((int64_t)(CONTRIBUTION_LIMIT + 1) << shift) / factor + 1 : 0;
     int32_t maximum = saturating_value > INT32_MAX ? INT32_MAX : saturating_value;

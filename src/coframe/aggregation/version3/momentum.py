@@ -2,13 +2,15 @@
 
 from coframe.aggregation import outer_step
 from coframe.aggregation.update import OuterStep
-from coframe.protocol.gate_config import GateConfig, RoundMetrics
+from coframe.protocol.gate_config import Q16_ONE, GateConfig, RoundMetrics
 from coframe.protocol.rounds import RoundRecord
 
 
 def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: int) -> OuterStep:
-    step = outer_step.compute_outer_step(limits, record, total_weight)
-    return step._replace(momentum=(limits.momentum or 0) << outer_step.FACTOR_BITS - 16)
+    """Momentum overshoots where a high rate does, so it rises from 0 as the rate's limit rises from 1 to 1.5."""
+    share = min(2 * (outer_step.compute_rate_limit(record, total_weight) - Q16_ONE), Q16_ONE)
+    momentum = (limits.momentum or 0) * share >> 32 - outer_step.FACTOR_BITS
+    return outer_step.compute_outer_step(limits, record, total_weight)._replace(momentum=momentum)
 
 
 def keeps_momentum(metrics: RoundMetrics) -> bool:

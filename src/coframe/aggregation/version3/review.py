@@ -125,11 +125,12 @@ def update_penalties(
 
 
 def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:
-    """Revert after a regression. After too many failed reverts, follow the results until one is no worse."""
+    """Revert after a regression. After many reverts, follow the results at the full rate until one is no worse."""
     count, remedy = (history.revert_count or 0) + 1, review.choose_remedy(limits, history, metrics)
     if is_best_released(history):
         has_ended = metrics.improves_on_best or count == 2 * MAX_REVERT_COUNT
         return replace(history, reverts_to_best=False, revert_count=UNSET if has_ended else count)
     if remedy.reverts_to_best:
-        return replace(remedy, revert_count=count)
+        halving_count = remedy.rate_halving_count if count < MAX_REVERT_COUNT else 0
+        return replace(remedy, revert_count=count, rate_halving_count=halving_count)
     return replace(remedy, revert_count=UNSET) if metrics.improves_on_best else remedy

@@ -2,7 +2,8 @@
 
 import asyncio
 
-from coframe.aggregation.assets import decode_assets
+from coframe.aggregation.assets import check_assets_or_episodes, decode_withheld_episodes
+from coframe.aggregation.version3.config import check_withheld_episodes
 from coframe.formats import get_round_format
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
@@ -98,9 +99,10 @@ async def put_config(call: Call, _: Member) -> BlobRef:
 
 
 async def put_assets(call: Call, _: Member) -> BlobRef:
+    """Store the assets of an upgrade, or withheld episodes. Neither is used until a configuration names it."""
     data = await call.read_body(MAX_ASSETS_SIZE)
     try:
-        await asyncio.to_thread(decode_assets, data)
+        await asyncio.to_thread(check_assets_or_episodes, data)
     except IntegrityError as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, str(error)) from error
     blob = await asyncio.to_thread(describe_blob, BlobKind.RECORD, 0, data)
@@ -112,7 +114,10 @@ async def _validate_config(call: Call, config: PoolConfig) -> None:
     """The model and the assets change only in an upgrade, which cannot be undone."""
     try:
         get_round_format(config.version).check_config(config)
-    except ConfigError as error:
+        if config.withheld:  # Every round would fail to load a missing or unfit blob.
+            episodes = decode_withheld_episodes(await call.context.runtime.blobs.get(config.withheld))
+            check_withheld_episodes(config.model, episodes)
+    except (ConfigError, IntegrityError) as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, str(error)) from error
     current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
     if config.version > current.version:

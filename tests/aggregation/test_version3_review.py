@@ -1,0 +1,119 @@
+import numpy as np
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.aggregation.rules import VERSION_3_COMBINING as RULES
+from coframe.aggregation.sketches import stack_sketches
+from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
+from coframe.aggregation.version3.spectral_filter import NOISE_EIGENVALUE, filter_weights
+from coframe.protocol.gate_config import Q16_ONE, CoalitionPolicy, GateHistory
+from tests.aggregation.test_review import LIMITS as VERSION_2_LIMITS
+from tests.aggregation.test_review import MODEL, compute_sketch, create_metrics, create_verdicts, draw_deltas
+
+LIMITS = replace(RULES.convert_gates(MODEL, VERSION_2_LIMITS), clip_norm=1000)
+PENALIZING = replace(LIMITS, coalitions=CoalitionPolicy(max_penalty=3 * Q16_ONE))
+
+
+def review_deltas(deltas, limits=LIMITS, **history):
+    return RULES.review_deltas(limits, GateHistory(**history), create_verdicts(deltas))
+
+
+def list_penalized(review):
+    penalties = review.history.penalties.items()
+    return sorted(int(site[5:]) for site, penalty in penalties if penalty > LIMITS.review.free_penalty)
+
+
+def mix_deltas(*terms):
+    """Return the sum of independent deltas, each with a signed share of the squared norm."""
+    return sum(np.sign(share) * abs(share) ** 0.5 * delta for share, delta in terms)
+
+
+def create_disguised_round(site_count):
+    """The last 30% shift the mean, although two of them are no more similar than two honest sites."""
+    harm, *deltas = draw_deltas(site_count + 1)
+    start = site_count * 7 // 10
+    return deltas[:start] + [mix_deltas((0.15, harm), (0.85, noise)) for noise in deltas[start:]]
+
+
+def test_copies_of_the_mean_delta_penalize_only_themselves():
+    honest = draw_deltas(16, 0.3)
+    assert list_penalized(review_deltas([*honest, *[sum(honest)] * 4])) == [16, 17, 18, 19]
+
+
+@pytest.mark.parametrize("imitator_noise", [0, 0.1, 0.5])
+def test_imitators_cannot_penalize_a_site_and_a_shared_view_costs_nothing(imitator_noise):
+    common, view, *noise = draw_deltas(22)
+    deltas = [mix_deltas((0.1, common), (0.9, entry)) for entry in noise]
+    for index, share in enumerate([0.5, *[imitator_noise] * 5]):
+        deltas[index] = mix_deltas((0.1, common), (0.4, view), (share, noise[index]))
+    assert list_penalized(review_deltas(deltas)) == ([] if imitator_noise == 0.5 else [1, 2, 3, 4, 5])
+
+
+def test_similar_deltas_that_oppose_the_majority_share_one_weight():
+    common, *noise = draw_deltas(21)
+    deltas = [mix_deltas((0.1 if index < 14 else -0.55, common), (0.45, entry)) for index, entry in enumerate(noise)]
+    review = review_deltas(deltas)
+    assert list_penalized(review) == list(range(14, 20))
+    assert review.comparisons["site-19"].multiplicity == pytest.approx(6 * Q16_ONE, rel=0.05)
+
+
+def test_one_opposing_site_keeps_its_weight():
+    deltas = draw_deltas(12, 0.3)
+    assert list_penalized(review_deltas([*deltas[1:], -deltas[0]])) == []
+
+
+def test_medians_include_penalized_sites():
+    verdicts = create_verdicts(draw_deltas(20))
+    for site in ("site-18", "site-19"):
+        verdicts[site] = replace(verdicts[site], measurements=replace(verdicts[site].measurements, norm=1, growth=9999))
+    history = GateHistory({f"site-{index}": 4 * Q16_ONE for index in range(18)})
+    updated = RULES.review_deltas(LIMITS, history, verdicts).history
+    assert (updated.median_norm, updated.typical_gain, updated.medians.growth) == (1008, 10, 0)
+
+
+def test_filter_names_a_disguised_coalition_and_penalizes_it_only_if_configured():
+    deltas = create_disguised_round(100)
+    review = review_deltas(deltas)
+    named = {int(site[5:]) for site, comparison in review.comparisons.items() if comparison.is_in_coalition}
+    assert len(named & set(range(70, 100))) >= 27 and len(named & set(range(70))) <= 2
+    assert list_penalized(review) == [] and list_penalized(review_deltas(deltas, PENALIZING)) == sorted(named)
+
+
+def test_filter_leaves_independent_deltas_alone():
+    review = review_deltas(draw_deltas(150, 0.3), PENALIZING)
+    assert {comparison.filtered_share for comparison in review.comparisons.values()} == {256}
+    assert list_penalized(review) == []
+
+
+def test_variance_matches_the_floating_point_eigenvalue():
+    rows = stack_sketches([compute_sketch(delta) for delta in create_disguised_round(60)])
+    generator = np.random.default_rng(0)
+    lengths, weights = generator.integers(200, 257, (2, 60))
+    scaled = rows.astype(float) * lengths[:, None] / 2**18
+    centered = (scaled - weights @ scaled / weights.sum()) * np.sqrt(weights / 256)[:, None]
+    expected = (np.linalg.norm(centered, 2) ** 2 * Q16_ONE - NOISE_EIGENVALUE) * 256 / weights.sum()
+    assert filter_weights(rows, lengths, weights, Q16_ONE)[1] == pytest.approx(expected, abs=10)
+
+
+def test_zero_deltas_get_a_review():
+    assert list_penalized(review_deltas([0 * delta for delta in draw_deltas(4)], PENALIZING)) == []
+
+
+def test_best_revision_loses_its_status_after_repeated_reverts():
+    history = GateHistory()
+    for _ in range(MAX_REVERT_COUNT):
+        assert not is_best_released(history)
+        for increase in (100, 2000):  # A result just below the limit does not restart the count.
+            history = RULES.choose_remedy(LIMITS, history, create_metrics(increase))
+    assert is_best_released(history) and history.rate_halving_count == 0
+    assert RULES.choose_remedy(LIMITS, history, create_metrics(-1)).revert_count is UNSET
+    for _ in range(MAX_REVERT_COUNT):
+        assert is_best_released(history)
+        history = RULES.choose_remedy(LIMITS, history, create_metrics(9000))
+        assert not history.reverts_to_best
+    assert not is_best_released(history)
+
+
+def test_new_best_revision_restarts_the_count_of_reverts():
+    assert RULES.choose_remedy(LIMITS, GateHistory(revert_count=5), create_metrics(-1)).revert_count is UNSET
