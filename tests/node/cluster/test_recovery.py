@@ -137,6 +137,16 @@ async def test_the_log_position_matches_etcd_and_the_override_recovers_without_t
         assert await read_everywhere(cluster, "record") == {b"value"}
 
 
+async def test_the_override_on_the_waiting_node_alone_recovers_the_pool(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await cluster.create_record(A, "early", b"value")
+        cluster.kill_node(C)
+        cluster.kill_node(B)
+        cluster.start_node(B, arguments=["--trust-disk"])
+        await cluster.wait_until_ready([B], timeout_s=40)
+        assert await cluster.read_record(B, "early") == b"value"
+
+
 async def test_a_node_that_cannot_start_etcd_does_not_block_a_recovery(pool_path):
     async with MetadataCluster(pool_path, 3) as cluster:
         await wait_for_log(cluster, A, "node_serving")

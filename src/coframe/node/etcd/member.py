@@ -219,6 +219,8 @@ class EtcdMember:
                 self._retry_delay_s = MIN_RETRY_DELAY_S
                 if self._settings.node_index >= state.node_set.serving_count:
                     await state.poll_nodes()  # The pool may have abandoned this cluster, and returned to SQLite.
-            elif reason := find_reason_to_stop(self._epoch, await state.poll_nodes()):
+            elif reason := find_reason_to_stop(self._epoch, statuses := await state.poll_nodes()):
+                # The operator restarts only the waiting nodes. This disk is current: its member has run until now.
+                self._trust_disk = any(status and status.trusts_disk for status in statuses)
                 raise UnavailableError(reason)
             await asyncio.sleep(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)
