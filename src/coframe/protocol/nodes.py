@@ -114,6 +114,16 @@ class NodeSet(Message, frozen=True):
         return len(self.nodes) - len(self.draining_nodes)
 
     @property
+    def smaller_count(self) -> int:
+        """The size whose guarantee holds until the change is complete."""
+        return min(self.serving_count, len(self.target))
+
+    @property
+    def has_released_draining_nodes(self) -> bool:
+        """Whether the draining nodes lost their votes before this generation. After a cancelled growth they did not."""
+        return bool(self.draining_nodes) and self.worker_generation == self.generation
+
+    @property
     def is_stable(self) -> bool:
         return self.serving_nodes == self.nodes == self.target
 

@@ -88,7 +88,7 @@ def test_a_new_node_joins_only_once_a_majority_has_stored_its_address():
     ],
 )
 def test_a_member_without_a_quorum_stops_only_for_a_recovery(others, should_stop):
-    assert (find_reason_to_stop(0, [RUNNING, *others]) is not None) == should_stop
+    assert (find_reason_to_stop(0, NodeSet.build_initial(ADDRESSES[:3]), [RUNNING, *others]) is not None) == should_stop
 
 
 def build_entry(term: int, index: int, data: bytes = b"data") -> wal.Record:

@@ -3,7 +3,9 @@
 import asyncio
 
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.etcd.membership import check_cancellation
 from coframe.node.etcd.process import find_etcd_executable
+from coframe.node.etcd.rejoin import fetch_local_voter_urls
 from coframe.node.etcd.resizing import list_unrepaired_nodes, plan_step
 from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory
@@ -59,6 +61,8 @@ async def put_target(call: Call, _: Member) -> NodeSet:
             message = f"the node set has generation {current.generation}, but the request expects {request.generation}"
             raise RefusalError(Reason.CONFLICT, message)
         requested = current.request_target(request.target)
+        if requested.smaller_count > current.smaller_count:
+            check_cancellation(current, requested, await fetch_local_voter_urls(NodeDirectory(runtime.directory)))
         await _check_sites_can_follow(call, request.target)
         await swap_node_set(runtime.metadata, current, requested)
     return current

@@ -4,11 +4,28 @@ from collections.abc import Sequence
 
 from msgspec import UNSET
 
+from coframe.node.etcd.membership import count_tolerated_failures
+from coframe.node.etcd.rejoin import fetch_local_voter_urls
+from coframe.node.etcd.supervisor_api import fetch_statuses
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.runtime import NodeRuntime
+from coframe.node.state.node_set import fetch_node_set
 from coframe.protocol.status import Durability, NodeStatus
 from coframe.storage.blobs.layout import get_fault_tolerance
 
 
-def assess_durability(nodes: Sequence[NodeStatus], generation: int) -> Durability:
+async def fetch_failure_limit(runtime: NodeRuntime, nodes: Sequence[NodeStatus]) -> int:
+    """Return how many more nodes may stop without an outage. During a change, nodes that do not serve can vote."""
+    directory, is_available = NodeDirectory(runtime.directory), [node.is_available for node in nodes]
+    node_set = await fetch_node_set(runtime.metadata)
+    if not nodes or node_set is None or node_set.is_stable or len(node_set.nodes) == 1:
+        return get_fault_tolerance(len(nodes)) - is_available.count(False)
+    statuses = await fetch_statuses(directory, node_set.nodes)
+    is_live = [bool(item and item.has_quorum and all(is_available[i : i + 1])) for i, item in enumerate(statuses)]
+    return count_tolerated_failures(node_set, await fetch_local_voter_urls(directory), is_live)
+
+
+def assess_durability(nodes: Sequence[NodeStatus], generation: int, failure_limit: int) -> Durability:
     """``generation`` is that of the node set; a check of an earlier set does not count."""
     if any(node.state == "upgrading" for node in nodes):
         advice = "The nodes of the release that has a majority run the rounds. Upgrade the others one at a time."
@@ -19,7 +36,7 @@ def assess_durability(nodes: Sequence[NodeStatus], generation: int) -> Durabilit
     lost_count = max((check.lost_count for check in checks), default=0)
     missing_count = max((check.missing_blob_count for check in checks), default=0)
     blob_counts = [check.tolerated_loss_count for check in checks if check.tolerated_loss_count is not UNSET]
-    tolerated_count = min([get_fault_tolerance(len(nodes)) - down_count, *blob_counts])
+    tolerated_count = min([get_fault_tolerance(len(nodes)) - down_count, max(0, failure_limit), *blob_counts])
     if lost_count:
         sentences = [f"{lost_count} blobs are lost, so their rounds cannot be replayed. A backup may hold them."]
     elif tolerated_count < 0:

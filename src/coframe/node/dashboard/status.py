@@ -12,7 +12,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
-from coframe.node.dashboard.durability import assess_durability
+from coframe.node.dashboard.durability import assess_durability, fetch_failure_limit
 from coframe.node.dashboard.health import fetch_health_and_release
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.ledger import RoundState
@@ -97,6 +97,7 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         notices.append(f"The pool is read-only: {reason}")
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step) is not None:
         notices.append(f"A change of the nodes is pending: {step}.")
+    failure_limit = await fetch_failure_limit(context.runtime, nodes)
     live_round = None
     if state.record is not None:
         contributions = ended_contributions
@@ -114,7 +115,7 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         site_counts=dict(site_counts),
         nodes=nodes,
         notices=notices,
-        durability=assess_durability(nodes, context.runtime.blobs.peers.generation),
+        durability=assess_durability(nodes, context.runtime.blobs.peers.generation, failure_limit),
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,
         format_version=config.version,

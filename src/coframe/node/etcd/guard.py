@@ -60,11 +60,34 @@ def is_first_start(statuses: Statuses) -> bool:
     return all(status is not None and status.is_first_start for status in statuses)
 
 
-def _list_awaited_nodes(statuses: Statuses) -> list[int]:
+def _rank_log(status: MemberStatus) -> tuple[int, LogPosition]:
+    return status.log_epoch or 0, status.log_position or EMPTY_POSITION
+
+
+def _list_excused_nodes(node_set: NodeSet, statuses: Statuses) -> list[int]:
+    """Return the unreachable or failing nodes whose logs a recovery does not need; ``membership.py`` says why."""
+    others = list(enumerate(statuses))[node_set.serving_count :]
+    failing = [(_rank_log(item), index) for index, item in others if item and item.has_failed and item.log_position]
+    indices = [index for index, item in others if item is None] + [index for _, index in sorted(failing, reverse=True)]
+    return indices if node_set.has_released_draining_nodes else indices[:1]
+
+
+def has_override(node_set: NodeSet, statuses: Statuses) -> bool:
+    """Return whether the operator has given ``--trust-disk`` to every waiting node whose log may be needed."""
+    voters = statuses[: node_set.serving_count] if node_set.has_released_draining_nodes else statuses
+    return {bool(status.trusts_disk) for status in voters if status and status.state == "waiting"} == {True}
+
+
+def _list_awaited_nodes(node_set: NodeSet, statuses: Statuses) -> list[int]:
     """Return the unreachable nodes, unless the operator has declared that a reachable majority suffices."""
-    unreachable = [index for index, status in enumerate(statuses) if status is None]
-    overrides = {bool(status.trusts_disk) for status in statuses if status and status.state == "waiting"}
-    return [] if overrides == {True} and len(unreachable) <= len(statuses) // 2 else unreachable
+    excused = _list_excused_nodes(node_set, statuses)
+    unreachable = [index for index, status in enumerate(statuses) if status is None and index not in excused]
+    # A shrink removes its voters just before it is recorded, so only those of the smaller size are certain to remain.
+    tolerated_count = node_set.smaller_count // 2
+    has_majority = statuses[: node_set.smaller_count].count(None) <= tolerated_count and (
+        len(unreachable) <= tolerated_count + (node_set.smaller_count < node_set.serving_count)
+    )
+    return [] if has_majority and has_override(node_set, statuses) else unreachable
 
 
 def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Decision:
@@ -77,13 +100,15 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
     if any(status.has_quorum for status in reachable.values()):
         if node_index >= node_set.voter_count:
             return Decision(Action.WAIT, "this node is being removed, and needs no member")
+        if node_index >= node_set.serving_count and sum(item.has_quorum for item in serving) < node_set.serving_count:
+            return Decision(Action.WAIT, "this node joins once all serving nodes are members")
         # A node at a new address may hold a committed entry only once a recovery would certainly wait for it.
         others = [item for index, item in enumerate(statuses[: node_set.serving_count]) if index != node_index]
         informed_count = sum(item is not None and item.generation == node_set.generation for item in others)
-        if informed_count < min(majority, len(others)):
+        if informed_count < min(node_set.smaller_count // 2 + 1, len(others)):
             return Decision(Action.WAIT, f"only {informed_count} other nodes answer with the current node set")
         return Decision(Action.REJOIN, "the other nodes have a quorum")
-    if awaited := _list_awaited_nodes(statuses):
+    if awaited := _list_awaited_nodes(node_set, statuses):
         return Decision(Action.WAIT, f"there is no quorum, and nodes {awaited} may have the only current log")
     if active := [index for index, status in reachable.items() if status.state != "waiting"]:
         return Decision(Action.WAIT, f"the members of nodes {active} have neither a quorum nor stopped")
@@ -96,10 +121,11 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
     if (log_count := sum(status.log_position is not None for status in serving)) < majority:
         return Decision(Action.WAIT, f"{log_count} nodes have a log, but {majority} are needed; restore a backup")
     # Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry.
+    excused = _list_excused_nodes(node_set, statuses)
     ranks = [
-        (item.log_epoch or 0, item.log_position, not item.has_failed, -index)
+        (_rank_log(item), not item.has_failed, -index)
         for index, item in reachable.items()
-        if item.log_position
+        if item.log_position and index not in excused
     ]
     # A single node that grows has the only current copy, whatever logs earlier attempts have left on the others.
     is_leaving_sqlite = node_set.serving_count == 1 < node_set.voter_count and serving[0].log_position == EMPTY_POSITION
@@ -109,23 +135,33 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
 
 
 def select_founders(node_index: int, node_set: NodeSet, statuses: Statuses) -> tuple[str, ...]:
-    """Return the run IDs with which ``node_index`` founds a cluster. A failing minority is left to rejoin later."""
-    run_ids = tuple(status.run_id if status else "" for status in statuses)
-    healthy_run_ids = tuple(
-        status.run_id if status and (index == node_index or not status.has_failed) else ""
-        for index, status in enumerate(statuses)
-    )
-    is_majority = sum(map(bool, healthy_run_ids)) > len(statuses) // 2
-    return healthy_run_ids if is_majority and node_set.serving_count == len(statuses) else run_ids
+    """Return the run IDs with which ``node_index`` founds a cluster.
+
+    A failing minority, and any other node that does not serve, are left to rejoin later.
+    """
+    members = {*range(node_set.serving_count), node_index}
+    present = {index: status for index, status in enumerate(statuses) if status and index in members}
+    healthy = {index: status for index, status in present.items() if index == node_index or not status.has_failed}
+    founders = healthy if len(healthy) > len(members) // 2 else present
+    return tuple(founders[index].run_id if index in founders else "" for index in range(len(statuses)))
 
 
-def find_reason_to_stop(epoch: int, statuses: Statuses) -> str | None:
+def list_founding_members(node_set: NodeSet, run_ids: Sequence[str]) -> list[int]:
+    """Return the nodes that have a voter in the cluster that ``run_ids`` found."""
+    return [index for index, run_id in enumerate(run_ids) if run_id or index < node_set.serving_count]
+
+
+def find_reason_to_stop(epoch: int, node_set: NodeSet, statuses: Statuses) -> str | None:
     """Decide for a running member of ``epoch`` that has no quorum."""
     reachable = [status for status in statuses if status is not None]
     if any(status.has_quorum for status in reachable):
         is_superseded = any(status.has_quorum and (status.last_epoch or 0) > epoch for status in reachable)
         return f"the other nodes have replaced the cluster of epoch {epoch}" if is_superseded else None
     waiting_count = sum(status.state == "waiting" for status in reachable)
-    if waiting_count and len(reachable) - waiting_count <= len(statuses) // 2 and not _list_awaited_nodes(statuses):
+    if (
+        waiting_count
+        and len(reachable) - waiting_count <= len(statuses) // 2
+        and not _list_awaited_nodes(node_set, statuses)
+    ):
         return "too few members run to form a quorum, so the nodes found a new cluster"
     return None

@@ -5,6 +5,7 @@ import secrets
 import time
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing
+from functools import partial
 
 import structlog
 from msgspec import UNSET
@@ -19,13 +20,16 @@ from coframe.node.etcd.guard import (
     Statuses,
     choose_action,
     find_reason_to_stop,
+    has_override,
     is_first_start,
+    list_founding_members,
     select_founders,
 )
 from coframe.node.etcd.log_store import EpochFile, LogStore, StoredLog, fetch_epoch
+from coframe.node.etcd.membership import plan_rejoin
 from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etcd
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
-from coframe.node.etcd.rejoin import MemberChanges, list_members
+from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls, list_members
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
@@ -159,10 +163,13 @@ class EtcdMember:
 
     async def _found_cluster(self, stack: AsyncExitStack, founding: Founding) -> EtcdProcess:
         state = self._state
+        if len(founding.run_ids) != len(state.node_set.nodes):
+            raise CoframeError(f"the founder lists {len(founding.run_ids)} nodes, expected {len(state.node_set.nodes)}")
+        members = list_founding_members(state.node_set, founding.run_ids)
         state.member = MemberStatus(
             "joining", state.member.run_id, founder_run_ids=founding.run_ids, last_epoch=founding.epoch
         )
-        peer_urls = [node.etcd_peer_url for node in state.node_set.nodes]
+        peer_urls = [state.node_set.nodes[index].etcd_peer_url for index in members]
         self._start_log(EpochFile(founding.epoch, is_complete=False))
         process = await stack.enter_async_context(self._start_etcd(peer_urls, "".join(founding.run_ids)))
         reach_crash_point(FoundingStep.AFTER_FOUNDER_STARTED)
@@ -179,13 +186,20 @@ class EtcdMember:
         _, peer_index = max((item.is_leader, index) for index, item in enumerate(statuses) if item and item.has_quorum)
         gateway = EtcdGateway.connect_tls(node_set.nodes[peer_index].supervisor_url, state.ssl_context)
         changes, store = MemberChanges(gateway, self._settings.node_index), EtcdStore(gateway)
-        # A member change that has timed out can still commit, so after an error the other nodes wait for the expiry.
-        async with aclosing(gateway), changes.lock.hold(releases_after_error=False):
-            if state.adopt_node_set(await fetch_node_set(store)):
+        plan_changes = partial(plan_rejoin, self._settings.node_index, node_set)
+        async with AsyncExitStack() as resources:
+            await resources.enter_async_context(aclosing(gateway))
+            if not state.adopt_node_set(await fetch_node_set(store)):
+                plan_changes(await fetch_voter_urls(gateway), statuses)  # A node that cannot join takes no lock.
+            # A member change that has timed out can still commit, so after an error the others wait for the expiry.
+            await resources.enter_async_context(changes.lock.hold(releases_after_error=False))
+            if state.adopt_node_set(await fetch_node_set(store)) or state.node_set != node_set:
                 raise UnavailableError(f"generation {node_set.generation} of the node set is no longer current")
             epoch = await fetch_epoch(store)
             reach_crash_point(RejoinStep.AFTER_LOCK_ACQUIRED)
-            await changes.remove_old_members(own_url, node_set)
+            if not node_set.is_stable:  # Nodes may have joined while this one waited for the lock.
+                statuses = await state.fetch_statuses(node_set.nodes)
+            await changes.apply_changes(partial(plan_changes, statuses=statuses))
             reach_crash_point(RejoinStep.AFTER_MEMBER_REMOVED)
             self._start_log(EpochFile(epoch))
             reach_crash_point(RejoinStep.AFTER_LOG_REPLACED)
@@ -219,8 +233,10 @@ class EtcdMember:
                 self._retry_delay_s = MIN_RETRY_DELAY_S
                 if self._settings.node_index >= state.node_set.serving_count:
                     await state.poll_nodes()  # The pool may have abandoned this cluster, and returned to SQLite.
-            elif reason := find_reason_to_stop(self._epoch, statuses := await state.poll_nodes()):
-                # The operator restarts only the waiting nodes. This disk is current: its member has run until now.
-                self._trust_disk = any(status and status.trusts_disk for status in statuses)
-                raise UnavailableError(reason)
+            else:
+                statuses = await state.poll_nodes()
+                if reason := find_reason_to_stop(self._epoch, state.node_set, statuses):
+                    # The operator restarts only the waiting nodes. This disk is current: its member has run until now.
+                    self._trust_disk = has_override(state.node_set, statuses)
+                    raise UnavailableError(reason)
             await asyncio.sleep(IDLE_POLL_INTERVAL_S if has_quorum else POLL_INTERVAL_S)

@@ -5,12 +5,17 @@ old member commits on a majority of the other nodes, so no vote or acknowledgeme
 """
 
 import asyncio
+from collections.abc import Callable
+from contextlib import aclosing
+from enum import StrEnum
 from typing import NamedTuple
 
 from coframe.node.etcd.cluster_lock import ClusterLock
+from coframe.node.etcd.membership import MemberChange
 from coframe.node.etcd.quorum import POLL_INTERVAL_S
+from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.errors import UnavailableError
-from coframe.protocol.nodes import NodeSet
+from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
@@ -26,12 +31,22 @@ async def list_members(gateway: EtcdGateway) -> list[EtcdMembership]:
     return [EtcdMembership(item["ID"], item["peerURLs"][0], item.get("isLearner", False)) for item in members]
 
 
-class MemberChanges:
-    """The caller holds ``lock``."""
+async def fetch_voter_urls(gateway: EtcdGateway) -> set[str]:
+    return {member.peer_url for member in await list_members(gateway) if not member.is_learner}
 
-    def __init__(self, gateway: EtcdGateway, node_index: int) -> None:
+
+async def fetch_local_voter_urls(directory: NodeDirectory) -> set[str]:
+    async with aclosing(EtcdGateway.connect_socket(directory.etcd_socket_path)) as gateway:
+        return await fetch_voter_urls(gateway)
+
+
+class MemberChanges:
+    """The caller holds ``lock``. ``removal_step`` is the crash point after the removal of each voter."""
+
+    def __init__(self, gateway: EtcdGateway, node_index: int, removal_step: StrEnum | None = None) -> None:
         self.lock = ClusterLock(EtcdStore(gateway), node_index)
         self._gateway = gateway
+        self._removal_step = removal_step
 
     async def remove_member(self, member: EtcdMembership) -> None:
         await self.lock.renew()
@@ -42,23 +57,20 @@ class MemberChanges:
         reply = await self._gateway.call_once("cluster/member/add", {"peerURLs": [peer_url], "isLearner": is_learner})
         return EtcdMembership(reply["member"]["ID"], peer_url, is_learner)
 
-    async def remove_old_members(self, own_url: str, node_set: NodeSet) -> None:
-        """Remove all learners, the member at ``own_url``, and the members at addresses that no node has any more.
-
-        Of ``2f + 1`` serving nodes, at least ``2f`` voters remain at every step, so a quorum is at least ``f + 1``.
-        """
-        members = await list_members(self._gateway)
-        for member in members:
+    async def apply_changes(self, plan_changes: Callable[[set[str]], list[MemberChange]]) -> None:
+        """``plan_changes`` gets the voters' URLs. A learner is left from a failed rejoin, and is removed first."""
+        members = {member.peer_url: member for member in await list_members(self._gateway)}
+        changes = plan_changes({url for url, member in members.items() if not member.is_learner})
+        for member in members.values():
             if member.is_learner:
                 await self.remove_member(member)
-        voters = {member.peer_url: member for member in members if not member.is_learner}
-        other_urls = [node.etcd_peer_url for node in node_set.nodes if node.etcd_peer_url != own_url]
-        for old_url in voters.keys() - other_urls:
-            if len(voters) < node_set.serving_count:
-                # A node that failed while it rejoined gets a voter that never starts, and replaces it on its return.
-                missing_url = next(url for url in other_urls if url not in voters)
-                voters[missing_url] = await self.add_member(missing_url, is_learner=False)
-            await self.remove_member(voters.pop(old_url))
+        for change in changes:
+            if change.is_addition:
+                await self.add_member(change.peer_url, is_learner=False)
+            else:
+                await self.remove_member(members[change.peer_url])
+                if self._removal_step is not None:
+                    reach_crash_point(self._removal_step)
 
     async def promote_learner(self, learner: EtcdMembership) -> None:
         """Return once the learner is a voter. etcd refuses the promotion until the learner has caught up."""

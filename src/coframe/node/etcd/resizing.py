@@ -1,23 +1,26 @@
 """Moves the pool's nodes toward the administrator's target, one conditional write at a time.
 
-Growing: the new nodes join etcd, and then serve. Shrinking: the last nodes stop serving, and leave once the others hold
-every blob. Either way the smaller size's guarantee holds at every step.
+Growing: the new nodes join etcd, and then serve. Shrinking: the last nodes leave etcd and stop serving, and leave
+the pool once the others hold every blob. Either way the smaller size's guarantee holds at every step.
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 import structlog
 from msgspec.structs import replace
 
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.guard import Statuses
+from coframe.node.etcd.membership import plan_evictions, plan_step_changes
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
-from coframe.node.etcd.rejoin import MemberChanges, list_members
+from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls
 from coframe.node.etcd.steps import ResizingStep
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.state.ledger import STATE_KEY, RoundState
-from coframe.node.state.node_set import swap_node_set
+from coframe.node.state.node_set import fetch_node_set, swap_node_set
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeSet, is_valid_host
@@ -62,6 +65,11 @@ def plan_step(node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, 
             return Step(f"waiting for all nodes to be ready and repaired before node {index} gives up its disk")
         moved = replace(restarted, nodes=(*nodes[:index], target[index], *nodes[index + 1 :]))
         return Step(f"node {index} moves to {target[index].host} when the round ends", moved)
+    absent = [index for index in range(node_set.serving_count, node_set.voter_count) if statuses[index] is None]
+    if len(absent) > 1:
+        # A recovery can do without only one joining node. A single node returns to SQLite, and so restarts its workers.
+        reverted = replace(restarted if node_set.serving_count == 1 else node_set, nodes=node_set.serving_nodes)
+        return Step(f"waiting for nodes {absent} to start", replace(reverted, generation=generation))
     if unready := list_unready(range(min(len(nodes), len(target)))):
         return Step(f"waiting for nodes {unready} to be members of the metadata quorum")
     if len(target) > len(nodes):
@@ -99,7 +107,7 @@ class Resizer:
         self._gateway = gateway
         self._description: str | None = None
 
-    def _has_work(self) -> bool:
+    def _may_take_step(self) -> bool:
         # Every step needs node 0, except for the replacement of a node.
         node_set = self._state.node_set
         return not node_set.is_stable and (
@@ -108,9 +116,11 @@ class Resizer:
 
     async def run(self) -> None:
         while True:
-            await self._state.changes.wait_until(self._has_work)
+            await self._state.changes.wait_until(lambda: not self._state.node_set.is_stable)
             try:
-                await self._attempt_step(self._state.node_set)
+                await self._evict_members(self._state.node_set)
+                if self._may_take_step():
+                    await self._attempt_step(self._state.node_set)
             except UnavailableError as error:
                 log.warning("resizing_delayed", error=str(error))
             await asyncio.sleep(IDLE_POLL_INTERVAL_S)
@@ -126,37 +136,48 @@ class Resizer:
         self._description = step.description
         return step, statuses
 
+    @asynccontextmanager
+    async def _lock_members(self, gateway: EtcdGateway, node_set: NodeSet) -> AsyncIterator[MemberChanges]:
+        changes = MemberChanges(gateway, self._state.settings.node_index, ResizingStep.AFTER_DRAINING_MEMBER_REMOVED)
+        async with changes.lock.hold():
+            if await fetch_node_set(self._store) != node_set:
+                raise UnavailableError(f"generation {node_set.generation} of the node set is no longer current")
+            yield changes
+
+    async def _evict_members(self, node_set: NodeSet) -> None:
+        state = self._state
+        if self._gateway is None or not state.settings.node_index < node_set.serving_count < len(node_set.nodes):
+            return
+        if plan_evictions(node_set, await fetch_voter_urls(self._gateway), await state.fetch_statuses(node_set.nodes)):
+            async with self._lock_members(self._gateway, node_set) as changes:
+                statuses = await state.fetch_statuses(node_set.nodes)
+                await changes.apply_changes(lambda urls: plan_evictions(node_set, urls, statuses))
+
+    async def _wait_for_other_step(self, node_set: NodeSet, step: Step, was_repaired: bool) -> bool:
+        while self._state.node_set == node_set and (await self._plan_step(node_set, was_repaired))[0] == step:
+            await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+        return True
+
     async def _attempt_step(self, node_set: NodeSet) -> None:
         step, statuses = await self._plan_step(node_set, was_repaired=False)
         if step.node_set is not None and step.node_set.worker_generation != node_set.worker_generation:
-            await _wait_for_round_end(self._store)
-            # Repair has not yet examined the round that has just ended, but only these workers have written since.
-            step, statuses = await self._plan_step(node_set, not list_unrepaired_nodes(node_set, statuses))
-        if step.node_set is None:
+            # Repair will not yet have examined the round that ends, but only these workers have written since.
+            was_repaired = not list_unrepaired_nodes(node_set, statuses)
+            if await run_until_first(
+                _wait_for_round_end(self._store), self._wait_for_other_step(node_set, step, was_repaired)
+            ):
+                return
+            step, statuses = await self._plan_step(node_set, was_repaired)
+        if (successor := step.node_set) is None:
             return
         if self._gateway is None:
-            await self._commit_step(node_set, step.node_set)
+            await self._commit_step(node_set, successor)
             return
-        changes = MemberChanges(self._gateway, self._state.settings.node_index)
-        async with changes.lock.hold():
+        async with self._lock_members(self._gateway, node_set) as changes:
             if not node_set.list_replaced_indices():
-                await self._prepare_members(self._gateway, changes, node_set, step.node_set, statuses)
-            await self._commit_step(node_set, step.node_set)
-
-    async def _prepare_members(
-        self, gateway: EtcdGateway, changes: MemberChanges, previous: NodeSet, node_set: NodeSet, statuses: Statuses
-    ) -> None:
-        """Check that every serving node of ``node_set`` is a voter, and remove the members of the nodes that leave."""
-        members = {member.peer_url: member for member in await list_members(gateway)}
-        for index, node in enumerate(node_set.serving_nodes):
-            if node.etcd_peer_url not in members or members[node.etcd_peer_url].is_learner:
-                raise UnavailableError(f"node {index} is rejoining")
-        leaving_indices = range(len(node_set.nodes), len(previous.nodes))
-        # Stopped members go first: without a running one, the rest might have no quorum.
-        for index in sorted(leaving_indices, key=lambda index: bool((item := statuses[index]) and item.has_quorum)):
-            if (member := members.get(previous.nodes[index].etcd_peer_url)) is not None:
-                await changes.remove_member(member)
-                reach_crash_point(ResizingStep.AFTER_DRAINING_MEMBER_REMOVED)
+                await changes.apply_changes(lambda urls: plan_step_changes(node_set, successor, urls, statuses))
+            await changes.lock.renew()
+            await self._commit_step(node_set, successor)
 
     async def _commit_step(self, previous: NodeSet, node_set: NodeSet) -> None:
         reach_crash_point(ResizingStep.BEFORE_NODE_SET_COMMITTED)

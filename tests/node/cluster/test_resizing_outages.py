@@ -1,0 +1,63 @@
+"""Restarts and failures in the middle of a change of the node count, with real supervisors and etcd members."""
+
+import socket
+
+from coframe.admin import node_changes
+from coframe.admin.local_cluster import LocalCluster
+from coframe.node.settings import read_node_set
+from coframe.node.state.node_set import swap_node_set
+from coframe.protocol.status import STATUS_PATH, PoolStatus
+from tests.node.cluster.fault_scenarios import ResizingPool
+from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
+from tests.node.cluster.training_pool import TrainingPool
+
+RECOVERY_TIMEOUT_S = 40
+
+
+async def test_three_serving_nodes_survive_a_failure_after_the_draining_nodes_restart(pool_path):
+    # Without workers no blob is recoded, so the nodes keep draining.
+    async with MetadataCluster(pool_path, 5) as cluster:
+        await cluster.create_record(0, "early", b"value")
+        initial = read_node_set(pool_path / "node-0")
+        async with cluster.open_store(0) as store:
+            await swap_node_set(store, initial, initial.request_target(initial.nodes[:3]))
+        for index in (3, 4):
+            await wait_for_log(cluster, index, '"serving_count": 3')
+            cluster.kill_node(index)
+            cluster.start_node(index)
+        cluster.kill_node(1)
+        await cluster.wait_until_ready([0, 2], RECOVERY_TIMEOUT_S)
+        assert await cluster.create_record(0, "late", b"value") == b"value"
+
+        await cluster.stop()
+        for index in range(3):
+            cluster.start_node(index)
+        await cluster.wait_until_ready(range(3), RECOVERY_TIMEOUT_S)
+        assert await cluster.read_record(1, "late") == b"value"
+
+
+async def test_a_new_node_that_cannot_start_does_not_block_a_restart_of_all_nodes(pool_path):
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        resizing = ResizingPool(pool, cluster)
+
+        async def survives_one_failure() -> bool:
+            status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
+            return status.durability.tolerated_failure_count == 1
+
+        await pool.enroll_sites("a")
+        address = (await node_changes.add_nodes(pool.administrator, pool_path)).target[4]
+        with socket.create_server((address.host, address.etcd_peer_port)):
+            await cluster.follow_node_set()
+            await wait_for_log(cluster, 4, "etcd_stopped")
+            await cluster.stop()
+            cluster.start()
+            await cluster.wait_until_ready(range(3), RECOVERY_TIMEOUT_S)
+            await resizing.run_round()
+        await cluster.stop()
+        for index in range(4):
+            cluster.start_node(index)
+        await cluster.wait_until_ready(range(3), RECOVERY_TIMEOUT_S)
+        await wait_until(survives_one_failure)
+        cluster.kill_node(1)
+        await resizing.run_round()
+        await resizing.check_replay()
