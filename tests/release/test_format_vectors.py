@@ -28,9 +28,11 @@ from coframe.node.settings import NodeSettings, build_address, read_settings, sa
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
+from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.read_tokens import create_read_token, verify_read_token
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
+from coframe.protocol.roster_copies import RosterCopy, decrypt_roster
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.status import MaintenanceStatus
 from coframe.replay.pool_history import PoolHistory
@@ -83,10 +85,18 @@ def test_message(page: str, name: str) -> None:
 
 @pytest.mark.parametrize(("participant", "expected"), [("north", vectors.SUBMISSIONS[1]), ("south", None)])
 def test_report_proof(participant: str, expected: Any) -> None:
-    vector = read_vector("proofs", f"ReportProof for {participant}")
+    vector = read_vector("version-2", f"ReportProof for {participant}")
     receipt = Receipt(1, participant, hash_message(replace(vectors.COMMITMENT, participant=participant)))
     assert encode_message(ReportIndex(vectors.REPORT_2).prove_receipt(receipt)) == vector
     assert decode_message(vector, ReportProof).verify_submission(vectors.RESULT_2.summary, receipt) == expected
+    vector = read_vector("proofs", f"EntryProof for {participant}")
+    assert encode_message(EntryIndex(vectors.REPORT_3).prove_receipt(receipt)) == vector
+    assert decode_message(vector, EntryProof).verify_submission(vectors.RESULT_3.summary, receipt) == expected
+
+
+def test_roster_copy() -> None:
+    copy = decode_message(read_vector("proofs", "RosterCopy"), RosterCopy)
+    assert decrypt_roster(KEY, copy.roster, copy.ciphertext) == read_vector("messages", "Roster")
 
 
 def append_site_history(directory: Path) -> None:
@@ -160,8 +170,8 @@ def test_site_copies_of_the_pool_records(tmp_path: Path) -> None:
     with closing(SiteStore(tmp_path)) as store:
         store.append_revisions([KEY.sign_message(vectors.GENESIS)])
         store.save_roster(vectors.ROSTER)
-    assert (store.work_directory / "revisions.jsonl").read_bytes() == b"\n" + read_vector("messages", "Revision")
-    assert (store.work_directory / "roster.json").read_bytes() == read_vector("messages", "Roster")
+    assert (store.work_directory / "revisions.jsonl").read_bytes() == b"\n" + read_vector("version-1", "Revision")
+    assert (store.work_directory / "roster.json").read_bytes() == read_vector("version-1", "Roster")
 
 
 def test_invitation_file(tmp_path: Path) -> None:

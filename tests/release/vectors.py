@@ -21,7 +21,7 @@ from coframe.protocol.gate_config import GateConfig, GateHistory, IncreaseGate, 
 from coframe.protocol.members import KeyCertificate, KeyChange, Member, PoolIdentity, Role, Roster, Standing
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.record_rules import VERSION_2_RECORDS
+from coframe.protocol.record_rules import VERSION_2_RECORDS, VERSION_3_RECORDS
 from coframe.protocol.restore import HeadReport
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
@@ -102,15 +102,31 @@ RESULT_2 = VERSION_2_RECORDS.build_result(
     REPORT_2, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT_2)), REVISION_2
 )
 
+ROSTER_3 = replace(ROSTER, version=3, salt="55" * 32)
+RECORD_3 = replace(RECORD_2, version=3, roster=describe_blob(BlobKind.RECORD, 0, encode_message(ROSTER_3)))
+REVISION_3 = build_revision(RECORD_3, SUBMISSIONS, WEIGHTS, WEIGHTS)
+REPORT_3 = replace(
+    REPORT_2, record=RECORD_3, revision=REVISION_3, version=3, penalties={"north": 65536}, salt="66" * 32
+)
+RESULT_3 = VERSION_3_RECORDS.build_result(
+    REPORT_3, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT_3)), REVISION_3
+)
+
 # By page and name. The files with a reader and a writer of their own are in test_format_vectors.py.
 MESSAGES: dict[tuple[str, str], Message] = {
-    ("messages", "RoundRecord"): KEY.sign_message(RECORD),
+    ("version-1", "RoundRecord"): KEY.sign_message(RECORD),
+    ("version-1", "Receipt"): KEY.sign_message(RECEIPT),
+    ("version-1", "Revision"): KEY.sign_message(GENESIS),
+    ("version-1", "RoundResult"): KEY.sign_message(RESULT),
+    ("version-1", "RoundReport"): REPORT,
+    ("version-1", "Roster"): ROSTER,
+    ("version-1", "PoolConfig"): POOL_CONFIG,
+    ("messages", "RoundRecord"): KEY.sign_message(RECORD_3),
     ("messages", "Receipt"): KEY.sign_message(RECEIPT),
-    ("messages", "Revision"): KEY.sign_message(GENESIS),
-    ("messages", "RoundResult"): KEY.sign_message(RESULT),
-    ("messages", "RoundReport"): REPORT,
-    ("messages", "Roster"): ROSTER,
-    ("messages", "PoolConfig"): POOL_CONFIG,
+    ("messages", "Revision"): KEY.sign_message(REVISION_3),
+    ("messages", "RoundResult"): KEY.sign_message(RESULT_3),
+    ("messages", "RoundReport"): REPORT_3,
+    ("messages", "Roster"): ROSTER_3,
     ("messages", "KeyRotation"): KEY.sign_message(KeyRotation(KEY.public_key, "north", KEY.public_key)),
     ("messages", "round"): RoundState("ended", GENESIS),
     ("messages", "slots/0000000000000001/north"): Slot(KEY.sign_message(COMMITMENT), 2),
@@ -124,8 +140,8 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("backup", "restore/state"): RestoreState("44" * 32, 0, GENESIS, GENESIS),
     ("bundle", "manifest.json"): KEY.sign_message(BundleManifest(PoolHistory("11" * 32, (), ()), KEY.public_key)),
     ("credentials", "invitation.json"): Invitation(IDENTITY, "north", Role.SITE, "55" * 32),
-    ("proofs", "RoundReport"): REPORT_2,
-    ("proofs", "RoundResult"): KEY.sign_message(RESULT_2),
+    ("version-2", "RoundReport"): REPORT_2,
+    ("version-2", "RoundResult"): KEY.sign_message(RESULT_2),
     ("proofs", "Cosignature"): KEY.sign_message(
         Cosignature(KEY.public_key, "auditor", KEY.public_key, 1, 1, RESULT_2.head_hash)
     ),

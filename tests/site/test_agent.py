@@ -182,7 +182,7 @@ async def test_identical_frames_are_not_submitted(pool, site_directory, tmp_path
 
 
 async def test_small_logs_are_declined_by_default(pool, site_directory, logs_path):
-    (site_directory / "site.toml").write_text(f'data = "{logs_path}"')
+    (site_directory / "site.toml").write_text(f'data = "{logs_path}"\n[disclosure]\nmin_local_steps = 1')
     pool.open_round()
     with capture_logs() as logs:
         agent = start_agent(site_directory)

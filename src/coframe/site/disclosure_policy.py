@@ -15,7 +15,7 @@ from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_fi
 
 PINNED_LIMITS_FILE_NAME = ".coframe-limits.json"
 DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
-_EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75, less any initial steps of size 0.
+_EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75.
 
 
 class DisclosurePolicy(DisclosureLimits, frozen=True):
@@ -81,11 +81,13 @@ def check_transition_count(transition_count: int, example_count: int, policy: Di
 def count_effective_steps(model: ModelConfig, recipe: Recipe) -> float:
     """Return the number of equal steps that would mix batches as well, in the layer that moves and mixes least.
 
-    Step sizes are rounded down for each layer, so a small ``step_size`` can leave a layer only its first steps.
+    Step sizes are rounded down for each layer, so a small ``step_size`` can leave a layer only its first steps. Steps
+    of size 0 before the first move count in full, because the momentum sums their batches.
     """
     sizes = get_step_sizes(model, recipe).astype(np.float64)
     sizes = sizes[sizes.any(axis=1)]
-    return float(np.min(np.square(sizes.sum(axis=1)) / np.square(sizes).sum(axis=1), initial=np.inf))
+    counts = (sizes > 0).argmax(axis=1) + np.square(sizes.sum(axis=1)) / np.square(sizes).sum(axis=1)
+    return float(np.min(counts, initial=np.inf))
 
 
 def _check_training(model: ModelConfig, recipe: Recipe, policy: DisclosurePolicy) -> None:
