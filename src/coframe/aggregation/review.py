@@ -39,7 +39,7 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
         return RoundReview({}, history)
     multiplicities = dict(zip(sketches, _count_copies(limits.review, list(sketches.values())), strict=True))
     comparisons = {site: Comparison(multiplicity) for site, multiplicity in multiplicities.items()}
-    penalties = apply_comparisons(limits, history.penalties, comparisons)
+    penalties = update_penalties(limits.review, history.penalties, multiplicities)
     unpenalized = [
         measured
         for site in sketches
@@ -89,14 +89,6 @@ def update_penalties(
         logarithm = compute_logarithm(multiplicity * _GROUP_SHARE_DIVISOR // shared_count)
         updated[site] = min(max(logarithm, penalties.get(site, 0) - policy.recovery), policy.max_penalty)
     return {site: penalty for site, penalty in updated.items() if penalty}
-
-
-def apply_comparisons(
-    limits: GateConfig, penalties: Mapping[str, int], comparisons: Mapping[str, Comparison]
-) -> dict[str, int]:
-    """Return the next round's penalties."""
-    multiplicities = {site: comparison.multiplicity for site, comparison in comparisons.items()}
-    return update_penalties(limits.review or ReviewPolicy(), penalties, multiplicities)
 
 
 def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:

@@ -24,7 +24,7 @@ from coframe.aggregation.version3.result_check import Version3ResultCheck
 from coframe.alignment import Rotation
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.gate_config import Comparison, GateConfig, GateHistory, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import GateConfig, GateHistory, RoundMetrics, RoundReview
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord, RoundReport, Verdict
@@ -48,7 +48,6 @@ class CombiningRules:
     update_codec: UpdateCodec
     result_check_type: type[ResultCheck]
     review_deltas: Callable[[GateConfig, GateHistory, Verdicts], RoundReview | UnsetType]
-    update_penalties: Callable[[GateConfig, Mapping[str, int], Mapping[str, Comparison]], dict[str, int]]
     choose_remedy: Callable[[GateConfig, GateHistory, RoundMetrics], GateHistory]
 
     def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
@@ -95,7 +94,6 @@ VERSION_2_COMBINING = CombiningRules(
     update_codec=BlockCodec(),
     result_check_type=ResultCheck,
     review_deltas=review.review_deltas,
-    update_penalties=review.apply_comparisons,
     choose_remedy=review.choose_remedy,
 )
 VERSION_3_COMBINING = CombiningRules(
@@ -108,6 +106,5 @@ VERSION_3_COMBINING = CombiningRules(
     update_codec=HuffmanCodec(),
     result_check_type=Version3ResultCheck,
     review_deltas=version3_review.review_deltas,
-    update_penalties=version3_review.update_penalties,
     choose_remedy=version3_review.choose_remedy,
 )

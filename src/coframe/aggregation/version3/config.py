@@ -16,7 +16,7 @@ from coframe.protocol.model_config import ModelConfig
 
 DEFAULT_MOMENTUM = Q16_ONE // 2
 ADDED_GATE_FIELDS = ("momentum", "contraction", "coalitions")
-MIN_WITHHELD_EPISODE_COUNT = 16
+MIN_WITHHELD_EPISODE_COUNT = 8
 _LARGE_MODEL_PROBE_COUNT, _LARGE_MODEL_WEIGHT_COUNT = 128, 1 << 21
 # Parameters times rollouts. Their sampling noise was the main cause of changes in an honest site's weight.
 _ROLLOUT_BUDGET = 250 * 10**6

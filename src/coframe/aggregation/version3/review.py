@@ -46,20 +46,20 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
     if limits.review is UNSET or len(accepted) < review.MIN_COMPARED_COUNT:
         return RoundReview({}, history)
     measurements, sketches = zip(*accepted.values(), strict=True)
-    rows = stack_sketches(sketches)
+    rows, coalitions = stack_sketches(sketches), limits.coalitions or CoalitionPolicy()
     clip_norm = min(limits.clip_norm, history.median_norm)
     shares, top_variance = filter_weights(
         rows,
         np.array([min(FULL_WEIGHT, FULL_WEIGHT * measured.norm // clip_norm) for measured in measurements]),
         np.array([_remove_reputation(measured) for measured in measurements]),
-        (limits.coalitions or CoalitionPolicy()).variance_limit,
+        coalitions.variance_limit,
     )
     comparisons = {
         site: replace(comparison, filtered_share=share)
         for site, comparison, share in zip(accepted, _compare_sketches(limits.review, rows), shares, strict=True)
     }
     history = _update_medians(limits.review, history, measurements)
-    penalties = update_penalties(limits, history.penalties, comparisons)
+    penalties = _update_penalties(limits.review, coalitions, history.penalties, comparisons)
     return RoundReview(comparisons, replace(history, penalties=penalties), top_variance)
 
 
@@ -111,12 +111,16 @@ def _compare_sketches(policy: ReviewPolicy, rows: NDArray[np.float32]) -> list[C
     return comparisons
 
 
-def update_penalties(
-    limits: GateConfig, penalties: Mapping[str, int], comparisons: Mapping[str, Comparison]
+def _update_penalties(
+    policy: ReviewPolicy,
+    coalitions: CoalitionPolicy,
+    penalties: Mapping[str, int],
+    comparisons: Mapping[str, Comparison],
 ) -> dict[str, int]:
     """Return the penalties for copies, raised to those of the spectral filter."""
-    updated, policy = review.apply_comparisons(limits, penalties, comparisons), limits.review or ReviewPolicy()
-    maximum = min((limits.coalitions or CoalitionPolicy()).max_penalty, policy.max_penalty)
+    multiplicities = {site: comparison.multiplicity for site, comparison in comparisons.items()}
+    updated = review.update_penalties(policy, penalties, multiplicities)
+    maximum = min(coalitions.max_penalty, policy.max_penalty)
     for site, comparison in comparisons.items():
         logarithm = review.compute_logarithm(FULL_WEIGHT * Q16_ONE // (comparison.filtered_share or 1))
         if comparison.is_in_coalition and (penalty := min(logarithm + policy.free_penalty, maximum)):

@@ -31,18 +31,16 @@ class Publisher:
         attempts = start_task(self._ledger.list_attempts(record.round_number))
         submissions = await active.table.read_sealed_submissions()
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
+        verdicts = {submission.participant: submission.verdict for submission in submissions}
+        rules, history = get_round_format(record.version).combining, active.accumulator.context.record.get_history()
+        comparison = start_task(asyncio.to_thread(rules.review_deltas, active.config.gates, history, verdicts))
         accepted = [submission.participant for submission in select_accepted(submissions)]
         if len(accepted) < record.quorum:
             message = f"{len(accepted)} deltas were accepted, but the quorum is {record.quorum}"
             combination = Combination(None, Refusal(Reason.BELOW_QUORUM, message))
         else:
             combination = await self._director.combine_deltas(active, accepted)
-        verdicts = {submission.participant: submission.verdict for submission in submissions}
-        private_record = await self._records.get_private_record(state)
-        review_round = get_round_format(record.version).combining.review_round
-        review = await asyncio.to_thread(
-            review_round, active.config.gates, private_record, verdicts, combination.metrics
-        )
+        review = rules.review_result(active.config.gates, await comparison, combination.metrics)
         ended = await commit_report(
             self._ledger, self._records, state, submissions, await attempts, combination, review
         )
