@@ -6,6 +6,7 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.storage.blobs.layout import STRIPE_SIZE
+from coframe.storage.blobs.messages import Ping
 from coframe.storage.blobs.probing import PROBE_SIZES, WRITE_PROBE_INDEX, PeerProber
 from coframe.storage.blobs.service import EMPTY_BODY
 from tests.storage.blobs.store_cluster import create_blob, stream_bytes, wait_until
@@ -132,6 +133,18 @@ async def test_writes_of_every_process_avoid_an_elected_node_without_voting_agai
         assert not health.get_suspected_nodes()
         await core_worker.peers.health.set_elected_nodes(set())
     await wait_until(lambda: not health.get_slow_nodes())
+
+
+async def test_node_that_is_lost_twice_is_slow(start_cluster):
+    cluster = await start_cluster(3)
+    peers = cluster.stores[0].peers
+    for expected in (set(), {2}):
+        await cluster.stop_node(2)
+        while 2 in peers.list_live_nodes():
+            await peers.query_nodes(Ping())
+        assert peers.health.get_slow_nodes() == expected
+        await cluster.start_node(2)
+        await wait_until(lambda: 2 in peers.list_live_nodes())
 
 
 async def test_a_stall_of_all_disks_names_no_node(start_cluster):

@@ -162,10 +162,10 @@ class Peers:
                 self.changes.notify()
 
     async def share_slow_nodes(self, set_elected_nodes: Callable[[set[int]], Awaitable[None]]) -> None:
-        """Tell the blob stores of this node's processes which available nodes the pool has elected as slow."""
+        """Tell the blob stores of this node's processes which nodes the pool has elected as slow or lost."""
         shared = None
         while True:
-            if (elected := self.get_slow_nodes() & self.get_available_nodes().keys()) != shared:
+            if (elected := self.get_slow_nodes()) != shared:
                 with suppress(RefusalError):
                     await set_elected_nodes(elected)
                     shared = elected

@@ -4,12 +4,14 @@ Detection affects only speed and the choice of holders. The storage invariant re
 """
 
 import asyncio
+import math
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 import structlog
 
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs.channel import Channel
 from coframe.storage.blobs.directory import PieceDirectory
@@ -34,8 +36,9 @@ logger = structlog.get_logger()
 class Peer:
     """The connections to one other node: one for control requests, and a few for chunks."""
 
-    def __init__(self, network: PeerNetwork, node_index: int) -> None:
+    def __init__(self, network: PeerNetwork, node_index: int, on_loss: Callable[[int], None]) -> None:
         self.is_live = True
+        self._on_loss = on_loss
         self._network = network
         self._node_index = node_index
         self._channels: dict[int, Channel] = {}
@@ -117,6 +120,7 @@ class Peer:
     def _mark_unreachable(self) -> None:
         if self.is_live:
             logger.warning("blob_peer_unreachable", peer=self._node_index)
+            self._on_loss(self._node_index)
         self.is_live, self._silent_tick_count = False, 0
         self._close_channels()
 
@@ -137,7 +141,10 @@ class PeerGroup:
         self._uses_tls = network.client_ssl_context is not None
         self.generation = network.generation
         self.readable_nodes = range(len(network.all_addresses))  # The serving nodes, then the draining ones.
-        self._peers = {index: Peer(network, index) for index in self.readable_nodes if index != self.node_index}
+        self._peers = {
+            index: Peer(network, index, self._record_loss) for index in self.readable_nodes if index != self.node_index
+        }
+        self._lost_at: dict[int, float] = {}
 
     def list_live_nodes(self) -> list[int]:
         return [index for index in range(self.node_count) if index == self.node_index or self._peers[index].is_live]
@@ -200,3 +207,13 @@ class PeerGroup:
         await self.health.close()
         for peer in self._peers.values():
             await peer.close()
+
+    def _record_loss(self, node_index: int) -> None:
+        """A congested link loses and regains its connections, and each write that tries it in between stalls."""
+        previous, self._lost_at[node_index] = self._lost_at.get(node_index, -math.inf), time.monotonic()
+        stable_nodes = [node for node in self.list_live_nodes() if not self._was_lost_recently(node)]
+        if self._lost_at[node_index] - previous < SLOW_NODE_EXPIRY_S and len(stable_nodes) > self.fault_tolerance:
+            self.health.mark_slow(node_index)
+
+    def _was_lost_recently(self, node_index: int) -> bool:
+        return time.monotonic() - self._lost_at.get(node_index, -math.inf) < FAILURE_TIMEOUT_S
