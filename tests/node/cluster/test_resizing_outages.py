@@ -61,3 +61,24 @@ async def test_a_new_node_that_cannot_start_does_not_block_a_restart_of_all_node
         cluster.kill_node(1)
         await resizing.run_round()
         await resizing.check_replay()
+
+
+async def test_a_lost_delta_and_a_lost_report_do_not_block_a_removal(pool_path):
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        resizing = ResizingPool(pool, cluster)
+        for _ in range(3):
+            await resizing.run_round()
+        await cluster.stop()
+        for pattern in ("submission/1/*", "record/2/*"):
+            for path in list(pool_path.glob(f"node-*/data/blobs/pieces-v1/{pattern}")):
+                path.unlink()
+        cluster.start()
+        await node_changes.remove_nodes(pool.administrator, pool_path)
+
+        async def is_finished() -> bool:
+            return (await node_changes.fetch_node_status(pool.administrator)).pending_step is None
+
+        await wait_until(is_finished, 60)
+        assert (await pool.administrator.request("GET", STATUS_PATH, PoolStatus)).durability.lost_blob_count >= 2
+        await resizing.run_round()

@@ -1,7 +1,11 @@
+import asyncio
+
 import pytest
 
 from coframe.protocol.blobs import BlobKind
+from coframe.storage.blobs import repair
 from coframe.storage.blobs.layout import Piece
+from coframe.storage.blobs.status import read_recoding_status
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.store_cluster import create_blob
 
@@ -40,6 +44,19 @@ async def test_repair_is_incomplete_while_too_many_draining_nodes_are_silent(sta
     pool.ended_round_number = 2
     await pool.run_until_idle()
     pool.check_invariant()
+
+
+async def test_a_blob_is_not_lost_while_a_draining_node_is_briefly_silent(start_cluster, monkeypatch):
+    pool = await create_pool(start_cluster, 3, 1)
+    blob = next(iter(pool.contents))
+    pool.cluster.stores[0].directory.delete_piece(Piece(blob, 2))
+    await pool.cluster.stop_node(2)
+    [status] = await pool.run_passes()
+    assert (status.lost_count, read_recoding_status(pool.cluster.directory / "0").generation) == (0, 1)
+    monkeypatch.setattr(repair, "DRAINING_NODE_TIMEOUT_S", 0)
+    while not (await pool.run_passes())[0].lost_count:
+        await asyncio.sleep(0.02)
+    assert read_recoding_status(pool.cluster.directory / "0").generation == 2
 
 
 async def test_restart_of_one_process_keeps_the_transfers_of_the_others(start_cluster):

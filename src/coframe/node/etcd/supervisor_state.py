@@ -17,7 +17,7 @@ from coframe.node.etcd.supervisor_api import fetch_replies, send_node_set
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
 from coframe.protocol.nodes import NodeAddress, NodeSet
-from coframe.storage.blobs.status import read_maintenance_status
+from coframe.storage.blobs.status import read_recoding_status
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import reach_crash_point
 
@@ -68,11 +68,11 @@ class SupervisorState:
     def build_status(self) -> MemberStatus:
         if self.node_set.generation == 0:
             return self.member
-        maintenance = read_maintenance_status(self.directory.blobs_directory)
+        recoding = read_recoding_status(self.directory.blobs_directory)
         # A report from before this start may describe another disk. A later one stays valid while new rounds await
         # their check, because their blobs were written for the current nodes.
-        if maintenance and maintenance.is_repair_complete and maintenance.checked_at_ms >= self._started_at_ms:
-            self._repaired_generation = maintenance.node_generation
+        if recoding and recoding.checked_at_ms >= self._started_at_ms:
+            self._repaired_generation = recoding.generation
         return replace(self.member, node_set=self.node_set, repaired_generation=self._repaired_generation)
 
     async def fetch_statuses(self, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:

@@ -9,9 +9,10 @@ from coframe.node.state.ledger import Ledger
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.rounds import RoundReport
 from coframe.storage.blobs import BlobStore
-from coframe.storage.blobs.maintenance import Maintenance, PoolProgress
+from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
 
 
 class LedgerCatalog:
@@ -32,7 +33,11 @@ class LedgerCatalog:
 
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         report_blob = (await self._ledger.get_result(round_number)).report
-        return {report_blob, *decode_message(await self._blobs.get(report_blob), RoundReport).list_blobs()}
+        try:
+            content = await self._blobs.get(report_blob)
+        except RefusalError as error:
+            raise UnreadableReportError(report_blob, error) from error
+        return {report_blob, *decode_message(content, RoundReport).list_blobs()}
 
 
 async def run_maintenance_worker(node_directory: Path) -> None:

@@ -19,7 +19,7 @@ from coframe.storage.blobs.layout import count_tolerated_losses
 from coframe.storage.blobs.probing import PeerProber
 from coframe.storage.blobs.repair import Inventory, Repairer, RoundCheck
 from coframe.storage.blobs.scheduling import run_tasks
-from coframe.storage.blobs.status import write_maintenance_status
+from coframe.storage.blobs.status import RecodingStatus, write_maintenance_status, write_recoding_status
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 from coframe.storage.clock import get_unix_time_ms
@@ -42,13 +42,19 @@ class PoolProgress:
     blobs_in_use: frozenset[BlobRef]  # Revision blobs that the next round needs, which are never evicted.
 
 
+class UnreadableReportError(RefusalError):
+    def __init__(self, report: BlobRef, cause: RefusalError) -> None:
+        super().__init__(cause.reason, cause.message)
+        self.report = report
+
+
 class Catalog(Protocol):
     """What the pool's records say. Its methods raise ``RefusalError`` if they cannot tell."""
 
     async def get_progress(self) -> PoolProgress: ...
 
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
-        """Return the report of an ended round, and every blob that it names."""
+        """Return the report of an ended round, and every blob that it names. Raises ``UnreadableReportError``."""
 
 
 class Maintenance:
@@ -69,6 +75,7 @@ class Maintenance:
         self._corrupt_names: set[str] = set()  # The quarantined files that have failed a second check.
         self._corrupt_count = 0
         self._collection_time = 0.0
+        self._has_reported_recoding = False
 
     async def run(self) -> None:
         await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
@@ -101,6 +108,10 @@ class Maintenance:
         )
         with suppress(RefusalError):  # A full disk must not stop the work that frees it.
             await run_disk_task(write_maintenance_status, self._directory.path, status)
+            if not self._has_reported_recoding and all(check.is_recoded for check in checks):
+                recoding = RecodingStatus(checked_at_ms, self._store.peers.generation)
+                await run_disk_task(write_recoding_status, self._directory.path, recoding)
+                self._has_reported_recoding = True
         return status
 
     async def scrub_pieces(self) -> None:
@@ -239,9 +250,14 @@ class Maintenance:
         self, round_number: int, progress: PoolProgress, inventory: Inventory, check: RoundCheck
     ) -> None:
         options, age = self._store.options, progress.ended_round_number - round_number
-        blobs = {
-            blob for blob in await self._catalog.list_round_blobs(round_number) if blob.round_number == round_number
-        }
+        try:
+            blobs = {b for b in await self._catalog.list_round_blobs(round_number) if b.round_number == round_number}
+        except UnreadableReportError as error:
+            if not self._repairer.is_blob_lost(error.report, inventory):
+                raise
+            check.lost_count += 1
+            await self._repair_unlisted_blobs(round_number, inventory, check)
+            return
         is_expired = 0 < options.retention_round_count <= age
         kept_blobs = {blob for blob in blobs if not (is_expired and blob.kind is BlobKind.SUBMISSION)}
         own_pieces = await run_disk_task(self._directory.list_pieces, round_number)

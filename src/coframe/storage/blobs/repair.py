@@ -4,6 +4,7 @@ Each node changes only its own disk. It deletes a piece only once every node has
 those shards stay. So nodes that act at the same time, or on old listings, cannot break the invariant between them.
 """
 
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -16,6 +17,8 @@ from coframe.storage.blobs.layout import FULL_COPY, Holdings, Piece, count_toler
 from coframe.storage.blobs.messages import ListPieces
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
+
+DRAINING_NODE_TIMEOUT_S = 600.0  # A blob that only a silent draining node may hold counts as lost after this long.
 
 
 @dataclass
@@ -31,8 +34,13 @@ class RoundCheck:
     error: str | None = None
 
     @property
+    def is_recoded(self) -> bool:
+        """No node, draining or not, could add to what the serving nodes hold."""
+        return self.is_checked and not self.missing_count
+
+    @property
     def is_repaired(self) -> bool:
-        return self.is_checked and not self.missing_count and not self.lost_count
+        return self.is_recoded and not self.lost_count
 
 
 class Inventory:
@@ -78,12 +86,21 @@ class Repairer:
         self._throttle = throttle
         self._node_index = store.peers.node_index
         self._node_count = store.peers.node_count
+        self._silence_start_time: float | None = None  # Since when some readable node has not listed its pieces.
 
     async def fetch_inventory(self, round_number: int) -> Inventory:
         peers = self._store.peers
         replies = await peers.query_nodes(ListPieces(round_number, peers.generation), peers.readable_nodes)
         pieces_by_node = {node_index: reply.pieces for node_index, reply in replies.items()}
+        is_silent = len(replies) < len(peers.readable_nodes)
+        self._silence_start_time = (self._silence_start_time or time.monotonic()) if is_silent else None
         return Inventory(pieces_by_node, self._node_count, len(peers.readable_nodes))
+
+    def is_blob_lost(self, blob: BlobRef, inventory: Inventory) -> bool:
+        """``inventory`` must be the one that was fetched last."""
+        start_time = self._silence_start_time
+        is_certain = start_time is None or time.monotonic() - start_time > DRAINING_NODE_TIMEOUT_S
+        return count_tolerated_losses(inventory.holdings[blob]) < 0 and inventory.is_complete and is_certain
 
     async def repair_blobs(
         self, blobs: Iterable[BlobRef], inventory: Inventory, may_have_lost_pieces: bool, check: RoundCheck
@@ -103,7 +120,7 @@ class Repairer:
             if code is not None and await self._add_piece(Piece(blob, code), holdings, check):
                 self.repaired_count += 1
             tolerated_count = count_tolerated_losses(select_serving_holdings(holdings, self._node_count))
-            if count_tolerated_losses(holdings) < 0 and inventory.is_complete:
+            if self.is_blob_lost(blob, inventory):
                 check.lost_count += 1
             elif tolerated_count < self._store.peers.fault_tolerance:
                 check.missing_count += 1
