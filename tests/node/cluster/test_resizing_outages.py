@@ -4,9 +4,10 @@ import socket
 
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
+from coframe.node.dashboard.durability import assess_durability
 from coframe.node.settings import read_node_set
 from coframe.node.state.node_set import swap_node_set
-from coframe.protocol.status import STATUS_PATH, PoolStatus
+from coframe.protocol.status import STATUS_PATH, MaintenanceStatus, NodeHealth, NodeStatus, PoolStatus
 from tests.node.cluster.fault_scenarios import ResizingPool
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.training_pool import TrainingPool
@@ -82,3 +83,19 @@ async def test_a_lost_delta_and_a_lost_report_do_not_block_a_removal(pool_path):
         await wait_until(is_finished, 60)
         assert (await pool.administrator.request("GET", STATUS_PATH, PoolStatus)).durability.lost_blob_count >= 2
         await resizing.run_round()
+
+
+async def test_a_node_that_stops_after_a_growth_is_no_pending_change(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await ResizingPool(pool, cluster).resize(3)
+        cluster.kill_node(2)
+        assert (await node_changes.fetch_node_status(pool.administrator)).pending_step is None
+
+
+def test_a_check_that_available_nodes_did_not_answer_reports_no_unreadable_blob():
+    check = MaintenanceStatus(0, False, 9, 4, 0, 0, 0, 0, 0, None, tolerated_loss_count=-1, generation=3)
+    nodes = [NodeStatus(index, "", "follower", NodeHealth(True, True, 0, 0, 0, 0, check)) for index in range(5)]
+    assert assess_durability(nodes, 3, 2).description.startswith("No loss is known.")
+    nodes[4] = NodeStatus(4, "", "unreachable", None)
+    assert assess_durability(nodes, 3, 1).description.startswith("Some blobs cannot be read")

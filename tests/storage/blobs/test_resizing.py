@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from coframe.protocol.blobs import BlobKind
-from coframe.storage.blobs import repair
+from coframe.storage.blobs import maintenance, repair
 from coframe.storage.blobs.layout import Piece
 from coframe.storage.blobs.status import read_recoding_status
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
@@ -57,6 +57,16 @@ async def test_a_blob_is_not_lost_while_a_draining_node_is_briefly_silent(start_
     while not (await pool.run_passes())[0].lost_count:
         await asyncio.sleep(0.02)
     assert read_recoding_status(pool.cluster.directory / "0").generation == 2
+
+
+async def test_rounds_are_checked_again_as_soon_as_all_nodes_have_the_same_generation(start_cluster, monkeypatch):
+    monkeypatch.setattr(maintenance, "RETRY_DELAY_FACTOR", 10**9)
+    pool = await create_pool(start_cluster, 3, 5)
+    peers = pool.cluster.stores[0].peers
+    with monkeypatch.context() as patch:
+        patch.setattr(peers, "generation", 3)
+        assert (await pool.get_maintenance(0).run_pass()).tolerated_loss_count == -1
+    assert (await pool.get_maintenance(0).run_pass()).tolerated_loss_count > 0
 
 
 async def test_restart_of_one_process_keeps_the_transfers_of_the_others(start_cluster):

@@ -1,12 +1,13 @@
 """Endpoints through which the administrator changes the pool's nodes."""
 
 import asyncio
+from functools import partial
 
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.etcd.membership import check_cancellation
 from coframe.node.etcd.process import find_etcd_executable
 from coframe.node.etcd.rejoin import fetch_local_voter_urls
-from coframe.node.etcd.resizing import list_unrepaired_nodes, plan_step
+from coframe.node.etcd.resizing import confirm_change, list_unrepaired_nodes, plan_step
 from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import NodeRuntime
@@ -22,16 +23,16 @@ async def _fetch_current_node_set(runtime: NodeRuntime) -> NodeSet:
 
 async def fetch_node_set_status(runtime: NodeRuntime) -> NodeSetStatus:
     node_set, directory = await _fetch_current_node_set(runtime), NodeDirectory(runtime.directory)
-    if node_set.generation == 0:
-        return NodeSetStatus(node_set, None)
+    if node_set.is_stable:
+        indices = await confirm_change(runtime.metadata, node_set, partial(fetch_statuses, directory))
+        return NodeSetStatus(
+            node_set, f"waiting for nodes {indices} to check and recode their blobs" if indices else None
+        )
     statuses, target_statuses = await asyncio.gather(
-        fetch_statuses(directory, node_set.nodes),
-        fetch_statuses(directory, () if node_set.is_stable else node_set.target),
+        fetch_statuses(directory, node_set.nodes), fetch_statuses(directory, node_set.target)
     )
-    unrepaired = list_unrepaired_nodes(node_set, statuses)
-    if not node_set.is_stable:
-        return NodeSetStatus(node_set, plan_step(node_set, statuses, target_statuses, not unrepaired).description)
-    return NodeSetStatus(node_set, f"nodes {unrepaired} are checking and recoding blobs" if unrepaired else None)
+    is_repaired = not list_unrepaired_nodes(node_set, statuses)
+    return NodeSetStatus(node_set, plan_step(node_set, statuses, target_statuses, is_repaired).description)
 
 
 async def get_nodes(call: Call, _: Member) -> NodeSetStatus:

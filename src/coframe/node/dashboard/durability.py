@@ -44,7 +44,8 @@ def assess_durability(nodes: Sequence[NodeStatus], generation: int, failure_limi
     else:
         sentences = ["Nothing is lost."]
     is_checking = len(checks) < len(reports) or not all(check.is_repair_complete for check in checks)
-    if is_checking and not (down_count or lost_count or missing_count):
+    # While all nodes are available, a blob seems unreadable only to a check that some of them did not answer.
+    if is_checking and not (down_count or lost_count) and (tolerated_count < 0 or not missing_count):
         return Durability(0, 0, True, "No loss is known. The nodes are checking their blobs; stop none until then.")
     failures = {0: "no further node failure", 1: "1 more node failure"}.get(max(0, tolerated_count))
     sentences.append(f"The pool survives {failures or f'{tolerated_count} more node failures'}.")

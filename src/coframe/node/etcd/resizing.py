@@ -5,7 +5,7 @@ the pool once the others hold every blob. Either way the smaller size's guarante
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
 from typing import NamedTuple
 
@@ -20,10 +20,10 @@ from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls
 from coframe.node.etcd.steps import ResizingStep
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.state.ledger import STATE_KEY, RoundState
-from coframe.node.state.node_set import fetch_node_set, swap_node_set
+from coframe.node.state.node_set import REPAIRED_GENERATION_KEY, fetch_node_set, swap_node_set
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import UnavailableError
-from coframe.protocol.nodes import NodeSet, is_valid_host
+from coframe.protocol.nodes import NodeAddress, NodeSet, is_valid_host
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -87,6 +87,23 @@ def plan_step(node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, 
     return Step("the removed nodes leave when the round ends", replace(restarted, nodes=target))
 
 
+async def confirm_change(
+    store: MetadataStore, node_set: NodeSet, fetch_statuses: Callable[[Sequence[NodeAddress]], Awaitable[Statuses]]
+) -> list[int]:
+    """Return the nodes for which the last change of a stable node set still waits.
+
+    Its completion is recorded, so that a node that stops or restarts later does not make it pending again.
+    """
+    stored = await store.get(REPAIRED_GENERATION_KEY)
+    if int(stored or 0) >= node_set.worker_generation:
+        return []
+    if not (indices := list_unrepaired_nodes(node_set, await fetch_statuses(node_set.nodes))):
+        await store.transact(
+            {REPAIRED_GENERATION_KEY: stored}, {REPAIRED_GENERATION_KEY: b"%d" % node_set.worker_generation}
+        )
+    return indices
+
+
 async def _wait_for_round_end(store: MetadataStore) -> None:
     """Return when no round is in progress, or one has only just opened. A restart of the workers then costs least."""
     first_round_number = None
@@ -106,6 +123,7 @@ class Resizer:
         self._store = store
         self._gateway = gateway
         self._description: str | None = None
+        self._confirmed_generation = 0
 
     def _may_take_step(self) -> bool:
         # Every step needs node 0, except for the replacement of a node.
@@ -115,12 +133,16 @@ class Resizer:
         )
 
     async def run(self) -> None:
+        state = self._state
         while True:
-            await self._state.changes.wait_until(lambda: not self._state.node_set.is_stable)
+            await state.changes.wait_until(lambda: state.node_set.generation > self._confirmed_generation)
             try:
-                await self._evict_members(self._state.node_set)
-                if self._may_take_step():
-                    await self._attempt_step(self._state.node_set)
+                if not (node_set := state.node_set).is_stable:
+                    await self._evict_members(node_set)
+                    if self._may_take_step():
+                        await self._attempt_step(state.node_set)
+                elif not await confirm_change(self._store, node_set, state.fetch_statuses):
+                    self._confirmed_generation = node_set.generation
             except UnavailableError as error:
                 log.warning("resizing_delayed", error=str(error))
             await asyncio.sleep(IDLE_POLL_INTERVAL_S)

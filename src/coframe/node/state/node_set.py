@@ -8,6 +8,7 @@ from coframe.storage.metadata import MetadataStore
 
 NODE_SET_KEY = "nodes/set"
 WORKER_GENERATION_KEY = "nodes/worker_generation"  # In decimal. Every transaction of a worker compares it.
+REPAIRED_GENERATION_KEY = "nodes/repaired_generation"  # The last worker generation whose blobs all nodes have recoded.
 
 
 def build_node_set_records(node_set: NodeSet) -> dict[str, bytes]:

@@ -76,6 +76,7 @@ class Maintenance:
         self._corrupt_count = 0
         self._collection_time = 0.0
         self._has_reported_recoding = False
+        self._has_incomplete_listing = False
 
     async def run(self) -> None:
         await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
@@ -181,6 +182,11 @@ class Maintenance:
                 if blob.round_number <= progress.ended_round_number:
                     self._schedule_routine_check(blob.round_number)
         live_nodes = set(self._store.peers.list_live_nodes())
+        if self._has_incomplete_listing and len(live_nodes) >= self._store.peers.node_count:
+            # A live node refuses to list its pieces until its workers have the same generation.
+            self._has_incomplete_listing = not (await self._repairer.fetch_inventory(0)).is_complete
+            if not self._has_incomplete_listing:
+                self._retry_times.clear()
         if live_nodes - self._live_nodes:
             self._retry_times.clear()
         self._live_nodes = live_nodes
@@ -204,6 +210,7 @@ class Maintenance:
     async def _maintain_round(self, round_number: int, progress: PoolProgress) -> None:
         check, start_time = RoundCheck(), time.monotonic()
         inventory = await self._repairer.fetch_inventory(round_number)
+        self._has_incomplete_listing |= not inventory.is_complete
         listing_time_s = min(MAX_LISTING_TIME_S, time.monotonic() - start_time)
         try:
             await self._restore_quarantined_pieces(round_number, inventory)
