@@ -117,3 +117,12 @@ def test_best_revision_loses_its_status_after_repeated_reverts():
 
 def test_new_best_revision_restarts_the_count_of_reverts():
     assert RULES.choose_remedy(LIMITS, GateHistory(revert_count=5), create_metrics(-1)).revert_count is UNSET
+
+
+@pytest.mark.parametrize(("offset", "expected"), [(-9, 0), (-7, 3)])
+def test_gain_counts_only_if_its_median_stands_out_from_its_spread(offset, expected):
+    verdicts = {
+        site: replace(verdict, measurements=replace(verdict.measurements, gain=verdict.measurements.gain + offset))
+        for site, verdict in create_verdicts(draw_deltas(21)).items()
+    }
+    assert RULES.review_deltas(LIMITS, GateHistory(), verdicts).history.typical_gain == expected

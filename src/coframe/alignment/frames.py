@@ -5,13 +5,13 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.alignment import _native
 from coframe.alignment.procrustes import (
     IDENTITY,
     ROTATION_BITS,
     Rotation,
     compute_polar_factor,
     derive_matrix,
-    multiply_q24,
 )
 from coframe.model.formats import MASTER_LIMIT
 from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
@@ -26,10 +26,6 @@ def generate_frame(seed: bytes) -> Rotation:
     return compute_polar_factor(derive_matrix("latent frame", seed))
 
 
-def _rotate_rows(rows: NDArray[np.int32], rotation: Rotation) -> NDArray[np.int32]:
-    return multiply_q24(rows, rotation).clip(-MASTER_LIMIT, MASTER_LIMIT).astype(np.int32)
-
-
 def list_frame_layers(model: ModelConfig) -> list[int]:
     """Return the indices of the only layers that depend on the frame."""
     return [layer.index for layer in list_layers(model) if layer.reads_latent or layer.writes_latent]
@@ -42,12 +38,16 @@ def fold_layers(
     folded = list(matrices)
     if np.array_equal(rotation, IDENTITY):
         return folded
-    for layer, matrix in zip(list_layers(model), matrices, strict=True):
+    rotation = np.ascontiguousarray(rotation, np.int32)
+    for layer in list_layers(model):
         if layer.reads_latent:
-            folded[layer.index] = matrix.copy()
-            folded[layer.index][:LATENT_WIDTH] = _rotate_rows(matrix[:LATENT_WIDTH].T, rotation).T
+            source = np.ascontiguousarray(folded[layer.index], np.int32)
+            folded[layer.index] = rotated = source.copy()
+            _native.rotate_vectors(source[:LATENT_WIDTH], rotation, True, MASTER_LIMIT, rotated[:LATENT_WIDTH])
         if layer.writes_latent:
-            folded[layer.index] = _rotate_rows(folded[layer.index], rotation)
+            source = np.ascontiguousarray(folded[layer.index], np.int32)
+            folded[layer.index] = rotated = np.empty_like(source)
+            _native.rotate_vectors(source, rotation, False, MASTER_LIMIT, rotated)
     return folded
 
 

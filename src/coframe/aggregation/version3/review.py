@@ -80,7 +80,10 @@ def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Se
         for measured in measurements
     )
     medians = (max(0, statistics.median_low(value or 0 for value in column)) for column in zip(*values, strict=True))
-    return replace(review.update_medians(policy, history, measurements), medians=GateMedians(*medians))
+    history = replace(review.update_medians(policy, history, measurements), medians=GateMedians(*medians))
+    # A median that is small beside the spread would take the weight of half of the honest sites, in random rounds.
+    spread = statistics.median_low(abs((measured.gain or 0) - history.typical_gain) for measured in measurements)
+    return history if 2 * history.typical_gain >= spread else replace(history, typical_gain=0)
 
 
 def _compute_ramp(value: int, bounds: tuple[int, int]) -> int:

@@ -18,6 +18,24 @@ CPU_CLONES static void multiply_rows(const int32_t *restrict left, const int32_t
     }
 }
 
+/* Rotate vectors of WIDTH values, rounding half up and clamping to limit. Value k of vector i is at i * WIDTH + k, or
+ * if is_transposed at k * count + i. */
+CPU_CLONES static void rotate_values(const int32_t *restrict values, const int32_t *restrict rotation, int32_t *restrict rotated,
+                                     size_t count, int is_transposed, int32_t limit) {
+    for (size_t start = 0; start < count; start += WIDTH) {
+        size_t length = count - start < WIDTH ? count - start : WIDTH;
+        int32_t tile[CELL_COUNT];
+        int64_t product[CELL_COUNT];
+        for (size_t index = 0; is_transposed && index < WIDTH; index++)
+            for (size_t vector = 0; vector < length; vector++) tile[vector * WIDTH + index] = values[index * count + start + vector];
+        multiply_rows(is_transposed ? tile : values + start * WIDTH, rotation, product, length, WIDTH);
+        int32_t *target = is_transposed ? tile : rotated + start * WIDTH;
+        for (size_t index = 0; index < length * WIDTH; index++) target[index] = clamp_magnitude(shift_right(product[index], ROTATION_BITS), limit);
+        for (size_t index = 0; is_transposed && index < WIDTH; index++)
+            for (size_t vector = 0; vector < length; vector++) rotated[index * count + start + vector] = tile[vector * WIDTH + index];
+    }
+}
+
 /* X += X (I - X^T X) / 2**damping_shift. With a spectral norm below 2, every sum is below 2**52. */
 CPU_CLONES static void apply_newton_schulz_step(int32_t *estimate, int damping_shift) {
     int32_t operand[CELL_COUNT];
@@ -49,6 +67,24 @@ static PyObject *multiply_matrices(PyObject *module, PyObject *arguments) {
     return is_valid ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *rotate_vectors(PyObject *module, PyObject *arguments) {
+    Py_buffer values, rotation, rotated;
+    int is_transposed, limit;
+    if (!PyArg_ParseTuple(arguments, "y*y*piw*", &values, &rotation, &is_transposed, &limit, &rotated)) return NULL;
+    int is_valid = values.len % (4 * WIDTH) == 0 && rotation.len == 4 * CELL_COUNT && rotated.len == values.len;
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        rotate_values(values.buf, rotation.buf, rotated.buf, values.len / (4 * WIDTH), is_transposed, limit);
+        Py_END_ALLOW_THREADS
+    } else {
+        PyErr_Format(PyExc_ValueError, "buffers of %zd, %zd and %zd bytes do not form a rotation of 64-vectors", values.len, rotation.len, rotated.len);
+    }
+    PyBuffer_Release(&values);
+    PyBuffer_Release(&rotation);
+    PyBuffer_Release(&rotated);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *iterate_newton_schulz(PyObject *module, PyObject *arguments) {
     Py_buffer estimate;
     int doubling_count, refinement_count;
@@ -67,6 +103,7 @@ static PyObject *iterate_newton_schulz(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"multiply_matrices", multiply_matrices, METH_VARARGS, NULL},
+    {"rotate_vectors", rotate_vectors, METH_VARARGS, NULL},
     {"iterate_newton_schulz", iterate_newton_schulz, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
