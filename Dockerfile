@@ -2,7 +2,7 @@
 FROM python:3.11-bookworm AS build
 COPY pyproject.toml setup.py MANIFEST.in README.md LICENSE /source/
 COPY src /source/src
-RUN python -m venv /opt/coframe && /opt/coframe/bin/pip install --no-cache-dir '/source[logs]'
+RUN python -m venv /opt/coframe && /opt/coframe/bin/pip install --no-cache-dir '/source[encoder,logs]'
 
 FROM python:3.11-slim-bookworm
 RUN apt-get update \

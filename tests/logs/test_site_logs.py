@@ -12,7 +12,7 @@ from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config
 from coframe.simulation.warehouse import create_stem
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.logs import LogError, LogOptions, hdf5, lerobot
+from coframe.site.logs import LogError, LogOptions, discovery, hdf5, lerobot
 from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.ros import bag
 from coframe.site.settings import SiteSettings
@@ -21,6 +21,7 @@ from tests.logs import bag_writers, writers
 from tests.logs.writers import write_random_logs
 
 STEM, CONFIG = create_stem(MODEL_PRESETS["small"]), create_open_config(MODEL_PRESETS["small"], Recipe(local_steps=8))
+BAG_MESSAGES = [*bag_writers.list_images(writers.create_frames(0, 20)), bag_writers.build_twist(0, 1)]
 
 
 def open_source(directory, stem=STEM, min_transition_count=0, data_name="logs", **settings):
@@ -44,8 +45,11 @@ def read_sides(directory, **options):
 
 
 def write_split_bag(directory):
-    frames = writers.create_frames(0, 20)
-    bag_writers.write_split_bag(directory, [*bag_writers.list_images(frames), bag_writers.build_twist(0, 1)])
+    bag_writers.write_split_bag(directory, BAG_MESSAGES)
+
+
+def write_bag_with_metadata(directory):
+    bag_writers.write_rosbag2(directory, BAG_MESSAGES, "MCAP")
 
 
 @pytest.mark.parametrize(
@@ -54,6 +58,7 @@ def write_split_bag(directory):
         (writers.write_aloha, hdf5, "index_recording"),
         (writers.write_lerobot_v2, lerobot, "index_recording"),
         (write_split_bag, bag, "_index_file"),
+        (write_bag_with_metadata, discovery, "_read_bag_file_names"),
     ],
 )
 def test_restart_indexes_only_changed_recordings(tmp_path, monkeypatch, write_logs, module, function_name):
@@ -70,7 +75,8 @@ def test_restart_indexes_only_changed_recordings(tmp_path, monkeypatch, write_lo
     logs = open_site_logs(tmp_path, settings)
     assert (logs.episodes.frame_counts.tolist(), indexed_paths) == (expected_counts, [])
     assert len(logs.read_frames(logs.episodes[0], 0, 5, (1, 1))[0]) == 5
-    os.utime(max(path for path in (settings.data / "second").rglob("*") if path.is_file()), (1, 1))
+    for path in (settings.data / "second").rglob("*"):
+        os.utime(path, (1, 1))
     open_site_logs(tmp_path, settings)
     assert indexed_paths and all("second" in path for path in indexed_paths)
 

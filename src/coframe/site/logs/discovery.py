@@ -5,9 +5,11 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from coframe.site.logs.disk_cache import DiskCache, load_or_read
 from coframe.site.logs.naming import build_sort_key
 from coframe.site.logs.reader import LogError, attribute_errors
 
@@ -63,23 +65,28 @@ class Findings:
         return lines
 
 
-def _list_absent_bag_files(metadata_path: Path) -> list[Path]:
-    with attribute_errors(metadata_path):
-        from ruamel.yaml import YAML
+def _read_bag_file_names(metadata_path: Path) -> list[str]:
+    from ruamel.yaml import YAML
 
-        text = metadata_path.read_text(errors="replace")
-        if "rosbag2_bagfile_information" not in text:
-            return []
-        names = YAML(typ="safe").load(text)["rosbag2_bagfile_information"].get("relative_file_paths") or ()
+    text = metadata_path.read_text(errors="replace")
+    if "rosbag2_bagfile_information" not in text:
+        return []
+    return list(YAML(typ="safe").load(text)["rosbag2_bagfile_information"].get("relative_file_paths") or ())
+
+
+def _list_absent_bag_files(metadata_path: Path, cache: DiskCache | None) -> list[Path]:
+    with attribute_errors(metadata_path):
+        read_names = partial(_read_bag_file_names, metadata_path)
+        names = load_or_read(cache, metadata_path, [metadata_path], read_names)
         paths = [metadata_path.with_name(Path(name).name) for name in names]
         return [path for path in paths if not path.exists() and not Path(str(path).removesuffix(".zstd")).exists()]
 
 
-def _inspect_file(path: Path, findings: Findings) -> Iterator[FoundRecording]:
+def _inspect_file(path: Path, findings: Findings, cache: DiskCache | None) -> Iterator[FoundRecording]:
     module_name = next((name for pattern, name in _MODULES.items() if re.search(pattern, path.name.lower())), None)
     if path.name == _BAG_METADATA_NAME:
         try:
-            findings.missing += [f"{absent} does not exist" for absent in _list_absent_bag_files(path)]
+            findings.missing += [f"{absent} does not exist" for absent in _list_absent_bag_files(path, cache)]
         except LogError as error:
             findings.add_note(f"the bag's files are read without its metadata: {error}")
     elif module_name is None:
@@ -92,11 +99,13 @@ def _inspect_file(path: Path, findings: Findings) -> Iterator[FoundRecording]:
         yield FoundRecording(module_name, (path,))
 
 
-def find_recordings(path: Path, findings: Findings, visited: set[tuple[int, int]]) -> Iterator[FoundRecording]:
+def find_recordings(
+    path: Path, findings: Findings, visited: set[tuple[int, int]], cache: DiskCache | None
+) -> Iterator[FoundRecording]:
     """Yield recordings in the order of their names, following each symbolic link to a directory once."""
     try:
         if not path.is_dir():
-            yield from _inspect_file(path, findings)
+            yield from _inspect_file(path, findings, cache)
             return
         status = path.stat()
         if (status.st_dev, status.st_ino) in visited:
@@ -110,6 +119,6 @@ def find_recordings(path: Path, findings: Findings, visited: set[tuple[int, int]
             if name.startswith(".") or name == "lost+found":
                 findings.ignored_files["it is hidden or lost+found"] += 1
             else:
-                yield from find_recordings(path / name, findings, visited)
+                yield from find_recordings(path / name, findings, visited, cache)
     except OSError as error:
         findings.unreadable.append(f"{path}: {error.strerror}")

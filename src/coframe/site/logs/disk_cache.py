@@ -138,3 +138,12 @@ class DiskCache:
                     self._database = None
                     with suppress(OSError):
                         self._path.unlink()
+
+
+def load_or_read(
+    cache: DiskCache | None, path: Path, files: Iterable[Path], read: Callable[[], T], *arguments: object
+) -> T:
+    """Call `read` for `path` and `arguments` again only if one of `files` has changed. An exception is not stored."""
+    if cache is None:
+        return read()
+    return cache.load_or_compute(derive_key(path, path.absolute(), *arguments), describe_files(files), read)

@@ -2,28 +2,25 @@
 
 import importlib
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain, pairwise
 from pathlib import Path
 from types import ModuleType
-from typing import TypeVar
 
 import msgspec
 import numpy as np
 
 from coframe.site.logs.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
-from coframe.site.logs.disk_cache import DiskCache, derive_key, describe_files
+from coframe.site.logs.disk_cache import DiskCache, load_or_read
 from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.site.logs.logs import Logs, is_match
 from coframe.site.logs.naming import format_names, split_words
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import ChoiceError, LogError, Recording
 from coframe.site.logs.workers import Workers
-
-T = TypeVar("T")
 
 _LISTED_EPISODE_COUNT = 20
 _FRAME_RATE_TOLERANCE = 1.1
@@ -38,14 +35,6 @@ def _import_reader(module_name: str, path: Path) -> ModuleType:
         raise LogError(f"reading {path} needs the package {error.name}; {advice}") from error
 
 
-def _load_or_compute(cache: DiskCache | None, found: FoundRecording, compute: Callable[[], T], *arguments: object) -> T:
-    """Compute the result again only if a file of `found` has changed. An exception is not stored."""
-    if cache is None:
-        return compute()
-    key = derive_key(found.paths[0], found.paths[0].absolute(), *arguments)
-    return cache.load_or_compute(key, describe_files(found.iterate_files()), compute)
-
-
 def _index_recording(
     options: LogOptions, allow_any_camera: bool, cache: DiskCache | None, found: FoundRecording
 ) -> Recording | LogError:
@@ -55,7 +44,9 @@ def _index_recording(
         # The other options apply after indexing.
         read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
         is_any_camera = allow_any_camera and options.camera is None
-        recording: Recording = _load_or_compute(cache, found, index_files, read_options, is_any_camera)
+        recording: Recording = load_or_read(
+            cache, found.paths[0], found.iterate_files(), index_files, read_options, is_any_camera
+        )
     except ChoiceError:
         raise
     except LogError as error:
@@ -89,7 +80,7 @@ def _read_time_span(
     if can_be_split:
         read_time_span = partial(_import_reader("ros.bag", found.paths[0]).read_time_span, found.paths[0])
         with suppress(LogError):  # Indexing the file reports it.
-            return found, _load_or_compute(cache, found, read_time_span, "time span")
+            return found, load_or_read(cache, found.paths[0], found.iterate_files(), read_time_span, "time span")
     return found, None
 
 
@@ -281,7 +272,7 @@ def open_logs(
     if not path.exists():
         raise LogError(f"{path} does not exist")
     builder = _IndexBuilder(path, options)
-    found = find_recordings(path, builder.findings, set())
+    found = find_recordings(path, builder.findings, set(), index_cache)
     found = _join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache)
     for result in workers.map_items(partial(_index_recording, options, allow_any_camera, index_cache), found):
         if isinstance(result, LogError):
