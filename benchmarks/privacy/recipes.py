@@ -30,6 +30,7 @@ CASES: dict[str, tuple[ModelConfig, list[Recipe]]] = {
     ),
     "full, many deltas": (FULL, [Recipe(count, size) for count in (100, 500) for size in (8192, 32768)]),
     "small": (SMALL, [Recipe(1), Recipe(16), *(Recipe(100, size) for size in (1, 16, 8192, 32768, MAX_STEP_SIZE))]),
+    "small, default": (SMALL, [Recipe()]),
     "relu": (replace(FULL, architecture=Architecture(decoder_width=512, activation="relu")), [Recipe(100)]),
     "no decoder": (replace(FULL, architecture=Architecture(loss_terms=("prediction", "whitening"))), [Recipe(100)]),
     "affine": (replace(SMALL, architecture=Architecture(0, 0, 0)), [Recipe(16), Recipe(100)]),

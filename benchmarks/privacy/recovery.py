@@ -22,6 +22,7 @@ class Score(NamedTuple):
     unused_match_count: int
     highest_training_correlation: float
     highest_unused_correlation: float
+    excess_correlation: float  # The candidates' mean best correlation with training frames, less that with unused ones.
 
 
 def print_scores(trials: Sequence[dict[str, Score]]) -> None:
@@ -32,7 +33,8 @@ def print_scores(trials: Sequence[dict[str, Score]]) -> None:
         print(
             f"  {name:<30}{candidate_count:8.0f} candidates; matches {training_count:6.0f} training, "
             f"{unused_count:6.0f} unused (standard error of the difference {standard_error:.0f}); "
-            f"highest {scores[:, 3].max():.3f} training, {scores[:, 4].max():.3f} unused",
+            f"highest {scores[:, 3].max():.3f} training, {scores[:, 4].max():.3f} unused; "
+            f"excess correlation {scores[:, 5].mean():.5f} ± {scores[:, 5].std(ddof=1) / len(scores) ** 0.5:.5f}",
             flush=True,
         )
 
@@ -61,8 +63,9 @@ class Attacker:
         for half in halves:
             frames = _normalize_rows(half.pixels - mean_pixels, mean_direction)
             best.append(np.concatenate([np.abs(block @ frames.T).max(axis=1) for block in blocks]))
+        excess = float(np.mean(best[0] - best[1]))
         match_counts = (int((values > CORRELATION_LIMIT).sum()) for values in best)
-        return Score(len(candidates), *match_counts, *(float(values.max()) for values in best))
+        return Score(len(candidates), *match_counts, *(float(values.max()) for values in best), excess)
 
     def attack_weights(self, label: str, delta: np.ndarray, site: Site, decodes_units: bool = True) -> dict[str, Score]:
         candidates = {"single units": self._decoder.decode_units(delta)} if decodes_units else {}
