@@ -64,3 +64,17 @@ The goal was 4 times the speed of release 0.1.0, and we expected the compact del
 `full` downloads a tenth of the bytes and takes half the CPU time, and `small` takes 1.6 times the CPU time (`docs/access.md`).
 Evaluation is now two thirds of a `full` replay and over four fifths of a `small` one, so any further gain must come from the audit's
 verifier and the gates' forward passes.
+
+## Replay speed of releases 0.1.0 and 0.2.0
+
+`benchmarks/replay_speed.py` replays one round from one node over loopback TLS, on 4 cores of a heavily loaded 32-core AMD EPYC.
+The three runs of each row were alternated. Core-seconds are the replay's own, and are more reliable here than wall times.
+
+| Round | Release | Downloaded, GB | Wall time, s | Core-seconds |
+|---|---|---|---|---|
+| 100 `full` deltas of 2 steps | 0.1.0 | 8.6 | 39, 37, 36 | 72, 61, 66 |
+| | 0.2.0 | 0.9 | 18, 16, 12 | 36, 34, 33 |
+| 1,000 `small` deltas of 8 steps | 0.1.0 | 3.6 | 40, 38, 37 | 56, 57, 56 |
+| | 0.2.0 | 1.9 | 40, 35, 37 | 89, 88, 97 |
+
+A `small` delta costs more than it did, because verifying the version 2 audit is about four fifths of its evaluation.
