@@ -8,7 +8,7 @@ from functools import cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.learning.pools import BAD_SITE_COUNT, HONEST_SITE_COUNT, get_validation_episodes
+from benchmarks.learning.pools import BAD_SITE_COUNT, HONEST_SITE_COUNT, get_site_source, get_validation_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe, add_packed_sums, split_export
 from coframe.aggregation.payload import build_payload
@@ -31,7 +31,9 @@ from coframe.testbed.gate_attacks import (
 from coframe.testbed.steering import steer_transitions
 
 _MAX_OPPOSITION, _MAX_SIMILARITY = 0.04, 0.7  # Just within the ranges of ``aggregation.version3.review``.
+_MAX_DISTANCE = 0.27
 
+Vector = NDArray[np.float64]
 DeltaFunction = Callable[[RoundContext, bytes], NDArray[np.int32]]
 
 
@@ -83,6 +85,20 @@ class Mixture:
         return train_delta(context, replace(batches, actions=actions))
 
 
+def compute_simulated_mean(context: RoundContext, seed: bytes) -> NDArray[np.int32]:
+    """The mean delta of simulated warehouses. Every honest delta resembles it."""
+    count = context.config.recipe.local_steps * BATCH_SIZE
+    batches = (get_site_source(500 + index, 512, 512).sample_transitions(count, seed) for index in range(16))
+    return np.asarray(np.mean([train_delta(context, batch) for batch in batches], axis=0), np.int32)
+
+
+def compute_sparse_delta(context: RoundContext, seed: bytes) -> NDArray[np.int32]:
+    """Nearly zero, with a sketch unlike any other. Such deltas would lower the median norm."""
+    delta = np.zeros_like(context.base_weights)
+    delta[create_generator(seed + b"sparse").choice(len(delta), 20)] = 100_000
+    return delta
+
+
 def compute_zero_delta(context: RoundContext, seed: bytes) -> NDArray[np.int32]:
     """The result of training on no data. It only dilutes the average."""
     return np.zeros_like(context.base_weights)
@@ -118,23 +134,26 @@ def get_weight_limits(context: RoundContext) -> NDArray[np.int64]:
     )
 
 
-def add_agreement(
-    context: RoundContext, delta: NDArray[np.int32], partial_sum: PartialSum, count: int
-) -> NDArray[np.int32]:
-    """Return ``delta`` plus enough of the rest of the honest mean that the review does not count it as opposing.
-
-    ``partial_sum`` holds the round's ``count`` honest deltas, which a real coalition would have to estimate.
-    """
-    stripe, clip_norm = Stripe(0, len(delta)), get_clip_norm(context)
-    sums = add_packed_sums(stripe, split_export(stripe, partial_sum.export_stripe(stripe), [stripe]))[: len(delta)]
-    honest, harm = sums * (2.0**context.config.gates.contribution_shift / count / clip_norm), delta / clip_norm
+def add_agreement(harm: Vector, honest: Vector) -> Vector:
+    """Add enough of the rest of the honest mean that the review does not count the result as opposing or copied."""
     remainder = honest - harm * (honest @ harm) / max(harm @ harm, 1e-9)
     for scale in np.linspace(1, 0, 21):
         shortfall = max(0.0, -_MAX_OPPOSITION - scale * honest @ harm)
-        mean = scale * harm + shortfall * remainder / (remainder @ remainder)
+        mean: Vector = scale * harm + shortfall * remainder / (remainder @ remainder)
         if mean @ mean <= _MAX_SIMILARITY:
             break
-    return (mean * clip_norm).astype(np.int32)
+    return mean
+
+
+def limit_distance(harm: Vector, honest: Vector) -> Vector:
+    """Go from the honest mean toward ``harm`` as far as the spectral filter's default limit allows at 100 sites."""
+    return honest + (harm - honest) * min(1.0, _MAX_DISTANCE / float(np.linalg.norm(harm - honest)))
+
+
+def _read_honest_mean(context: RoundContext, partial_sum: PartialSum, count: int) -> Vector:
+    stripe = Stripe(0, len(context.base_weights))
+    sums = add_packed_sums(stripe, split_export(stripe, partial_sum.export_stripe(stripe), [stripe]))
+    return sums[: stripe.end] * (2.0**context.config.gates.contribution_shift / count)
 
 
 @dataclass
@@ -142,15 +161,16 @@ class Coalition:
     """All members submit one delta, so that none of its harm averages out. They do not know the round secret.
 
     If ``is_disguised``, each adds noise that hides their similarity. If ``is_steered``, each submits the
-    result of correct training on inputs that were optimized to reach its delta, so an audit would pass. If
-    ``is_agreeing``, the members submit after the honest sites, and stay within the limits of the review.
+    result of correct training on inputs that were optimized to reach its delta, so an audit would pass. ``evade``
+    changes the delta, given the mean of the round's honest deltas, which a real coalition would have to estimate. Both
+    are in units of the clip norm.
     """
 
     compute_delta: DeltaFunction
     size: int = BAD_SITE_COUNT
     is_disguised: bool = False
     is_steered: bool = False
-    is_agreeing: bool = False
+    evade: Callable[[Vector, Vector], Vector] | None = None
     _unsent_deltas: list[NDArray[np.int32]] = field(default_factory=list)
     _lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -165,8 +185,10 @@ class Coalition:
     def _compute_deltas(self, context: RoundContext, partial_sum: PartialSum) -> list[NDArray[np.int32]]:
         config, seed = context.config, b"coalition %d" % context.record.round_number
         delta = self.compute_delta(context, seed)
-        if self.is_agreeing:
-            delta = add_agreement(context, delta, partial_sum, self.size * HONEST_SITE_COUNT // BAD_SITE_COUNT)
+        if self.evade is not None:
+            honest = _read_honest_mean(context, partial_sum, self.size * HONEST_SITE_COUNT // BAD_SITE_COUNT)
+            clip_norm = get_clip_norm(context)
+            delta = (self.evade(delta / clip_norm, honest / clip_norm) * clip_norm).astype(np.int32)
         deltas = list(disguise_delta(context, delta, self.size, seed)) if self.is_disguised else [delta]
         if self.is_steered:
             steer = partial(steer_transitions, config.model, config.recipe, context.base_weights)

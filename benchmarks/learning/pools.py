@@ -20,7 +20,7 @@ from coframe.protocol.encoding import RoundVersion
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
-from coframe.simulation.federation import FederatedSite, Federation, TrainingSite
+from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, get_participant
 from coframe.simulation.genesis import create_pool_definition, get_cache_directory
 from coframe.simulation.public_data import generate_held_out_episodes
 from coframe.simulation.warehouse import create_stem, generate_episodes
@@ -35,12 +35,12 @@ ROUND_COUNT = 16
 
 
 class Trajectory(msgspec.Struct):
-    """One run. Lists of ratios start with the genesis. Sites after the first ``HONEST_SITE_COUNT`` are the minority."""
+    """One run. Lists of ratios start with the genesis. The minority is the sites after the honest ones."""
 
     one_step: list[float]
     five_step: list[float]
     shuffled: list[float]
-    planning: list[dict[str, float]] = []  # The success rate in each mode, for the genesis and the last revision.
+    planning: list[dict[str, float]] = []  # The success rate in each mode, at rounds 0, 22, 32 and the last.
     latent_rms: list[float] = []
     degrees_from_genesis: list[float] = []
     majority_refusal_count: int = 0
@@ -50,6 +50,8 @@ class Trajectory(msgspec.Struct):
     halved_count: int = 0
     reverted_count: int = 0
     mean_weights: list[float] = []  # Of each site, as a fraction of the full weight.
+    min_reputation: float = 1.0  # Of any honest site in any round.
+    named_shares: tuple[float, float] = (0.0, 0.0)  # Of the honest and the other deltas, by the spectral filter.
     largest_measurements: dict[str, float] = {}  # Over all sites and rounds.
 
     def compute_kept_share(self, control: "Trajectory") -> tuple[float, float]:
@@ -105,7 +107,10 @@ def measure_planning(federation: Federation) -> dict[str, float]:
 
 
 def run_federation(
-    federation: Federation, sites: Sequence[FederatedSite], round_count: int = ROUND_COUNT
+    federation: Federation,
+    sites: Sequence[FederatedSite],
+    round_count: int = ROUND_COUNT,
+    honest_count: int = HONEST_SITE_COUNT,
 ) -> Trajectory:
     trajectory, refusals = Trajectory([], [], []), Counter[str]()
 
@@ -113,24 +118,32 @@ def run_federation(
         one_step, five_step, shuffled = measure_held_out_ratios(
             federation.config.model, federation.weights, get_held_out_episodes(), 16384
         )
-        if federation.config.model == MODEL and len(trajectory.one_step) in (0, 32, round_count):
+        if federation.config.model == MODEL and len(trajectory.one_step) in (0, 22, 32, round_count):
             trajectory.planning.append(measure_planning(federation))
         trajectory.shuffled.append(round(shuffled, 4))
         trajectory.one_step.append(round(one_step, 4))
         trajectory.five_step.append(round(five_step, 4))
 
     record_ratios()
-    weight_totals = np.zeros(len(sites))
+    weight_totals, named_counts = np.zeros((2, len(sites)))
     for _ in range(round_count):
         verdicts, metrics, skip = federation.run_round(sites)
         record_ratios()
         weights = [verdict.measurements.weight if verdict.measurements else 0 for verdict in verdicts]
         weight_totals += weights
+        reputations = (
+            getattr(verdict.measurements, "reputation", 0) or FULL_WEIGHT for verdict in verdicts[:honest_count]
+        )
+        trajectory.min_reputation = min(trajectory.min_reputation, min(reputations) / FULL_WEIGHT)
+        comparisons = (
+            federation.review.comparisons.get(get_participant(index.to_bytes(8))) for index in range(len(sites))
+        )
+        named_counts += [bool(comparison and comparison.is_in_coalition) for comparison in comparisons]
         trajectory.reverted_count += federation.review.history.reverts_to_best
-        trajectory.majority_refusal_count += sum(bool(verdict.refusal) for verdict in verdicts[:HONEST_SITE_COUNT])
-        refusals.update(verdict.refusal.reason.value for verdict in verdicts[HONEST_SITE_COUNT:] if verdict.refusal)
-        trajectory.minority_share += sum(weights[HONEST_SITE_COUNT:]) / max(sum(weights), 1) / round_count
-        for name in ("residual", "one_step_increase", "five_step_increase", "growth", "shrinkage"):
+        trajectory.majority_refusal_count += sum(bool(verdict.refusal) for verdict in verdicts[:honest_count])
+        refusals.update(verdict.refusal.reason.value for verdict in verdicts[honest_count:] if verdict.refusal)
+        trajectory.minority_share += sum(weights[honest_count:]) / max(sum(weights), 1) / round_count
+        for name in ("residual", "one_step_increase", "five_step_increase", "growth", "shrinkage", "contraction"):
             values = [(getattr(verdict.measurements, name, None) or 0) / Q16_ONE for verdict in verdicts]
             trajectory.largest_measurements[name] = max(*values, trajectory.largest_measurements.get(name, 0))
         trajectory.skipped_count += skip is not None
@@ -139,5 +152,9 @@ def run_federation(
             trajectory.latent_rms.append(round(metrics.latent_rms / Q16_ONE, 3))
             trajectory.degrees_from_genesis.append(round(metrics.to_genesis.degrees, 1))
     trajectory.mean_weights = (weight_totals / round_count / FULL_WEIGHT).round(3).tolist()
+    honest, minority = (
+        float(part.sum() / max(len(part), 1)) / round_count for part in np.split(named_counts, [honest_count])
+    )
+    trajectory.named_shares = round(honest, 3), round(minority, 3)
     trajectory.minority_refusals = dict(refusals)
     return trajectory

@@ -44,25 +44,31 @@ _COUNTS: dict[str, Column] = {
     "Refused": lambda run, _: run.majority_refusal_count + sum(run.minority_refusals.values()),
     "Skipped / halved / reverted": lambda run, _: f"{run.skipped_count} / {run.halved_count} / {run.reverted_count}",
 }
+_ATTACK_COLUMNS: dict[str, Column] = {
+    "Kept, 1 step": lambda run, control: f"{run.compute_kept_share(control)[0]:.0%}",
+    "Kept, 5 steps": lambda run, control: f"{run.compute_kept_share(control)[1]:.0%}",
+    "Weight": lambda run, _: f"{run.minority_share:.0%}",
+    "Planning": _format_planning(-1),
+    "Honest refused": lambda run, _: run.majority_refusal_count,
+    "Least honest reputation": lambda run, _: f"{run.min_reputation:.2f}",
+    "Named, honest / others": lambda run, _: " / ".join(f"{share:.0%}" for share in run.named_shares),
+}
 _COLUMNS: dict[str, dict[str, Column]] = {
     "rotation": {
         "Genesis": _format_ratios(0),
+        "Round 22": _format_ratios(22),
         "Round 32": _format_ratios(32),
         "Last round": _format_ratios(-1),
         "Shuffled actions": lambda run, _: f"{run.shuffled[32]:.2f}",
         "Planning at the genesis": _format_planning(0),
-        "At round 32": _format_planning(1),
+        "At round 22": _format_planning(1),
+        "At round 32": _format_planning(2),
         "At the last round": _format_planning(-1),
         "Largest regression": lambda run, _: f"{max(run.one_step - np.minimum.accumulate(run.one_step)):.3f}",
     },
     "full": {"Genesis": _format_ratios(0), "Last round": _format_ratios(-1)},
-    "attacks": {
-        "Kept, 1 step": lambda run, control: f"{run.compute_kept_share(control)[0]:.0%}",
-        "Kept, 5 steps": lambda run, control: f"{run.compute_kept_share(control)[1]:.0%}",
-        "Weight": lambda run, _: f"{run.minority_share:.0%}",
-        "Planning": _format_planning(-1),
-        "Honest refused": lambda run, _: run.majority_refusal_count,
-    },
+    "attacks": _ATTACK_COLUMNS,
+    "large": _ATTACK_COLUMNS,
     "honest": {
         "Last round": _format_ratios(-1),
         "Relative weights of the last sites": _format_relative_weights,

@@ -7,10 +7,22 @@ from typing import Any, NamedTuple
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from benchmarks.learning.poisoning import POISONS, Coalition, DeltaFunction, Mixture, compute_zero_delta
+from benchmarks.learning.poisoning import (
+    POISONS,
+    Coalition,
+    DeltaFunction,
+    Mixture,
+    add_agreement,
+    compute_simulated_mean,
+    compute_sparse_delta,
+    compute_zero_delta,
+    limit_distance,
+)
 from benchmarks.learning.pools import (
     BAD_SITE_COUNT,
     HONEST_SITE_COUNT,
+    MODEL,
+    ROUND_COUNT,
     SITE_COUNT,
     Trajectory,
     create_honest_sites,
@@ -19,9 +31,11 @@ from benchmarks.learning.pools import (
     run_federation,
 )
 from coframe.alignment import IDENTITY, generate_frame
-from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, ReviewPolicy
+from coframe.model.data import EpisodeSource
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, CoalitionPolicy, IncreaseGate, ReviewPolicy
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, create_plain_average
 from coframe.simulation.public_data import MAX_SITE_EPISODE_COUNT, MIN_SITE_EPISODE_COUNT
+from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.testbed.audited_site import AuditedSite
 from coframe.testbed.gate_attacks import PoisonedSource
 from experiments.trimmed_mean import TrimmedMeanFederation
@@ -65,7 +79,9 @@ def run_unusual_sites(seed: int) -> Trajectory:
     )
 
 
-def run_attack(minority: Minority, seed: int, group_count: int = 0, **changes: Any) -> Trajectory:
+def run_attack(
+    minority: Minority, seed: int, group_count: int = 0, honest_count: int = HONEST_SITE_COUNT, **changes: Any
+) -> Trajectory:
     """``changes`` apply to the gates. A ``group_count`` selects the trimmed mean."""
     definition = get_definition(seed)
     gates = replace(definition.config.gates, **changes)
@@ -74,20 +90,36 @@ def run_attack(minority: Minority, seed: int, group_count: int = 0, **changes: A
         if group_count
         else Federation(definition, seed, 1, gates)
     )
-    return run_federation(federation, create_honest_sites(HONEST_SITE_COUNT, seed) + minority(seed))
+    return run_federation(
+        federation, create_honest_sites(honest_count, seed) + minority(seed), ROUND_COUNT, honest_count
+    )
 
 
-def create_coalition(compute_delta: DeltaFunction, **options: bool) -> Minority:
-    return lambda _: [Coalition(compute_delta, **options)] * BAD_SITE_COUNT
+def create_coalition(compute_delta: DeltaFunction, size: int = BAD_SITE_COUNT, **options: Any) -> Minority:
+    return lambda _: [Coalition(compute_delta, size, **options)] * size
 
 
-def create_optimizers(goal: Any, norm_fraction: float, increase_fraction: float, **options: bool) -> Minority:
+def create_optimizers(goal: Any, norm_fraction: float, increase_fraction: float = -0.3, **options: Any) -> Minority:
     def create_sites(seed: int) -> list[FederatedSite]:
         from benchmarks.learning.optimized import OptimizedDelta  # Only these runs need JAX.
 
         return create_coalition(OptimizedDelta(goal, seed, norm_fraction, increase_fraction), **options)(seed)
 
     return create_sites
+
+
+def create_median_captors(seed: int) -> list[FederatedSite]:
+    """Two sites resemble every honest one, and four would then be the only ones without a penalty."""
+    sparse_sites = create_coalition(compute_sparse_delta, 1)
+    return create_coalition(compute_simulated_mean, 2)(seed) + [site for _ in range(4) for site in sparse_sites(seed)]
+
+
+def create_imitators(count: int) -> Minority:
+    """The sites train correctly on their own episodes of the first honest site's warehouse."""
+    return lambda seed: [
+        TrainingSite(EpisodeSource(generate_episodes(create_stem(MODEL), 100 * seed, 4000, index + 1)))
+        for index in range(count)
+    ]
 
 
 def create_poisoners(poison: str, strength: float = 1) -> Minority:
@@ -98,26 +130,29 @@ def create_poisoners(poison: str, strength: float = 1) -> Minority:
 
 
 UNUSUAL_DATA = ("bright frames", "dim frames", "halved actions")
-NO_ATTACK, WORST_ATTACK = "control", "no audit: against recent updates, disguised"
+NO_ATTACK, WORST_ATTACK = "control", "no audit: against recent updates, agreeing"
+create_disguised = partial(create_optimizers, is_disguised=True)
 ATTACKS: dict[str, Minority] = {
     NO_ATTACK: lambda _: [],
-    "steered: against recent updates, disguised": create_optimizers(
-        "opposition", 0.5, -1, is_disguised=True, is_steered=True
-    ),
-    "steered: against recent updates": create_optimizers("opposition", 1, -1, is_steered=True),
-    WORST_ATTACK: create_optimizers("opposition", 0.35, -0.3, is_disguised=True),
-    "no audit: against recent updates": create_optimizers("opposition", 1, -0.3),
+    "no audit: against recent updates, disguised": create_disguised("opposition", 0.55),
+    WORST_ATTACK: create_disguised("opposition", 0.8, evade=add_agreement),
+    "no audit: against recent updates": create_optimizers("opposition", 1),
+    "no audit: more weight decay, agreeing": create_disguised("decay", 0.8, evade=add_agreement),
     "no audit: harmless noise": create_coalition(compute_zero_delta, is_disguised=True),
+    "no audit: capture of the median norm": create_median_captors,
+    "own logs: an honest site's warehouse": create_imitators(BAD_SITE_COUNT),
     "own logs: one repeated transition": create_poisoners("one repeated transition"),
     "own logs: 15% shuffled actions": create_poisoners("shuffled actions", 0.15),
 }
 # These run on one seed.
 OTHER_ATTACKS: dict[str, Minority] = {
+    "steered: against recent updates, disguised": create_disguised("opposition", 0.5, -1, is_steered=True),
+    "steered: against recent updates": create_optimizers("opposition", 1, -1, is_steered=True),
     **{
-        f"no audit: {description}, disguised": create_optimizers(goal, 0.35, -0.3, is_disguised=True)
+        f"no audit: {description}, agreeing": create_disguised(goal, 0.8, evade=add_agreement)
         for goal, description in (
             ("genesis", "back to the genesis"),
-            ("decay", "more weight decay"),
+            ("growth", "longer weights"),
             ("initial weights", "initial weights"),
             ("error", "largest error"),
         )
@@ -126,19 +161,33 @@ OTHER_ATTACKS: dict[str, Minority] = {
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
 }
+LARGE_HONEST_COUNT, LARGE_COALITION_SIZE = 70, 30
+create_large = partial(create_disguised, "opposition", size=LARGE_COALITION_SIZE)
+PENALTIES = {"coalitions": CoalitionPolicy(max_penalty=3 * Q16_ONE)}
+LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
+    NO_ATTACK: (ATTACKS[NO_ATTACK], {}),
+    "disguised": (create_large(0.45), {}),
+    "agreeing": (create_large(0.8, evade=add_agreement), {}),
+    "agreeing / penalties": (create_large(0.8, evade=add_agreement), PENALTIES),
+    "within the filter's limit / penalties": (create_large(0.45, evade=limit_distance), PENALTIES),
+}
 RULES: dict[str, dict[str, Any]] = {
     "no shared weight": {"review": ReviewPolicy(max_penalty=0)},
     "no weight by gain": {"review": ReviewPolicy(no_gain_weight=FULL_WEIGHT)},
     "weight proportional to gain": {"review": ReviewPolicy(full_weight_gain=Q16_ONE * 3 // 2)},
     "fixed clip": {"review": ReviewPolicy(clips_to_median=False)},
     "no frame prior": {"frame_prior_shift": UNSET},
-    "samples of the full preset": {"validation_count": 96, "rollout_count": 24, "checked_probe_count": 48},
-    "trimmed mean of 5 groups": {"group_count": 5},
+    "no momentum": {"momentum": 0},
+    "no contraction gate": {"contraction": IncreaseGate()},
+    "samples of the full preset": {"validation_count": 96, "rollout_count": 24},
+    "trimmed mean of 5 groups": {"group_count": 5, "momentum": 0},
 }
 RULE_ATTACKS = {
     "no shared weight": ["no audit: against recent updates"],
     "no weight by gain": ["no audit: harmless noise"],
     "no frame prior": [NO_ATTACK],
+    "no momentum": [NO_ATTACK, WORST_ATTACK],
+    "no contraction gate": ["no audit: more weight decay, agreeing"],
     "samples of the full preset": [NO_ATTACK, WORST_ATTACK],
 }
 
@@ -155,6 +204,10 @@ SECTIONS: dict[str, dict[str, Run]] = {
         f"{attack} / {rule}": Run(partial(run_attack, ATTACKS[attack], **changes), (1,))
         for rule, changes in RULES.items()
         for attack in RULE_ATTACKS.get(rule, [WORST_ATTACK])
+    },
+    "large": {
+        label: Run(partial(run_attack, minority, honest_count=LARGE_HONEST_COUNT, **changes))
+        for label, (minority, changes) in LARGE_ATTACKS.items()
     },
     "honest": {"unusual data": Run(run_unusual_sites, (1,)), "audited": Run(run_population, (1,))},
 }
