@@ -44,6 +44,9 @@ def check_readers(site: MemberClient, administrator: MemberClient, open_rounds: 
     ]
     if all(owner == site.name for owner, _ in owned_blobs):
         yield f"no site other than {site.name} has a submission"
+    results = administrator.get_json("/v1/results?start=1&limit=1000")
+    owned_blobs += [("the pool", signed["message"]["report"]) for signed in results]
+    owned_blobs += [("the pool", report["record"]["roster"]) for report in reports if report["version"] >= 3]
     for node_index in range(len(site.node_urls)):
         for owner, blob in owned_blobs:
             is_readable = owner == site.name or blob["round_number"] in open_rounds
@@ -65,9 +68,9 @@ def check_readers(site: MemberClient, administrator: MemberClient, open_rounds: 
                     yield f"{site.name} got {status} for {method} {target} on node {node_index}"
 
 
-def check_foreign_commitment(site: MemberClient) -> Iterator[str]:
+def check_foreign_commitment(site: MemberClient, administrator: MemberClient) -> Iterator[str]:
     """In the open round, a commitment to another site's earlier payload gets no receipt without the bytes."""
-    commitments = (item["commitment"]["message"] for item in list_reports(site)[-1]["submissions"])
+    commitments = (item["commitment"]["message"] for item in list_reports(administrator)[-1]["submissions"])
     record = site.get_json("/v1/round")["record"]["message"]
     commitment = next(item for item in commitments if item["participant"] != site.name) | {
         "participant": site.name,

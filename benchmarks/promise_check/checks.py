@@ -176,7 +176,12 @@ def check_summaries(record: Record) -> Iterator[str]:
         if result["summary"] != (expected := summarize_report(report)):
             yield f"round {number}: the summary is {result['summary']}, expected {expected}"
         previous_review = record.reports.get(number - 1, {}).get("review")
-        if previous_review is not None and report["record"]["history"] != previous_review["history"]:
+        history = report["record"]["history"]
+        if config["version"] >= 3:
+            if history["penalties"]:
+                yield f"round {number}: the record names penalized sites"
+            history = history | {"penalties": report["penalties"]}
+        if previous_review is not None and history != previous_review["history"]:
             yield f"round {number}: the record's history is not that of the previous report"
 
 

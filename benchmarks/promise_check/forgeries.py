@@ -9,11 +9,11 @@ from typing import Any
 
 from blake3 import blake3
 
-from .access import format_blob_target, list_reports
+from .access import list_reports
 from .client import MemberClient
-from .formats import Json, encode_message, hash_accepted, hash_message, sign_message
+from .formats import Json, encode_message, hash_accepted, hash_message, prove_inclusion, sign_message
 from .processes import LocalPool, print_step
-from .record import list_accepted_hashes, summarize_report
+from .record import build_entry, build_leaf, list_accepted_hashes, list_leaf_hashes, summarize_report
 
 Forgery = Callable[[Json, Json], object]
 """Changes a report, given it and the site's submission in it."""
@@ -24,15 +24,36 @@ FORGERIES: dict[str, Forgery] = {
     "reweighted": lambda report, submission: submission["verdict"]["measurements"].update(
         weight=submission["verdict"]["measurements"]["weight"] % 256 + 1
     ),
-    "penalized": lambda report, submission: report["review"]["history"]["penalties"].update(
+    "penalized": lambda report, submission: report["penalties"].update(
         {submission["commitment"]["message"]["participant"]: 4 << 16}
     ),
 }
 
 
-def build_forged_replies(client: MemberClient, forgery: Forgery, pool_seed: str) -> Callable[[str], tuple[int, bytes]]:
+def build_site_replies(report: Json, site_name: str) -> dict[str, bytes]:
+    """Return the site's extract and proof of a version 3 report, by target."""
+    accepted_hashes, entry, leaves, acceptance = list_accepted_hashes(report), None, [], None
+    for submission in report["submissions"]:
+        if submission["commitment"]["message"]["participant"] == site_name:
+            entry, leaf = build_entry(report, submission), build_leaf(report, submission)
+            inclusion = prove_inclusion(list_leaf_hashes(report), hash_message("EntryLeaf", leaf))
+            leaves, acceptance = (
+                [{"leaf": leaf, "inclusion": inclusion}],
+                prove_inclusion(accepted_hashes, leaf["commitment_hash"]),
+            )
+    extract = {"record": report["record"], "is_record_complete": True, "secret": report["secret"], "entry": entry}
+    prefix = f"/v1/rounds/{report['record']['round_number']}"
+    return {
+        f"{prefix}/extract": encode_message(extract | {"accepted_hashes": accepted_hashes}),
+        f"{prefix}/proof": encode_message({"leaves": leaves, "entry": entry, "acceptance": acceptance}),
+    }
+
+
+def build_forged_replies(
+    client: MemberClient, administrator: MemberClient, forgery: Forgery, pool_seed: str
+) -> Callable[[str], tuple[int, bytes]]:
     """Return a function from a request's target to the reply. The forged records are consistent with each other."""
-    report, result = list_reports(client)[-1], client.get_json("/v1/results?start=1&limit=1000")[-1]
+    report, result = list_reports(administrator)[-1], client.get_json("/v1/results?start=1&limit=1000")[-1]
     original_revision = sign_message("Revision", dict(report["revision"]), pool_seed)
     submissions = {item["commitment"]["message"]["participant"]: item for item in report["submissions"]}
     forgery(report, submissions[client.name])
@@ -52,9 +73,11 @@ def build_forged_replies(client: MemberClient, forgery: Forgery, pool_seed: str)
         (original_revision, sign_message("Revision", report["revision"], pool_seed)),
     )
 
+    replies = build_site_replies(report, client.name) | {"/v1/cosignatures": b"[]"}
+
     def get_reply(target: str) -> tuple[int, bytes]:
-        if target in (format_blob_target(blob), "/v1/cosignatures"):
-            return 200, b"[]" if target == "/v1/cosignatures" else data
+        if target in replies:
+            return 200, replies[target]
         status, body = client.send_request(target)
         for original, forged in replacements:
             body = body.replace(encode_message(original), encode_message(forged))
@@ -94,7 +117,9 @@ def replay_against_mock(
 def check_site_replay(pool: LocalPool, site_name: str) -> Iterator[str]:
     pool_seed = json.loads((pool.pool_directory / "node-0/keys/secrets.json").read_bytes())["signing_key"]
     for name, forgery in FORGERIES.items():
-        get_reply = build_forged_replies(MemberClient(pool.directory / site_name), forgery, pool_seed)
+        get_reply = build_forged_replies(
+            MemberClient(pool.directory / site_name), pool.create_administrator(), forgery, pool_seed
+        )
         exit_code, output = replay_against_mock(pool, site_name, get_reply)
         print_step(f"replay of the {name} delta: {output.splitlines()[-1]}")
         if (exit_code == 0) != (name == "unchanged"):

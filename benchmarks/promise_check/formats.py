@@ -38,12 +38,23 @@ def derive_from_digests(domain: str, *digests: str) -> str:
     return derive_digest(domain, *map(bytes.fromhex, digests))
 
 
-def compute_tree_root(digests: list[str]) -> str:
-    level = [derive_from_digests("tree leaf", digest) for digest in digests]
-    while len(level) > 1:
+def list_tree_levels(digests: list[str]) -> list[list[str]]:
+    levels = [[derive_from_digests("tree leaf", digest) for digest in digests]]
+    while len(level := levels[-1]) > 1:
         pairs = (level[index : index + 2] for index in range(0, len(level), 2))
-        level = [derive_from_digests("tree node", *pair) if len(pair) == 2 else pair[0] for pair in pairs]
-    return derive_from_digests("tree root", len(digests).to_bytes(8, "little").hex(), "".join(level))
+        levels.append([derive_from_digests("tree node", *pair) if len(pair) == 2 else pair[0] for pair in pairs])
+    return levels
+
+
+def compute_tree_root(digests: list[str]) -> str:
+    top_node = "".join(list_tree_levels(digests)[-1])
+    return derive_from_digests("tree root", len(digests).to_bytes(8, "little").hex(), top_node)
+
+
+def prove_inclusion(digests: list[str], digest: str) -> Json:
+    index, levels = digests.index(digest), enumerate(list_tree_levels(digests))
+    siblings = [node for height, level in levels for node in level[index >> height ^ 1 :][:1]]
+    return {"leaf_index": index, "siblings": siblings}
 
 
 def hash_accepted(commitment_hashes: list[str], version: int) -> str:

@@ -4,6 +4,7 @@ import json
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from operator import itemgetter
 from pathlib import Path
 from typing import Self
 
@@ -131,9 +132,33 @@ def list_accepted_hashes(report: Json) -> list[str]:
     return sorted(hash_message("Commitment", item["commitment"]["message"]) for item in list_accepted(report))
 
 
+def build_entry(report: Json, submission: Json) -> Json:
+    name, penalties = submission["commitment"]["message"]["participant"], report.get("penalties")
+    return {
+        "submission": submission,
+        "penalty": (report["record"]["history"]["penalties"] if penalties is None else penalties).get(name, 0),
+        "next_penalty": report["review"]["history"]["penalties"].get(name, 0),
+        "standing": report["standings"].get(name),
+    }
+
+
+def build_leaf(report: Json, submission: Json) -> Json:
+    return {
+        "commitment_hash": hash_message("Commitment", submission["commitment"]["message"]),
+        "entry_hash": hash_message("SiteEntry", build_entry(report, submission)),
+    }
+
+
+def list_leaf_hashes(report: Json) -> list[str]:
+    if report["version"] == 2:
+        return [hash_message("Submission", item) for item in report["submissions"]]
+    leaves = sorted((build_leaf(report, item) for item in report["submissions"]), key=itemgetter("commitment_hash"))
+    return [hash_message("EntryLeaf", leaf) for leaf in leaves]
+
+
 def summarize_report(report: Json) -> Json:
     return {
         "submission_count": len(report["submissions"]),
         "accepted_count": len(list_accepted(report)),
-        "submissions_root": compute_tree_root([hash_message("Submission", item) for item in report["submissions"]]),
+        "submissions_root": compute_tree_root(list_leaf_hashes(report)),
     }

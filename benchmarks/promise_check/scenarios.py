@@ -218,7 +218,7 @@ def check_members(pool: LocalPool, logs: Path, race_count: int = 10) -> Iterator
     yield from check_readers(north, pool.create_administrator(), open_rounds=(6,))
     yield from check_aborts(pool, race_count // 2)
     yield from check_command(pool, "replay -c auditor --allow-lost-rounds")
-    yield from check_foreign_commitment(north)
+    yield from check_foreign_commitment(north, pool.create_administrator())
 
     for _ in range(race_count):
         old_key = MemberClient(pool.directory / "west")
