@@ -47,8 +47,8 @@ def test_values_are_in_seconds_and_real_units() -> None:
     [
         ({"rounds": {"deadline": 5}}, r"unknown key 'rounds.deadline', did you mean 'deadline_s'\?"),
         ({"delta_access": "public"}, "'public'.*delta_access"),
-        ({"delta_access": "open"}, "version 1 has no delta_access; run `coframe pool upgrade`"),
-        ({"gates": {"max_penalty": 0}}, "version 1 has no gates.max_penalty"),
+        ({"format_version": 2}, "for format version 2, but the pool has version 1. Run `coframe pool upgrade`"),
+        ({"gates": {"max_penalty": 0}}, "version 1 has no gates.max_penalty; run `coframe pool upgrade`"),
         ({"round": {}}, r"did you mean 'rounds'\?"),
         ({"quorum": 5}, r"in the table \[rounds\]"),
         ({"rounds": {"quorum": 0}}, "rounds.quorum = 0 is out of range: Expected `int` >= 1$"),
@@ -68,10 +68,23 @@ def test_invalid_change_names_the_cause(tables: dict[str, object], expected: str
 
 
 def test_version_2_settings_round_trip() -> None:
-    config = create_open_config(MODEL_PRESETS["small"], Recipe(delta_encoding="compact"))
+    config = create_open_config(MODEL_PRESETS["small"], Recipe(delta_encoding="compact"), format_version=2)
     tables = {"delta_access": "open", "recipe": {"delta_encoding": "exact"}, "gates": {"no_gain_weight": 1}}
     changed = apply_changes(config, tables, "file")
     assert changed.has_open_deltas and not changed.recipe.has_compact_delta
     assert apply_changes(config, tomllib.loads(format_config(changed)), "file") == changed
     assert list_changes(config, changed)[0] == "delta_access from restricted to open"
     assert list_changes(CONFIG, changed) == ["format version from 1 to 2"]
+
+
+@pytest.mark.parametrize("has_version_key", [True, False])
+def test_file_from_before_an_upgrade_is_refused_with_a_remedy(has_version_key: bool) -> None:
+    upgraded = create_open_config(MODEL_PRESETS["small"], Recipe(), format_version=3)
+    old = create_open_config(MODEL_PRESETS["small"], Recipe(), format_version=2) if has_version_key else CONFIG
+    saved = tomllib.loads(format_config(old))
+    if not has_version_key:
+        del saved["format_version"]
+    with pytest.raises(ConfigError, match=f"for format version {old.version}, but the pool has version 3. Save"):
+        apply_changes(upgraded, saved, "file")
+    remainder = {key: value for key, value in saved.items() if key not in ("format_version", "gates", "audit")}
+    assert apply_changes(upgraded, remainder, "file").rounds == old.rounds

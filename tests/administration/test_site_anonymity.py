@@ -14,8 +14,6 @@ from http.client import HTTPSConnection
 from urllib.parse import urlsplit
 
 import pytest
-from msgspec import UNSET
-from msgspec.structs import replace
 
 from coframe.model.data import Transitions
 from coframe.node.api.application import ROUTES
@@ -28,7 +26,6 @@ from coframe.protocol.members import Roster
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH
 from coframe.site.contributor import Contributor, TrainingJob
-from coframe.site.transport import PoolClient
 from tests.administration.live_pool import (
     OPEN_GATES,
     LivePool,
@@ -119,12 +116,6 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
     return Snapshot(replies, list(reports), secrets)
 
 
-async def upgrade_pool(client: PoolClient) -> None:
-    settings, definition = await client.get_settings(), create_definition(20, 2, format_version=3)
-    config = replace(definition.config, assets=await client.put_assets(definition.assets_bytes), withheld=UNSET)
-    await client.put_settings(replace(settings, config=await client.put_config(config)))
-
-
 def open_gates(pool: LivePool) -> None:
     pool.run_command("configure", *(option for option in OPEN_GATES if "max_penalty" not in option))
 
@@ -152,7 +143,7 @@ def snapshots(pool: LivePool) -> dict[str, Snapshot]:
     pool.run_command("revoke", "y-absent")
     run_round("y-absent")
     snapshots = {"version 2": take_snapshot(pool, reports)}
-    pool.call_api(upgrade_pool)
+    pool.run_command("upgrade")
     open_gates(pool)
     snapshots["upgraded"] = take_snapshot(pool, reports)
     run_round("y-absent")

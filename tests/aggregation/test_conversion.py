@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.formats import get_round_format
 from coframe.formats.budget import describe_shortening
 from coframe.formats.version1.conversion import convert_weights
 from coframe.model.data import Episodes
@@ -37,15 +38,34 @@ def test_upgraded_pool_predicts_and_publishes(sources, monkeypatch):
     assets = build_assets(MODEL, STEM, generate_mixed_episodes(STEM, range(100, 132), 128), head)
     upgraded = derive_upgrade(CONFIG, encode_assets(assets), head)
     config, validation = upgraded.config, decode_assets(upgraded.assets_bytes).validation
-    assert (config.version, config.audit, config.recipe) == (2, AuditPolicy(), Recipe(32, delta_encoding="compact"))
+    assert (config.version, config.audit, config.recipe.local_steps) == (3, AuditPolicy(), 32)
     assert describe_shortening(replace(config, rounds=ROUNDS)) and not describe_shortening(config)
-    assert config.rounds.quorum == 2
+    assert config.rounds == RoundPolicy(2)
     assert validation.episode_count == 3072  # Without the episodes that the conversion trains on.
     assert measure_held_out_ratios(config.model, upgraded.genesis_weights, validation).one_step < 0.9
     result = Federation(upgraded, 1, 1).run_round(list(map(TrainingSite, sources)))
     assert result.skip is None and not any(verdict.refusal for verdict in result.verdicts)
-    with pytest.raises(CoframeError, match="has version 2, expected 1"):
+    with pytest.raises(CoframeError, match="has format version 3, expected less than 3"):
         derive_upgrade(config, upgraded.assets_bytes, upgraded.genesis_weights)
+
+
+def test_upgrade_from_version_2_keeps_the_weights_and_the_chosen_settings(vector_assets):
+    assets_bytes, rounds = encode_assets(vector_assets), RoundPolicy(7, deadline_ms=500_000)
+    config = create_open_config(MODEL, Recipe(32, delta_encoding="exact"), assets_bytes, 2)
+    config = replace(config, gates=replace(config.gates, residual_limit=123), rounds=rounds, delta_access="open")
+    weights = initialize_weights(config.model, 1)
+    upgraded = derive_upgrade(config, assets_bytes, weights.copy())
+    get_round_format(3).check_config(actual := upgraded.config)
+    assert np.array_equal(upgraded.genesis_weights, weights)
+    assert (actual.model, actual.assets, actual.rounds, actual.delta_access) == (
+        config.model,
+        config.assets,
+        rounds,
+        "open",
+    )
+    assert (actual.version, actual.gates.residual_limit, actual.recipe.delta_encoding) == (3, 123, "exact")
+    config = replace(config, rounds=RoundPolicy(7, deadline_ms=600_000, extension_ms=60_000))
+    assert derive_upgrade(config, assets_bytes, weights).config.rounds == RoundPolicy(7)
 
 
 @pytest.fixture(scope="module")

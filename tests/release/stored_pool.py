@@ -1,5 +1,9 @@
 """The archives of stored state. Never regenerate one or change its hashes."""
 
+import asyncio
+import os
+import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -8,6 +12,7 @@ from msgspec.structs import replace
 from coframe.admin.ports import allocate_loopback_address
 from coframe.node.settings import read_settings, save_settings
 from coframe.site.credentials import save_node_urls
+from tests.release.previous_release import build_release
 
 # The last revision is not in the archive: it is what finishing the open round must give.
 REVISION_HASHES = {
@@ -22,6 +27,18 @@ REVISION_HASHES = {
         "e718533ca28a5532050bcd86477415736edc9d6bc9d37e4b6796a70267ef3dd7",
     ),
 }
+_SITE_PROGRAM = """
+import asyncio, pathlib, sys
+from coframe.site.client import SiteClient
+from coframe.site.contributor import Contributor
+from coframe.site.credentials import load_credentials
+
+async def finish_round(directory):
+    async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:
+        await site.run_round()
+
+asyncio.run(finish_round(pathlib.Path(sys.argv[1])))
+"""
 
 
 def extract_archive(name: str, directory: Path) -> None:
@@ -35,3 +52,10 @@ def move_to_free_ports(directory: Path) -> None:
     save_settings(directory / "pool" / "node-0", settings)
     for member_directory in (directory / "site", directory / "pool" / "admin"):
         save_node_urls(member_directory, (settings.get_api_url(0),))
+
+
+async def finish_round_with_first_release(site_directory: Path) -> None:
+    """Only release 0.1.0 can answer the audit that is open in the archive ``v1``."""
+    environment = os.environ | await asyncio.to_thread(build_release, "0.1.0")
+    command = [sys.executable, "-P", "-c", _SITE_PROGRAM, str(site_directory)]
+    await asyncio.to_thread(subprocess.run, command, env=environment, check=True)

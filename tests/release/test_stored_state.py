@@ -38,13 +38,14 @@ async def test_bundle_replays(stored_state):
     assert (await replay_bundle(directory / "bundle")).revision_hashes == expected_hashes[:2]
 
 
+@pytest.mark.parametrize("stored_state", sorted(REVISION_HASHES.keys() - {"v1"}), indirect=True)
 async def test_node_and_site_finish_the_open_round(stored_state):
     directory, expected_hashes = stored_state
     move_to_free_ports(directory)
     credentials = load_credentials(directory / "site")
     async with (
         LocalCluster(directory / "pool"),
-        PoolClient(credentials) as client,
+        PoolClient(load_credentials(directory / "pool" / "admin")) as client,
         SiteClient(directory / "site", credentials, create_contributor()) as site,
     ):
         assert hash_message(site.get_head()) == expected_hashes[1]

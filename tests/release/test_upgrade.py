@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from contextlib import AsyncExitStack
 from functools import partial
 
 import pytest
@@ -10,8 +11,9 @@ from msgspec.structs import replace
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.protocol.api import RoundStatus
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member
+from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.site.client import SiteClient
@@ -21,13 +23,29 @@ from coframe.site.restore_reporter import report_head
 from coframe.site.transport import PoolClient
 from tests.administration.live_pool import OPEN_GATES, invoke_command
 from tests.node.api_pool import expect_refusal
-from tests.release.stored_pool import REVISION_HASHES, extract_archive, move_to_free_ports
+from tests.release.previous_release import build_release
+from tests.release.stored_pool import (
+    REVISION_HASHES,
+    extract_archive,
+    finish_round_with_first_release,
+    move_to_free_ports,
+)
 from tests.release.write_fixture import create_contributor
 
 
 class StoredPool:
-    def __init__(self, directory, administrator, site):
-        self.directory, self.administrator, self.site = directory, administrator, site
+    def __init__(self, directory, administrator, stack):
+        self.directory, self.administrator, self._stack = directory, administrator, stack
+
+    async def upgrade_site(self):
+        directory = self.directory / "site"
+        site = SiteClient(directory, load_credentials(directory), create_contributor())
+        self.site = await self._stack.enter_async_context(site)
+
+    async def finish_old_round(self):
+        """The site answers its open audit, and is upgraded afterwards."""
+        await finish_round_with_first_release(self.directory / "site")
+        await self.upgrade_site()
 
     async def run_command(self, command, *arguments):
         credentials = self.directory / "pool" / "admin"
@@ -37,6 +55,10 @@ class StoredPool:
         return json.loads(await asyncio.to_thread(invoke_command, "replay", "--json", *arguments))["revision_hashes"]
 
     async def upgrade(self):
+        await self.site.pool.get_round(wait_ms=1)  # Reports the site's release.
+        async with asyncio.timeout(60):
+            while RELEASE not in await self.run_command("members"):
+                await asyncio.sleep(0.05)
         await self.run_command("upgrade")
         await self.run_command("configure", *OPEN_GATES)  # The archive's site trains only 8 steps.
 
@@ -70,33 +92,39 @@ async def pool(tmp_path):
     move_to_free_ports(tmp_path)
     async with (
         PoolClient(load_credentials(tmp_path / "pool" / "admin")) as administrator,
-        SiteClient(tmp_path / "site", load_credentials(tmp_path / "site"), create_contributor()) as site,
+        AsyncExitStack() as stack,
     ):
-        yield StoredPool(tmp_path, administrator, site)
+        yield StoredPool(tmp_path, administrator, stack)
     assert not load_evidence(tmp_path / "site")
 
 
 async def test_upgrade_continues_the_chain_through_an_abort_and_a_revert(pool):
     async with LocalCluster(pool.directory / "pool"):
         old_settings = await pool.administrator.get_settings()
+        await pool.finish_old_round()
+        with pytest.raises(CoframeError, match="Sites that have reported no release: site"):
+            await pool.run_command("upgrade")
         await pool.upgrade()
-        assert "already has format version 2" in await pool.run_command("upgrade")
-        with expect_refusal(Reason.CONFLICT, "version is 1, but it is fixed at 2"):
+        assert "already has format version 3" in await pool.run_command("upgrade")
+        with expect_refusal(Reason.CONFLICT, "version is 1, but it is fixed at 3"):
             await pool.administrator.put_settings(old_settings)
         poll_as_release = partial(pool.site.pool.request, "GET", "/v1/round?after=0&wait_ms=0", RoundStatus)
         assert (await poll_as_release()).record.message.version == 1
-        await pool.site.run_round()
         old_head = pool.site.get_head()
         await pool.open_round(3)
-        with expect_refusal(Reason.CONFLICT, "upgrade Coframe on the site"):
+        with expect_refusal(
+            Reason.CONFLICT, f"release 0.1.0 reads up to version 1; upgrade Coframe on the site .*{RELEASE}"
+        ):
             await poll_as_release()
         await pool.run_command("abort")
         heads = [await pool.publish_round(4), await pool.publish_round(5)]
         await pool.run_command("revert", 1)
         heads.append(await pool.publish_round(6))
-        assert [(head.number, head.base_revision, head.version) for head in heads] == [(3, 2, 2), (4, 3, 2), (5, 1, 2)]
+        assert [(head.number, head.base_revision, head.version) for head in heads] == [(3, 2, 3), (4, 3, 3), (5, 1, 3)]
         assert all(head.weights.size > old_head.weights.size for head in heads)
 
+        for number, is_converted in ((3, True), (4, False)):
+            assert ("loses what" in await pool.run_command("explain", number)) == is_converted
         hashes = await pool.run_replay("--credentials", pool.directory / "site")
         assert (len(hashes), tuple(hashes[:3])) == (6, REVISION_HASHES["v1"])
         for first_round in (1, 6):
@@ -107,7 +135,7 @@ async def test_upgrade_continues_the_chain_through_an_abort_and_a_revert(pool):
 @pytest.mark.parametrize("is_upgrade_in_backup", [True, False])
 async def test_restore_across_an_upgrade(pool, is_upgrade_in_backup):
     async with LocalCluster(pool.directory / "pool"):
-        await pool.site.run_round()
+        await pool.finish_old_round()
         await pool.run_command("backup", pool.directory / "backup")
         await pool.upgrade()
         if is_upgrade_in_backup:
@@ -123,7 +151,7 @@ async def test_restore_across_an_upgrade(pool, is_upgrade_in_backup):
             await pool.upgrade()
         await attempt_reconciliation(pool.administrator)
         head = await pool.publish_round(old_head.round_number + 1)
-        assert (head.number, head.base_revision, head.version) == (old_head.number + 1, old_head.number, 2)
+        assert (head.number, head.base_revision, head.version) == (old_head.number + 1, old_head.number, 3)
         for directory in ("site", "pool/admin"):
             assert (
                 len(await pool.run_replay("-c", pool.directory / directory, "--allow-lost-rounds")) == head.number + 1
@@ -133,9 +161,67 @@ async def test_restore_across_an_upgrade(pool, is_upgrade_in_backup):
 async def test_deltas_that_the_release_stored_are_restricted(pool):
     credentials = Credentials(pool.administrator.credentials.identity, "competitor", SigningKey.generate())
     async with LocalCluster(pool.directory / "pool"), PoolClient(credentials) as competitor:
+        await pool.upgrade_site()
         await pool.administrator.put_members([Member("competitor", public_key=credentials.key.public_key)])
         (result,) = await competitor.list_results(1, 1)
-        for blob in (await competitor.download_message(result.message.report, RoundReport)).submissions[0].list_blobs():
+        for blob in (
+            (await pool.administrator.download_message(result.message.report, RoundReport)).submissions[0].list_blobs()
+        ):
             assert len(await pool.site.pool.download_blob(blob)) == blob.size
             with expect_refusal(Reason.FORBIDDEN):
                 await competitor.download_blob(blob)
+
+
+async def test_site_that_is_upgraded_during_its_audit_is_not_penalized(pool):
+    administrator = pool.administrator
+    await pool.upgrade_site()
+    async with LocalCluster(pool.directory / "pool"):
+        await administrator.put_settings(replace(await administrator.get_settings(), last_round=None))
+        entry = await pool.site.run_round()
+        assert entry.receipt is not None and entry.verdict.refusal.reason == Reason.ROUND_TIMEOUT
+        assert f"format version 1, which release {RELEASE} verifies but does not train" in entry.error_message
+        (result,) = await administrator.list_results(2, 1)
+        report = await administrator.download_message(result.message.report, RoundReport)
+        (submission,) = report.submissions
+        assert not report.standings and len(submission.answers) == 1
+        for blob in submission.list_blobs():
+            await administrator.download_blob(blob)
+
+        assert (await administrator.get_round(after=2, wait_ms=3000)).record.message.round_number == 2
+        assert "No new round opens" in await pool.run_command("status")
+        await pool.run_command("pause")
+        await pool.upgrade()
+        assert (await pool.publish_round(3)).version == 3
+        assert len(await pool.run_replay("-c", pool.directory / "pool" / "admin")) == 3
+
+
+async def test_site_on_nodes_of_the_first_release_says_what_to_upgrade(pool):
+    environment = await asyncio.to_thread(build_release, "0.1.0")
+    await pool.upgrade_site()
+    async with LocalCluster(pool.directory / "pool", environment):
+        with expect_refusal(
+            Reason.NOT_FOUND, f"0.2.0 or older and this machine runs {RELEASE}, so upgrade .* the nodes"
+        ):
+            await pool.site.wait_for_round()
+
+
+async def test_forced_upgrade_names_the_sites_that_it_shuts_out(tmp_path):
+    extract_archive("v2", tmp_path)
+    move_to_free_ports(tmp_path)
+    async with LocalCluster(tmp_path / "pool"), PoolClient(load_credentials(tmp_path / "pool" / "admin")) as client:
+        pool = StoredPool(tmp_path, client, None)
+        await client.put_members([Member("idle", public_key=SigningKey.generate().public_key)])
+        await pool.run_command("abort")
+        for options in ((), ("--dry-run",)):
+            with pytest.raises(
+                CoframeError, match=r"(?s)stays at format version 2.*Sites that have reported no release: site"
+            ):
+                await pool.run_command("upgrade", *options)
+        assert "Nothing was changed" in await pool.run_command("upgrade", "--dry-run", "--force")
+        assert json.loads(await pool.run_command("upgrade", "--force", "--json")) == {
+            "version": 3,
+            "is_changed": True,
+            "outdated_nodes": {},
+            "outdated_sites": {"site": None},
+            "outdated_idle_sites": {"idle": None},
+        }

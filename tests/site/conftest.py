@@ -6,6 +6,7 @@ import pytest
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.networks import embed_probes
+from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.protocol.audit_policy import MINIMAL_AUDIT_POLICY
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -15,6 +16,8 @@ from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_raw_episodes
+from coframe.site.client import SiteClient, SiteOptions
+from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials, save_credentials
 from tests.site.mock_node import MockNode
 from tests.site.mock_pool import MockPool
@@ -83,3 +86,12 @@ def site_directory(tmp_path, credentials, logs_path):
     save_credentials(directory, credentials)
     (directory / "site.toml").write_text(f'data = "{logs_path}"\n[disclosure]\nmin_transition_count = 0\n')
     return directory
+
+
+@pytest.fixture
+def create_site(tmp_path, credentials, pool_assets):
+    def create_client(**options):
+        contributor = Contributor(EpisodeSource(pool_assets.validation))
+        return SiteClient(tmp_path, credentials, contributor, SiteOptions(**options))
+
+    return create_client

@@ -13,6 +13,7 @@ from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member
+from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.protocol.roster_copies import encrypt_roster
 from coframe.protocol.rounds import Commitment, Receipt, Refusal
 from coframe.protocol.signatures import Signed
@@ -29,6 +30,7 @@ class MockNode:
     def __init__(self, pool: MockPool) -> None:
         self.pool = pool
         self.url = ""
+        self.release = RELEASE
         self.is_paused = False  # Answers nothing.
         self.is_cut_off = False  # Reports that it is not ready, and answers nothing else.
         self.is_busy = False  # Reports that it is ready, and answers nothing else.
@@ -42,6 +44,7 @@ class MockNode:
 
     async def start(self) -> None:
         application = web.Application(middlewares=[self._authenticate], client_max_size=1 << 28)
+        application.on_response_prepare.append(self._add_release_header)
         application.add_routes(
             [
                 web.get("/ready", self._get_readiness),
@@ -98,6 +101,9 @@ class MockNode:
 
     def count_downloads(self, digests: set[str]) -> int:
         return sum(target.startswith("/v1/blobs/") and target.split("/")[5] in digests for target in self.targets)
+
+    async def _add_release_header(self, _: web.Request, response: web.StreamResponse) -> None:
+        response.headers[RELEASE_HEADER] = self.release
 
     async def _pass_point(self, name: str, request: web.Request) -> None:
         if self.on_point is not None:

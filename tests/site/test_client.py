@@ -7,30 +7,18 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
-from coframe.model.data import EpisodeSource
 from coframe.protocol.api import RosterEntry
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
 from coframe.protocol.signatures import verify_message
-from coframe.site.client import SiteClient, SiteOptions
-from coframe.site.contributor import Contributor
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError, Violation, load_evidence
 from coframe.site.follower import ROSTER_COPY_COUNT, is_roster_replica
 from coframe.site.state import DirectoryLockedError, read_history, read_state
 from coframe.site.work_directory import get_work_directory
 from tests.site.mock_pool import wait_until
-
-
-@pytest.fixture
-def create_site(tmp_path, credentials, pool_assets):
-    def create_client(**options):
-        contributor = Contributor(EpisodeSource(pool_assets.validation))
-        return SiteClient(tmp_path, credentials, contributor, SiteOptions(**options))
-
-    return create_client
 
 
 async def run_audited_round(pool, site, **end_options):

@@ -10,6 +10,7 @@ import msgspec
 from coframe.admin.pki import KeyPair, create_authority, issue_certificate
 from coframe.admin.ports import allocate_loopback_address
 from coframe.aggregation.definition import PoolDefinition
+from coframe.formats import get_round_format
 from coframe.node.node_directory import NodeDirectory, NodeSecrets, PoolRecord, get_node_directory
 from coframe.node.ownership import claim_data_directory
 from coframe.node.settings import (
@@ -169,6 +170,7 @@ def create_pool(
     Without ``addresses``, the nodes get free loopback ports. ``options`` is one value for all nodes, or one for each.
     """
     check_empty_directory(directory)
+    get_round_format(definition.config.version).check_config(definition.config)
     all_settings = build_node_settings(node_count, tls, addresses, options)
     pool_key, administrator_key = SigningKey.generate(), SigningKey.generate()
     authorities = Authorities(

@@ -6,11 +6,12 @@ from dataclasses import dataclass
 from coframe.aggregation.rules import CombiningRules
 from coframe.audit.scheme import AuditScheme, ProverScheme
 from coframe.protocol.encoding import RoundVersion
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import RecordRules
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.round_budget import RoundBudget
+from coframe.protocol.rounds import Refusal, Verdict
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -33,10 +34,19 @@ class RoundFormat:
             "its administrator must run `coframe pool upgrade`"
         )
 
+    def require_training(self) -> None:
+        self.get_prover()
+
     def get_prover(self) -> ProverScheme:
         if self.audit.prover is None:
             raise CoframeError(self.describe_required_upgrade())
         return self.audit.prover
+
+    def build_timeout_verdict(self, refusal: Refusal) -> Verdict:
+        """A site that was upgraded during the audit of an untrainable round cannot answer, which is no offense."""
+        if self.is_trainable:
+            return Verdict(refusal)
+        return Verdict(Refusal(Reason.ROUND_TIMEOUT, f"{refusal.message}; the pool is being upgraded"))
 
     def get_payload_size(self, config: PoolConfig) -> int:
         """Return the size of an exact payload, or the limit on the size of a compact one."""

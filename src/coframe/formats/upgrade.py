@@ -9,7 +9,10 @@ from coframe.formats.version1.extension import extend_episodes, extend_model, ex
 from coframe.model.data import Episodes
 from coframe.model.stem import Stem
 from coframe.protocol.model_config import ModelConfig
-from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+
+# The interval, the deadline and the extension of releases 0.1.0 and 0.2.0.
+_OLD_DEFAULT_SCHEDULES_MS = ((900_000, 720_000, 120_000), (900_000, 600_000, 60_000))
 
 
 class ConvertedPool(NamedTuple):
@@ -26,3 +29,11 @@ def convert_pool(config: PoolConfig, assets: PoolAssets, weights: Weights, threa
     episodes = extend_episodes(assets.validation, model)
     weights = convert_weights(config, assets, model, weights, thread_count)
     return ConvertedPool(model, extend_stem(assets.stem, model), episodes, split_validation(episodes)[1], weights)
+
+
+def upgrade_round_policy(config: PoolConfig) -> RoundPolicy:
+    """Replace a default schedule by the present one, and keep one that the administrator chose."""
+    policy = config.rounds
+    if (policy.interval_ms, policy.deadline_ms, policy.extension_ms) in _OLD_DEFAULT_SCHEDULES_MS:
+        return RoundPolicy(policy.quorum, challenge_timeout_ms=policy.challenge_timeout_ms)
+    return policy

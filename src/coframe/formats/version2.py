@@ -3,13 +3,18 @@
 from msgspec import UNSET
 
 from coframe.aggregation.rules import VERSION_2_COMBINING
-from coframe.aggregation.version3.config import ADDED_GATE_FIELDS
 from coframe.audit.scheme import VERSION_2_AUDIT
+from coframe.formats.config_checks import check_added_settings
 from coframe.formats.round_format import RoundFormat
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.record_rules import VERSION_2_RECORDS
 from coframe.protocol.round_budget import compute_version_2_budget
+
+_ADDED_SETTINGS = (
+    *("architecture", "predictor_width", "decoder_width", "delta_encoding", "delta_access"),
+    *("is_reciprocal", "frame_prior_shift", "result_sample_factor", "checked_probe_count", "review"),
+)
 
 
 def check_model(config: PoolConfig) -> None:
@@ -19,10 +24,7 @@ def check_model(config: PoolConfig) -> None:
 
 def check_config(config: PoolConfig) -> None:
     check_model(config)
-    added = {f"gates.{name}": getattr(config.gates, name) for name in ADDED_GATE_FIELDS}
-    for name, value in (added | {"withheld": config.withheld}).items():
-        if value is not UNSET:
-            raise ConfigError(f"{name} is set, but format version 2 has no such setting; run `coframe pool upgrade`")
+    check_added_settings(config, _ADDED_SETTINGS)
 
 
 VERSION_2 = RoundFormat(

@@ -13,8 +13,8 @@ from blake3 import blake3
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.releases import RELEASE
 
-FORMAT_VERSION = 3  # The newest. Each record type lists the versions that it has.
-DEFAULT_FORMAT_VERSION: "RoundVersion" = 2  # Of a new pool, and of an upgraded one.
+FORMAT_VERSION: "RoundVersion" = 3  # The newest. Each record type lists the versions that it has.
+DEFAULT_FORMAT_VERSION: "RoundVersion" = 2  # Of a new pool.
 MAX_INTEGER = (1 << 53) - 1
 
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]

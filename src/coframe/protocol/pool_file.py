@@ -8,9 +8,9 @@ from typing import Any, NamedTuple, cast
 
 import msgspec
 
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import AUDIT_POLICY_TYPES
 from coframe.protocol.config_files import ConfigError, convert_config
-from coframe.protocol.encoding import MAX_INTEGER
+from coframe.protocol.encoding import FORMAT_VERSION, MAX_INTEGER
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.model_config import DeltaEncoding
 from coframe.protocol.pool_config import DeltaAccess, PoolConfig
@@ -52,7 +52,9 @@ SETTINGS: dict[str, dict[str, Setting]] = {
         "coalition_variance": Setting(("gates", "coalitions", "variance_limit"), Q16_ONE),
         "max_coalition_penalty": Setting(("gates", "coalitions", "max_penalty"), Q16_ONE),
     },
-    "audit": {name: Setting(("audit", name)) for name in AuditPolicy.__struct_fields__},
+    "audit": {
+        name: Setting(("audit", name)) for policy in AUDIT_POLICY_TYPES.values() for name in policy.__struct_fields__
+    },
 }
 ROOT_SETTINGS = {"delta_access": Setting(("delta_access",), choices=DeltaAccess)}
 _SETTINGS_BY_NAME = ROOT_SETTINGS | {
@@ -71,7 +73,8 @@ def _list_field_types(settings: Mapping[str, Setting]) -> dict[str, Any]:
 
 _FILE_TYPE = _define_table(
     "PoolConfigFile",
-    _list_field_types(ROOT_SETTINGS)
+    {"format_version": int}
+    | _list_field_types(ROOT_SETTINGS)
     | {table: _define_table(table, _list_field_types(settings)) for table, settings in SETTINGS.items()},
 )
 
@@ -83,7 +86,8 @@ def describe_config(config: PoolConfig) -> dict[str, Any]:
         values = {key: _read_setting(config, setting) for key, setting in settings.items()}
         return {key: value for key, value in values.items() if value is not None}
 
-    return read_settings(ROOT_SETTINGS) | {table: read_settings(settings) for table, settings in SETTINGS.items()}
+    tables = {table: read_settings(settings) for table, settings in SETTINGS.items()}
+    return {"format_version": config.version} | read_settings(ROOT_SETTINGS) | tables
 
 
 def format_config(config: PoolConfig) -> str:
@@ -110,10 +114,12 @@ def list_changes(before: PoolConfig, after: PoolConfig) -> list[str]:
 
 def apply_changes(config: PoolConfig, tables: dict[str, Any], source: str) -> PoolConfig:
     """Return ``config`` with the values in ``tables``. Raises ``ConfigError`` for an unknown key or a bad value."""
-    for name, value in _flatten_tables(msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source))).items():
+    content = msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source))
+    _check_file_version(content, config, source)
+    for name, value in _flatten_tables(content).items():
         setting = _SETTINGS_BY_NAME[name]
-        if _read_setting(config, setting) is None and not (setting.choices and config.version > 1):
-            remedy = "; run `coframe pool upgrade` first" if config.version == 1 else ""
+        if _read_setting(config, setting) is None and not setting.choices:
+            remedy = "; run `coframe pool upgrade` first" if config.version < FORMAT_VERSION else ""
             raise ConfigError(f"{source}: this pool of format version {config.version} has no {name}{remedy}")
         is_unlimited = value == math.inf and name.endswith(("_limit", "_norm", "_width"))
         try:
@@ -122,6 +128,27 @@ def apply_changes(config: PoolConfig, tables: dict[str, Any], source: str) -> Po
         except ValueError as error:
             raise ConfigError(f"{source}: {name} = {value} is out of range: {error}") from error
     return config
+
+
+def _check_file_version(content: Mapping[str, Any], config: PoolConfig, source: str) -> None:
+    """A file from before an upgrade would undo it. Releases before 0.3.0 printed no ``format_version``."""
+    version = content.get("format_version", config.version)
+    if removed_keys := content.get("audit", {}).keys() - config.audit.__struct_fields__:
+        versions = (key for key, policy in AUDIT_POLICY_TYPES.items() if removed_keys & {*policy.__struct_fields__})
+        version = min(versions)
+    if version < config.version:
+        remedy = (
+            "Save the present values with `coframe pool configure > FILE` and repeat your changes there, or delete "
+            "format_version, [gates] and [audit] from the file"
+        )
+    elif version > config.version:
+        remedy = "Run `coframe pool upgrade` first"
+    else:
+        return
+    raise ConfigError(
+        f"{source}: these settings are for format version {version}, but the pool has version {config.version}. "
+        + remedy
+    )
 
 
 def _convert_to_stored(value: float, setting: Setting) -> int:

@@ -148,6 +148,11 @@ class RoundSummary(Struct, frozen=True):
     latent_rms: float | None = None
     shuffled_after: float | None = None  # The 1-step ratio with the actions of other transitions.
     last_verdict_at_s: int | None = None  # Unix time.
+    is_converted: bool = False  # The round started from a conversion of the base revision, after an upgrade.
+
+    @property
+    def base_description(self) -> str:
+        return f"{'the conversion of ' * self.is_converted}revision {self.base_revision}"
 
     @property
     def error_change(self) -> float | None:

@@ -23,7 +23,7 @@ MAX_LISTED_NAMES = 10
 
 
 class Cause(Struct, frozen=True):
-    kind: Literal["site", "coalition", "absence", "refusal", "configuration", "participation", "unknown"]
+    kind: Literal["site", "coalition", "absence", "refusal", "configuration", "conversion", "participation", "unknown"]
     site: str | None
     effect: float | None
     description: str
@@ -40,6 +40,8 @@ class Explanation(Struct, frozen=True):
 
     @property
     def causes_heading(self) -> str:
+        if self.summary.is_converted and not self.summary.skip_reason:
+            return "Not comparable with earlier revisions"
         if self.summary.is_regression:
             return "Likely causes of the regression"
         return "Why the round was skipped" if self.summary.skip_reason else "No regression, but note"
@@ -57,6 +59,7 @@ def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) 
         round=report.record.round_number,
         revision=report.revision.number if report.revision else None,
         base_revision=report.record.base_revision,
+        is_converted=report.record.base_weights.round_number == report.record.round_number,
         skip_reason=report.skip.reason.value if report.skip else None,
         skip_message=report.skip.message if report.skip else None,
         accepted_count=len(accepted),
@@ -95,6 +98,12 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     comparisons = facts.report.review.comparisons if facts.report.review else {}
     if coalition := sorted(site for site, comparison in comparisons.items() if comparison.is_in_coalition):
         causes = [cause for cause in causes if cause.kind != "unknown"] + [_describe_coalition(coalition)]
+    if summary.is_converted:
+        description = (
+            f"the upgrade converted revision {summary.base_revision} to a new model, which loses what it had learned "
+            "of the dynamics; the change of the error shows only how much of that this round recovered"
+        )
+        causes.insert(0, Cause("conversion", None, None, description))
     # An outlier that the gates damped has almost no effect, but it is the site to look at.
     outliers = {cause.site for cause in causes if cause.kind == "site"}
     contributions.sort(key=lambda item: item.site not in outliers)

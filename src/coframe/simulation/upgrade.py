@@ -1,17 +1,18 @@
-"""Derive the version 2 configuration and assets with which a version 1 pool continues its chain."""
+"""Derive the configuration and assets with which a pool continues its chain under the newest format version."""
 
 import dataclasses
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
-from coframe.aggregation.assets import decode_assets, encode_assets
+from coframe.aggregation.assets import PoolAssets, decode_assets, encode_assets
 from coframe.aggregation.definition import PoolDefinition
+from coframe.aggregation.rules import Weights
+from coframe.aggregation.version3.config import convert_assets
 from coframe.concurrency.resources import count_available_cores
-from coframe.formats.budget import fit_round_policy
-from coframe.formats.upgrade import convert_pool
-from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.formats import get_round_format
+from coframe.formats.upgrade import convert_pool, upgrade_round_policy
+from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.simulation.calibration import StageCallback, calibrate_gates, choose_calibration_size
@@ -21,23 +22,41 @@ from coframe.simulation.warehouse import create_stem
 
 
 def derive_upgrade(
-    config: PoolConfig, assets_bytes: bytes, head_weights: NDArray[np.int32], progress: StageCallback | None = None
+    config: PoolConfig, assets_bytes: bytes, head_weights: Weights, progress: StageCallback | None = None
 ) -> PoolDefinition:
-    """Return the new configuration and assets, and as ``genesis_weights`` the conversion of ``head_weights``.
+    """Return the new configuration and assets, and as ``genesis_weights`` what the next round starts from.
 
-    The widths, the stem, the recipe's steps, the quorum and the interval stay. The audit takes its version 2 defaults,
-    and the gates are calibrated again, because their measurements change.
+    The stem, the recipe's steps, the quorum, the interval and the readers of deltas stay. The audit takes its defaults.
     """
-    if config.version != 1:
-        raise CoframeError(f"the pool's configuration has version {config.version}, expected 1")
-    progress, thread_count = progress or (lambda *_: None), count_available_cores()
+    if config.version >= FORMAT_VERSION:
+        raise CoframeError(f"the pool has format version {config.version}, expected less than {FORMAT_VERSION}")
+    if get_round_format(config.version).is_trainable:
+        definition = _keep_model(config, assets_bytes, head_weights)
+    else:
+        definition = _convert_model(config, decode_assets(assets_bytes), head_weights, progress or (lambda *_: None))
+    upgraded = replace(definition.config, rounds=upgrade_round_policy(config))
+    return dataclasses.replace(definition, config=replace(upgraded, delta_access=config.delta_access or "restricted"))
+
+
+def _keep_model(config: PoolConfig, assets_bytes: bytes, weights: Weights) -> PoolDefinition:
+    """The gates keep their limits, which the administrator may have tuned."""
     assets = decode_assets(assets_bytes)
+    if len((converted := convert_assets(config.model, assets)).probes) != len(assets.probes):
+        assets_bytes = encode_assets(converted)
+    upgraded = create_open_config(config.model, config.recipe, assets_bytes, FORMAT_VERSION)
+    gates = get_round_format(FORMAT_VERSION).combining.convert_gates(config.model, config.gates)
+    return PoolDefinition(replace(upgraded, gates=gates), assets_bytes, weights)
+
+
+def _convert_model(config: PoolConfig, assets: PoolAssets, weights: Weights, progress: StageCallback) -> PoolDefinition:
+    """The gates are calibrated again, because their measurements change with the model."""
+    thread_count = count_available_cores()
     progress("Converting the weights", 0, 1)
-    model, stem, episodes, validation, weights = convert_pool(config, assets, head_weights, thread_count)
+    model, stem, episodes, validation, weights = convert_pool(config, assets, weights, thread_count)
     progress("Converting the weights", 1, 1)
-    upgraded = create_open_config(model, config.recipe)
-    assets_bytes = encode_assets(build_assets(upgraded.model, stem, validation, weights))
-    upgraded = replace(upgraded, assets=describe_blob(BlobKind.RECORD, 0, assets_bytes))
+    probe_count = get_round_format(FORMAT_VERSION).combining.get_probe_count(model)
+    assets_bytes = encode_assets(build_assets(model, stem, validation, weights, probe_count=probe_count))
+    upgraded = create_open_config(model, config.recipe, assets_bytes, FORMAT_VERSION)
     definition = PoolDefinition(upgraded, assets_bytes, weights)
 
     site_count, round_count = choose_calibration_size(upgraded)
@@ -46,6 +65,4 @@ def derive_upgrade(
     else:  # Of its public logs, a pool stores only the validation episodes.
         sites = split_sites(episodes, site_count)
     gates, _, _ = calibrate_gates(definition, sites, round_count, 1, thread_count, progress)
-    rounds = fit_round_policy(replace(upgraded, rounds=config.rounds))
-    upgraded = replace(upgraded, gates=gates, rounds=rounds)
-    return dataclasses.replace(definition, config=upgraded)
+    return dataclasses.replace(definition, config=replace(upgraded, gates=gates))

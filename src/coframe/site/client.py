@@ -91,6 +91,8 @@ class SiteClient(PoolFollower):
         return await self.finish_round(outcome, failure)
 
     async def _contribute_delta(self, current: Round | None) -> None:
+        if current is not None:
+            get_round_format(current.record.version).require_training()
         if current is None:
             submission = await self.load_submission()
         elif not current.is_on_roster:
@@ -175,6 +177,7 @@ class SiteClient(PoolFollower):
         pending = self.store.state.pending
         if pending is None:
             raise CoframeError(f"{self.store.directory} has no pending submission")
+        get_round_format(pending.record.message.version).require_training()
         await self.store.update_state()  # The write that created ``pending`` may have failed.
         commitment = pending.commitment.message
         directory = self.store.get_round_directory(commitment.round_number)

@@ -13,6 +13,7 @@ from coframe.protocol.errors import IntegrityError
 from coframe.protocol.report_proofs import ReportProof
 from coframe.protocol.rounds import Receipt, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed
+from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.storage.files import create_directory, read_message_file, write_file_atomically
 
 EVIDENCE_DIRECTORY_NAME = "evidence"
@@ -63,4 +64,4 @@ def save_evidence(site_directory: Path, evidence: Evidence) -> Path:
 def load_evidence(site_directory: Path) -> dict[Path, Evidence]:
     directory, suffix = site_directory / EVIDENCE_DIRECTORY_NAME, "[0-9a-f]" * 16 + ".json"
     paths = sorted(path for violation in Violation for path in directory.glob(f"{violation}-{suffix}"))
-    return {path: read_message_file(path, Evidence) for path in paths}
+    return {path: read_message_file(path, Evidence, decode_tolerantly) for path in paths}

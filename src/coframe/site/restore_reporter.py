@@ -19,6 +19,7 @@ from coframe.protocol.restore import HeadReport, RestoreStatus
 from coframe.protocol.roster_copies import RosterCopy
 from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.connection import Request
 from coframe.site.key_recovery import recover_key
 from coframe.site.state import read_state
@@ -70,7 +71,7 @@ def _read_revisions(directory: Path, first_number: int, pool_key: str) -> Iterat
     with suppress(FileNotFoundError), (get_work_directory(directory) / REVISIONS_FILE_NAME).open("rb") as file:
         for line in file:
             with suppress(CoframeError):  # The file is not fsynced, and other sites fill a gap.
-                signed = decode_message(line, Signed[Revision])
+                signed = decode_tolerantly(line, Signed[Revision])
                 if signed.message.number >= first_number:
                     yield verify_message(signed, pool_key).number, signed
 
@@ -86,7 +87,7 @@ def _read_roster(directory: Path, record: Signed[RoundRecord] | None) -> Roster 
 
 def _read_encrypted_roster(directory: Path, record: Signed[RoundRecord] | None) -> bytes | UnsetType:
     with suppress(FileNotFoundError, CoframeError):
-        copy = read_message_file(get_work_directory(directory) / ROSTER_COPY_FILE_NAME, RosterCopy)
+        copy = read_message_file(get_work_directory(directory) / ROSTER_COPY_FILE_NAME, RosterCopy, decode_tolerantly)
         if record is not None and copy.roster == record.message.roster:
             return copy.ciphertext
     return UNSET

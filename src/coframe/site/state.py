@@ -18,6 +18,7 @@ from coframe.protocol.members import Roster
 from coframe.protocol.roster_copies import RosterCopy
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
 from coframe.protocol.signatures import Signed
+from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.work_directory import (
     HISTORY_FILE_NAME,
     REVISIONS_FILE_NAME,
@@ -110,7 +111,7 @@ def _create_work_directory(directory: Path, state: SiteState) -> None:
 
 def _read_file(path: Path, message_type: type[T]) -> T:
     try:
-        return read_message_file(path, message_type)
+        return read_message_file(path, message_type, decode_tolerantly)
     except FileNotFoundError:
         return message_type()
 

@@ -84,7 +84,7 @@ def _print_explanation(explanation: Explanation) -> None:
         ("5-step", summary.five_step_before, summary.five_step_after),
     ):
         if before is not None and after is not None:
-            change = f"{after:.3f}, {after - before:+z.3f} from revision {summary.base_revision}"
+            change = f"{after:.3f}, {after - before:+z.3f} from {summary.base_description}"
             click.echo(f"Held-out {name} error: {change}.")
     if summary.shuffled_after is not None:
         click.echo(f"Held-out 1-step error with shuffled actions: {summary.shuffled_after:.3f}.")

@@ -5,26 +5,51 @@ from pathlib import Path
 
 import click
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from coframe.cli.client import fetch_revision
+from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
+from coframe.cli.pool.upgrade_check import OutdatedPrograms, find_outdated_programs
 from coframe.cli.progress import show_stages
+from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION
+from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.releases import RELEASE
 from coframe.simulation.upgrade import derive_upgrade
 from coframe.site.transport import PoolClient
 
 
-def upgrade_pool(credentials: Path, as_json: bool) -> None:
-    upgraded: PoolConfig | None = None
+def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: bool) -> None:
+    async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, OutdatedPrograms]:
+        config = await client.download_message((await client.get_settings()).config, PoolConfig)
+        return config, OutdatedPrograms() if config.version == FORMAT_VERSION else await find_outdated_programs(client)
+
+    previous, outdated = run_with_client(credentials, inspect_pool)
+    is_refused = outdated.is_blocking and not is_forced
+    is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
+    config = _store_upgrade(credentials) if is_changed else previous
+    if as_json:
+        summary = {"version": config.version, "is_changed": is_changed}
+        print_json(summary | {f"outdated_{name}": value for name, value in asdict(outdated).items()})
+    if is_refused:
+        raise CoframeError(
+            f"the pool stays at format version {previous.version}, because version {FORMAT_VERSION} needs release "
+            f"{RELEASE} on these machines. Upgrade Coframe on them, or pass --force to shut them out until then.\n"
+            + "\n".join(outdated.describe_programs())
+        )
+    if not as_json:
+        click.echo("\n".join(_describe_result(previous, config, outdated)))
+
+
+def _store_upgrade(credentials: Path) -> PoolConfig:
+    configs: list[PoolConfig] = []
 
     async def set_upgraded_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
-        nonlocal upgraded
-        config = await client.download_message(settings.config, PoolConfig)
-        if config.version >= DEFAULT_FORMAT_VERSION:
+        configs.append(config := await client.download_message(settings.config, PoolConfig))
+        if config.version == FORMAT_VERSION:
             return settings
         assets = bytes(await client.download_blob(config.assets))
         # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
@@ -32,19 +57,31 @@ def upgrade_pool(credentials: Path, as_json: bool) -> None:
         weights = np.frombuffer(await client.download_blob(base.weights), np.int32)
         with show_stages() as on_progress:
             definition = await asyncio.to_thread(derive_upgrade, config, assets, weights, on_progress)
-        await client.put_assets(definition.assets_bytes)
-        upgraded = definition.config
-        return replace(settings, config=await client.put_config(upgraded))
+        if definition.config.assets != config.assets:
+            await client.put_assets(definition.assets_bytes)
+        configs.append(definition.config)
+        return replace(settings, config=await client.put_config(definition.config))
 
     update_settings(credentials, set_upgraded_config)
-    if as_json:
-        print_json({"version": DEFAULT_FORMAT_VERSION, "is_changed": upgraded is not None})
-    elif upgraded is None:
-        click.echo(f"The pool already has format version {DEFAULT_FORMAT_VERSION}.")
+    return configs[-1]
+
+
+def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: OutdatedPrograms) -> list[str]:
+    if previous.version == FORMAT_VERSION:
+        return [f"The pool already has format version {FORMAT_VERSION}."]
+    if config.version < FORMAT_VERSION:
+        lines = [f"The pool can go from format version {previous.version} to {FORMAT_VERSION}. Nothing was changed."]
     else:
-        click.echo(
-            f"The next round has format version {DEFAULT_FORMAT_VERSION}, and starts from converted weights. "
-            "A round that is open now ends as usual.\n"
-            f"The deadline is {upgraded.rounds.deadline_ms / 1000:g} s, the audit has its new "
-            "defaults, and the gates were calibrated again. Every site needs this release to take part."
-        )
+        deadline_ms = compute_round_budget(config).deadline_ms
+        lines = [
+            f"The next round has format version {FORMAT_VERSION}. A round that is open now ends as usual.",
+            "It keeps the weights and the limits of the gates."
+            if config.model == previous.model
+            else "It converts the weights to a new model, which must learn the dynamics again. The gates are new.",
+            f"The deadline is {deadline_ms / 1000:g} s, and the audit has its new defaults.",
+            "To choose the best revision on episodes that no site can read, run "
+            "`coframe pool configure --validation-logs PATH`.",
+        ]
+    if programs := outdated.describe_programs():
+        lines += [f"These machines take no part in such rounds until they run release {RELEASE}:", *programs]
+    return lines

@@ -257,8 +257,10 @@ _ROUND_COMMANDS = (
     LazyCommand(
         "upgrade",
         "pool.upgrade:upgrade_pool",
-        "Continue a pool of release 0.1.0 under format version 2. First install this release on all nodes and sites.",
+        "Continue the pool under the newest format version. First install this release on all nodes and sites.",
         _CREDENTIALS_OPTION,
+        Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only check the releases of the nodes and sites."),
+        Option(["--force", "is_forced"], is_flag=True, help="Upgrade although it shuts out older nodes or sites."),
         JSON_OPTION,
     ),
 )

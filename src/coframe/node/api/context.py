@@ -1,6 +1,7 @@
 """What every handler of one API worker shares."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api.admission import Admission
@@ -11,6 +12,7 @@ from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
+from coframe.node.state.site_releases import ReleaseRecorder
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.report_proofs import ReportIndex
@@ -31,3 +33,7 @@ class ApiContext:
     content_checks: TaskCache[BlobRef, bool] = field(default_factory=lambda: TaskCache(8))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
+
+    @cached_property
+    def releases(self) -> ReleaseRecorder:
+        return ReleaseRecorder(self.runtime.metadata)

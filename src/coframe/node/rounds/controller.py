@@ -11,6 +11,7 @@ import structlog
 from msgspec import UNSET
 
 from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.formats import get_round_format
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
 from coframe.node.rounds.opener import Opener
@@ -20,7 +21,6 @@ from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.round_view import RoundView
 from coframe.node.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.rounds import Verdict
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 logger = structlog.get_logger()
@@ -77,8 +77,9 @@ class Controller:
         table, now = active.table, active.clock.get_time()
         timed_out = active.timer.list_timed_out(now)
         if self._should_attempt("timeout", bool(timed_out)):
+            build_verdict = get_round_format(active.record.version).build_timeout_verdict
             await asyncio.gather(
-                *(record_verdict(self._ledger, table, slot, Verdict(refusal)) for slot, refusal in timed_out)
+                *(record_verdict(self._ledger, table, slot, build_verdict(refusal)) for slot, refusal in timed_out)
             )
         if state.phase == "open":
             if self._should_attempt("close", table.is_complete or now >= active.timer.get_closing_time(now)):

@@ -102,8 +102,10 @@ class Opener:
             return False
         if (delay_s := await self.get_opening_delay()) is None:
             return self._report_blocking_cause(f"the administrator allows no round after {settings.last_round}")
-        quorum = (await self._records.get_config(settings.config)).rounds.quorum
-        if len(self._site_names) < quorum:
+        config = await self._records.get_config(settings.config)
+        if not (round_format := get_round_format(config.version)).is_trainable:
+            return self._report_blocking_cause(round_format.describe_required_upgrade(), is_error=True)
+        if len(self._site_names) < (quorum := config.rounds.quorum):
             return self._report_blocking_cause(f"fewer sites than the quorum of {quorum} are enrolled")
         available = self._peers.get_available_nodes()
         if (node_count := sum(heartbeat.has_capacity for heartbeat in available.values())) < self._peers.majority:

@@ -1,0 +1,81 @@
+"""Finds the nodes and sites that the newest format version would shut out."""
+
+from collections import defaultdict
+
+from msgspec import Struct
+
+from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.members import Role
+from coframe.protocol.releases import RELEASE, describe_mismatch, get_release_order
+from coframe.protocol.rounds import RoundReport
+from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.site.transport import PoolClient
+
+RECENT_ROUND_COUNT = 96  # A day of the default schedule.
+
+
+class OutdatedPrograms(Struct, frozen=True):
+    """Each value is a release, or None if it is unknown."""
+
+    nodes: dict[int, str | None] = {}
+    sites: dict[str, str | None] = {}  # Those that took part recently.
+    idle_sites: dict[str, str | None] = {}
+
+    @property
+    def is_blocking(self) -> bool:
+        return bool(self.nodes or self.sites)
+
+    def describe_programs(self) -> list[str]:
+        """Return one line for each kind of machine and release. It names all, since each needs an upgrade."""
+        names = defaultdict(list)
+        for index, release in self.nodes.items():
+            names["Nodes", f"with release {release}" if release else "that did not answer"].append(str(index))
+        for kind, sites in (
+            ("Sites", self.sites),
+            (f"Sites that took part in none of the last {RECENT_ROUND_COUNT} rounds,", self.idle_sites),
+        ):
+            for name, release in sites.items():
+                names[kind, f"with release {release}" if release else "that have reported no release"].append(name)
+        return [f"  {kind} {condition}: {', '.join(group)}" for (kind, condition), group in names.items()]
+
+
+async def find_outdated_programs(client: PoolClient) -> OutdatedPrograms:
+    status = await client.request("GET", STATUS_PATH, PoolStatus)
+    if status.format_version is None:
+        raise CoframeError(
+            f"the node that answered cannot store format version {FORMAT_VERSION}{describe_mismatch(None)}"
+        )
+    nodes = {
+        node.index: node.release
+        for node in status.nodes
+        if node.release is None or get_release_order(node.release) < get_release_order(RELEASE)
+    }
+    sites = {
+        member.name: member.release
+        for member in await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus])
+        if member.role == Role.SITE
+        and member.state in ("active", "suspended")
+        and (member.format_version or 0) < FORMAT_VERSION
+    }
+    idle_names = await _select_idle_sites(client, status, set(sites))
+    return OutdatedPrograms(
+        nodes,
+        {name: release for name, release in sites.items() if name not in idle_names},
+        {name: release for name, release in sites.items() if name in idle_names},
+    )
+
+
+async def _select_idle_sites(client: PoolClient, status: PoolStatus, names: set[str]) -> set[str]:
+    """Return those of ``names`` that sent nothing in the recent rounds, including one that is in progress."""
+    if status.round is None:
+        return names
+    if status.round.phase != "ended":
+        names = names & set(status.round.absent_sites)
+    for result in reversed(await client.list_results(max(1, status.round.number - RECENT_ROUND_COUNT + 1))):
+        if not names:
+            break
+        report = await client.download_message(result.message.report, RoundReport)
+        names = names - {item.participant for item in report.submissions}
+        names = names - {item.participant for item in report.refused_attempts or ()}
+    return names

@@ -1,0 +1,182 @@
+"""A pool that the real release 0.2.0 created and runs is upgraded while its sites train: nodes, sites, then format."""
+
+import asyncio
+import json
+import os
+import subprocess
+import sys
+from contextlib import AsyncExitStack
+
+import h5py
+import numpy as np
+
+from coframe.admin.local_cluster import LocalCluster
+from coframe.concurrency.processes import build_parent_death_hook
+from coframe.protocol.api import MAX_WAIT_MS
+from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.releases import RELEASE
+from coframe.protocol.rounds import RoundReport
+from coframe.simulation.warehouse import TRANSITIONS_PER_EPISODE, generate_raw_episodes
+from coframe.site.credentials import load_credentials
+from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.evidence import load_evidence
+from coframe.site.state import read_history
+from coframe.site.transport import ClientOptions, PoolClient
+from tests.release.previous_release import build_release
+
+OLD_RELEASE = "0.2.0"
+NODE_COUNT = 3
+SITE_NAMES = ("east", "north", "west")
+EPISODES_PER_RECORDING = 100  # The readers take longer for many short recordings.
+ROUND_TIMEOUT_S = 120
+# No round closes before every site has a verdict, so a site that an upgrade blocks fails the test.
+POOL_FILE = f"""
+node_count = {NODE_COUNT}
+[rounds]
+quorum = {len(SITE_NAMES)}
+interval_s = 0
+deadline_s = 300
+challenge_timeout_s = 300
+[recipe]
+local_steps = 200
+[node]
+api_worker_count = 1
+evaluator_thread_count = 1
+"""
+
+
+def write_logs(path, site_seed):
+    """Write at least as many transitions as a site's default minimum."""
+    recording_count = -(-DisclosurePolicy().min_transition_count // (EPISODES_PER_RECORDING * TRANSITIONS_PER_EPISODE))
+    with h5py.File(path, "w") as file:
+        for index in range(recording_count + 1):
+            raw = generate_raw_episodes(site_seed, EPISODES_PER_RECORDING, index)
+            for offset, (frames, actions) in enumerate(zip(raw.frames, raw.actions, strict=True)):
+                group = file.create_group(f"data/demo_{index * EPISODES_PER_RECORDING + offset}")
+                group["obs/front_image"] = frames
+                group["actions"] = np.concatenate([actions, actions[-1:]]).astype(np.float32)
+
+
+class MixedPool:
+    """Every node, site and command is a process of either release."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.environments = {OLD_RELEASE: build_release(OLD_RELEASE), RELEASE: {}}
+        self.sites = {}
+
+    def start_program(self, release, *arguments, **options):
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", "coframe", *map(str, arguments)],
+            env=os.environ | self.environments[release],
+            cwd=self.directory,
+            text=True,
+            preexec_fn=build_parent_death_hook(),
+            **options,
+        )
+
+    async def run_program(self, release, *arguments, is_refused=False):
+        """Return the standard output, or with ``is_refused`` the standard error."""
+        process = self.start_program(release, *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        output, errors = await asyncio.to_thread(process.communicate)
+        assert (process.returncode != 0) == is_refused, errors
+        return errors if is_refused else output
+
+    async def run_pool_command(self, release, command, *arguments, **options):
+        return await self.run_program(release, "pool", command, "-c", "pool/admin", *arguments, **options)
+
+    def restart_site(self, name, release):
+        self.stop_site(name)
+        with (self.directory / f"{name}.log").open("a") as log:
+            self.sites[name] = self.start_program(release, "site", "run", "--directory", name, stdout=log, stderr=log)
+
+    def stop_site(self, name):
+        if (process := self.sites.pop(name, None)) is not None:
+            process.terminate()
+            process.wait()
+
+    async def create_sites(self):
+        for seed, name in enumerate(SITE_NAMES, 100):
+            await asyncio.to_thread(write_logs, self.directory / f"{name}.hdf5", seed)
+            (entry,) = json.loads(await self.run_pool_command(OLD_RELEASE, "enroll", name, "--json"))
+            arguments = entry["invitation"], "--directory", name, "--data", f"{name}.hdf5"
+            await self.run_program(OLD_RELEASE, "site", "join", *arguments)
+
+    async def get_releases(self):
+        nodes = json.loads(await self.run_pool_command(RELEASE, "status", "--json"))["nodes"]
+        members = json.loads(await self.run_pool_command(RELEASE, "members", "--json"))
+        return [node["release"] for node in nodes], [item["release"] for item in members if item["role"] == "site"]
+
+
+async def wait_for_whole_round(client):
+    """Wait until a round that opens after this call has published."""
+    record = (await client.get_round()).record
+    round_number = 1 if record is None else record.message.round_number + 1
+    async with asyncio.timeout(ROUND_TIMEOUT_S):
+        while (outcome := await client.get_outcome(round_number, MAX_WAIT_MS)) is None:
+            pass
+    assert outcome.result.message.skip is None
+
+
+async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
+    pool = MixedPool(tmp_path)
+    assert (await pool.run_program(OLD_RELEASE, "--version")).strip() == OLD_RELEASE
+    (tmp_path / "pool.toml").write_text(POOL_FILE)
+    await pool.run_program(OLD_RELEASE, "pool", "init", "pool", "--config", "pool.toml")
+    cluster = LocalCluster(tmp_path / "pool")
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(cluster.stop)
+        credentials = load_credentials(tmp_path / "pool" / "admin")
+        client = await stack.enter_async_context(PoolClient(credentials, ClientOptions(ROUND_TIMEOUT_S)))
+        for index in range(NODE_COUNT):
+            cluster.start_node(index, pool.environments[OLD_RELEASE])
+        await cluster.wait_until_ready()
+        await pool.create_sites()
+        for name in SITE_NAMES:
+            stack.callback(pool.stop_site, name)
+            pool.restart_site(name, OLD_RELEASE)
+        await wait_for_whole_round(client)
+        assert "upgrade Coframe on the nodes" in await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
+
+        # Node 0 leads: first an old node directs a new one, and then a new node directs an old one.
+        for index in (1, 0, 2):
+            await cluster.stop_node(index)
+            cluster.start_node(index)
+            await cluster.wait_until_ready()
+            await wait_for_whole_round(client)
+            status = await pool.run_pool_command(OLD_RELEASE, "status")
+            assert "no quorum" not in status and "replace" not in status
+        assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [OLD_RELEASE] * len(SITE_NAMES))
+
+        for index, name in enumerate(SITE_NAMES):
+            refusal = await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
+            assert f"Sites with release {OLD_RELEASE}: {', '.join(SITE_NAMES[index:])}\n" in refusal
+            pool.restart_site(name, RELEASE)
+            await wait_for_whole_round(client)
+        assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [RELEASE] * len(SITE_NAMES))
+
+        assert "Nothing was changed" in await pool.run_pool_command(RELEASE, "upgrade", "--dry-run")
+        assert "keeps the weights" in await pool.run_pool_command(RELEASE, "upgrade")
+        await wait_for_whole_round(client)
+        await wait_for_whole_round(client)
+        await pool.run_pool_command(RELEASE, "pause")
+        while (await client.get_round()).phase != "ended":
+            await asyncio.sleep(0.1)
+
+        reports = [
+            await client.download_message(item.message.report, RoundReport) for item in await client.list_results()
+        ]
+        replays = [await pool.run_program(RELEASE, "replay", "--json", "-c", name) for name in ("pool/admin", "east")]
+        for replay in replays:
+            assert len(json.loads(replay)["revision_hashes"]) == len(reports) + 1
+
+    for report in reports:
+        assert report.skip is None and not report.standings
+        assert [item.participant for item in report.submissions if item.is_accepted] == list(SITE_NAMES)
+    versions = [report.record.version for report in reports]
+    first_index = versions.index(FORMAT_VERSION)
+    assert versions == [2] * first_index + [FORMAT_VERSION] * (len(reports) - first_index)
+    assert reports[first_index].record.base_weights == reports[first_index - 1].revision.weights
+    for name in SITE_NAMES:
+        assert not load_evidence(tmp_path / name)
+        assert {entry.error_code for entry in read_history(tmp_path / name).entries} == {None}
