@@ -25,7 +25,7 @@ from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 
 HISTORY_RETENTION_S = 10  # Only a paged read and the start of a watch need earlier revisions.
 SNAPSHOT_ENTRY_COUNT = 5000  # Bounds the Raft log in memory.
-THREAD_COUNT = 2  # More threads add CPU time but no throughput; see journal/etcd-tuning.md.
+THREAD_COUNT = 1  # A second costs a quarter more CPU time, and helps only at saturation; see journal/metadata-cost.md.
 STOP_GRACE_PERIOD_S = 1.0  # Enough to transfer the leadership.
 # 3.3 has no learners, and 3.7 has renamed an option of build_member_options.
 SUPPORTED_VERSIONS = ("3.4", "3.5", "3.6")

@@ -2,13 +2,14 @@
 
 import asyncio
 from base64 import b64decode
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress
 from itertools import groupby
 from typing import Any, NamedTuple
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata.batching import TransactionBatcher
 from coframe.storage.metadata.gateway import EtcdGateway, OversizedReplyError, Reply
 from coframe.storage.metadata.store import (
     KeyRange,
@@ -42,6 +43,18 @@ def _build_comparisons(key: str, value: bytes | None) -> list[dict[str, Any]]:
     return [{"key": key.encode(), "result": name, "target": "VALUE", "value": bound} for name, bound in bounds.items()]
 
 
+def _build_transaction(transaction: Transaction) -> dict[str, Any]:
+    deleted_ranges = map(compute_prefix_range, transaction.delete_prefixes)
+    return {
+        "compare": [item for key, value in transaction.expected.items() for item in _build_comparisons(key, value)],
+        "success": [
+            *({"request_put": {"key": key.encode(), "value": value}} for key, value in transaction.puts.items()),
+            *({"request_delete_range": _build_range(key_range)} for key_range in deleted_ranges),
+            *({"request_delete_range": {"key": key.encode()}} for key in transaction.delete_keys),
+        ],
+    }
+
+
 def _decode_record(record: Reply) -> tuple[str, bytes]:
     return b64decode(record["key"]).decode(), b64decode(record.get("value", ""))
 
@@ -70,6 +83,7 @@ class _Snapshot(NamedTuple):
 class EtcdStore(MetadataStore):
     def __init__(self, gateway: EtcdGateway) -> None:
         self._gateway = gateway
+        self._batcher = TransactionBatcher(self._commit_transactions)
         self._write_failures: TaskCache[int, str | None] = TaskCache(1)
 
     async def get(self, key: str) -> bytes | None:
@@ -101,16 +115,14 @@ class EtcdStore(MetadataStore):
             request["key"] = b64decode(reply["kvs"][-1]["key"]) + b"\0"
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
-        deleted_ranges = map(compute_prefix_range, transaction.delete_prefixes)
-        request = {
-            "compare": [item for key, value in transaction.expected.items() for item in _build_comparisons(key, value)],
-            "success": [
-                *({"request_put": {"key": key.encode(), "value": value}} for key, value in transaction.puts.items()),
-                *({"request_delete_range": _build_range(key_range)} for key_range in deleted_ranges),
-                *({"request_delete_range": {"key": key.encode()}} for key in transaction.delete_keys),
-            ],
-        }
-        return bool((await self._gateway.call("kv/txn", request)).get("succeeded"))
+        return await self._batcher.commit_transaction(transaction)
+
+    async def _commit_transactions(self, transactions: Sequence[Transaction]) -> list[bool]:
+        requests = list(map(_build_transaction, transactions))
+        if len(requests) == 1:
+            return [bool((await self._gateway.call("kv/txn", requests[0])).get("succeeded"))]
+        reply = await self._gateway.call("kv/txn", {"success": [{"request_txn": request} for request in requests]})
+        return [bool(response["response_txn"].get("succeeded")) for response in reply["responses"]]
 
     async def watch(self, prefix: str) -> AsyncGenerator[WatchEvent, None]:
         key_range = compute_prefix_range(prefix)

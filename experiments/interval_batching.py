@@ -1,0 +1,71 @@
+"""Group commit at a fixed interval. It lost to batching behind the request in flight; see journal/metadata-cost.md.
+
+It replaces ``src/coframe/storage/metadata/batching.py``.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+
+from coframe.concurrency.tasks import start_task
+from coframe.storage.metadata.store import Transaction
+
+BATCH_INTERVAL_S = 0.02  # Between two requests of one process. A transaction after a longer pause does not wait.
+MAX_BATCH_LENGTH = 64
+MAX_BATCHED_BYTES = 16 << 10  # Of one transaction.
+MAX_BATCHED_KEY_COUNT = 8
+
+Committer = Callable[[Sequence[Transaction]], Awaitable[Sequence[bool]]]
+
+
+@dataclass
+class _Batch:
+    task: "asyncio.Task[Sequence[bool]]" = field(init=False)
+    transactions: list[Transaction] = field(default_factory=list)
+    compared_keys: set[str] = field(default_factory=set)
+    written_keys: set[str] = field(default_factory=set)
+    waiter_count: int = 0
+
+    def can_add(self, transaction: Transaction) -> bool:
+        """etcd evaluates all comparisons of a request before any of its writes, and refuses two puts of one key."""
+        return (
+            len(self.transactions) < MAX_BATCH_LENGTH
+            and self.written_keys.isdisjoint(transaction.keys)
+            and self.compared_keys.isdisjoint(transaction.puts)
+        )
+
+
+class TransactionBatcher:
+    def __init__(self, commit: Committer) -> None:
+        """``commit`` applies each transaction whose own comparisons hold, and returns which did."""
+        self._commit = commit
+        self._open_batch: _Batch | None = None
+        self._sent_at = -math.inf
+
+    async def commit_transaction(self, transaction: Transaction) -> bool:
+        is_small = transaction.byte_count <= MAX_BATCHED_BYTES and len(transaction.keys) <= MAX_BATCHED_KEY_COUNT
+        has_conflict = self._open_batch is not None and not self._open_batch.can_add(transaction)
+        if not is_small or has_conflict or transaction.delete_keys or transaction.delete_prefixes:
+            return (await self._commit([transaction]))[0]
+        if (batch := self._open_batch) is None:
+            batch = self._open_batch = _Batch()
+            batch.task = start_task(self._send_batch(batch))
+        index = len(batch.transactions)
+        batch.transactions.append(transaction)
+        batch.compared_keys.update(transaction.expected)
+        batch.written_keys.update(transaction.puts)
+        batch.waiter_count += 1
+        try:
+            return (await asyncio.shield(batch.task))[index]
+        finally:
+            batch.waiter_count -= 1
+            if batch.waiter_count == 0:
+                batch.task.cancel()
+                self._open_batch = None if self._open_batch is batch else self._open_batch
+
+    async def _send_batch(self, batch: _Batch) -> Sequence[bool]:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(max(0.0, self._sent_at + BATCH_INTERVAL_S - loop.time()))
+        self._open_batch, self._sent_at = None, loop.time()
+        return await self._commit(batch.transactions)
