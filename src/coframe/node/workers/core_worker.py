@@ -32,6 +32,7 @@ from coframe.node.timing import HEARTBEAT_INTERVAL_S
 from coframe.node.transfers import TRANSFER_PATH, TransferReport, UploadQueues
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.encoding import decode_message, encode_message
+from coframe.protocol.errors import UnavailableError
 
 GIL_SWITCH_INTERVAL_S = 0.0005  # The default of 5 ms would delay the event loop after each of its system calls.
 
@@ -63,9 +64,14 @@ class CoreWorker:
 
     @classmethod
     async def load(cls, runtime: NodeRuntime, control: ControlClient) -> Self:
+        """Wait until the metadata store has a quorum."""
         ledger = Ledger(runtime.metadata)
-        await ledger.initialize(runtime.genesis, runtime.administrator, runtime.initial_last_round)
-        return cls(runtime, control, ledger, await RoundView.load(ledger))
+        while True:
+            try:
+                await ledger.initialize(runtime.genesis, runtime.administrator, runtime.initial_last_round)
+                return cls(runtime, control, ledger, await RoundView.load(ledger))
+            except UnavailableError:
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def run(self) -> None:
         await run_until_first(
