@@ -69,6 +69,13 @@ class ControlClient:
             return decode_message(await response.read(), reply_type)
 
 
+async def run_handler(handler: Handler, request: web.Request) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except CoframeError as error:
+        return web.Response(status=INTEGRITY_STATUS if isinstance(error, IntegrityError) else 503, text=str(error))
+
+
 async def add_release_header(_: web.Request, response: web.StreamResponse) -> None:
     response.headers[RELEASE_HEADER] = RELEASE
 
@@ -82,10 +89,7 @@ async def serve_control(runtime: NodeRuntime, routes: dict[str, Handler]) -> Asy
         header = request.headers.get("Authorization", "").encode(errors="surrogateescape")
         if not hmac.compare_digest(header, expected_header):
             return web.Response(status=401, text="the control port admits only the nodes of this pool")
-        try:
-            return await handler(request)
-        except CoframeError as error:
-            return web.Response(status=INTEGRITY_STATUS if isinstance(error, IntegrityError) else 503, text=str(error))
+        return await run_handler(handler, request)
 
     application = web.Application(middlewares=[guard_request], client_max_size=MAX_REQUEST_SIZE)
     application.on_response_prepare.append(add_release_header)

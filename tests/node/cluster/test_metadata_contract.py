@@ -1,4 +1,4 @@
-"""One suite for both metadata stores. With etcd, the two stores of a test are on different nodes."""
+"""One suite for all metadata stores. With etcd, the two stores of a test are on different nodes."""
 
 import asyncio
 import secrets
@@ -10,13 +10,19 @@ import pytest_asyncio
 
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, ValuePrefix
+from tests.deterministic.metadata import SimulatedEtcd, SimulatedMetadataStore
+from tests.deterministic.world import World
 from tests.node.cluster.metadata_cluster import MetadataCluster
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.xdist_group("metadata")]
 
 
-@pytest_asyncio.fixture(scope="module", loop_scope="module", params=[1, 3], ids=["sqlite", "etcd"])
+@pytest_asyncio.fixture(scope="module", loop_scope="module", params=[1, 3, None], ids=["sqlite", "etcd", "simulated"])
 async def stores(request, tmp_path_factory):
+    if request.param is None:
+        etcd = SimulatedEtcd(World(0, 3))
+        yield SimulatedMetadataStore(etcd, 0), SimulatedMetadataStore(etcd, 2)
+        return
     cluster = MetadataCluster(tmp_path_factory.mktemp("pool"), request.param)
     try:
         if cluster.node_count > 1:
@@ -86,6 +92,32 @@ async def test_exactly_one_concurrent_writer_wins(stores, prefix):
     outcomes = await asyncio.gather(*writes)
     (winner,) = await stores[0].get_prefix(f"{prefix}winner/")
     assert {f"{prefix}winner/{index}" for index, is_written in enumerate(outcomes) if is_written} <= {winner}
+
+
+async def test_concurrent_transactions_keep_their_own_outcomes(stores, prefix):
+    """etcd receives these in one request."""
+    await create_records(stores[0], {f"{prefix}{index}": b"old" for index in range(0, 200, 3)})
+    keys = [f"{prefix}{index}" for index in range(200)]
+    outcomes = await asyncio.gather(*(stores[0].transact({key: None}, {key: b"new"}) for key in keys))
+    assert not any(outcomes[::3])
+    assert await stores[1].get_prefix(prefix) == {
+        key: b"new" if index % 3 else b"old" for index, key in enumerate(keys)
+    }
+
+
+async def test_concurrent_transactions_are_serializable(stores, prefix):
+    """Each requires the absence of the other's key, so only one may commit."""
+    keys = [f"{prefix}a", f"{prefix}b"]
+    await asyncio.gather(*(stores[0].transact({absent: None}, {key: b""}) for absent, key in (keys, keys[::-1])))
+    assert len(await stores[1].get_prefix(prefix)) == 1
+
+
+async def test_a_cancelled_transaction_does_not_cancel_a_concurrent_one(stores, prefix):
+    tasks = [asyncio.create_task(stores[0].transact({prefix + key: None}, {prefix + key: b"1"})) for key in "ab"]
+    await asyncio.sleep(0)
+    tasks[0].cancel()
+    await tasks[1]
+    assert await stores[1].get(f"{prefix}b") == b"1"
 
 
 async def test_watch_gives_a_snapshot_then_each_transaction_in_order(stores, prefix):

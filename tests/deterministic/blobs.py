@@ -1,0 +1,120 @@
+"""A stand-in for the blob store. A write reaches a bare majority, which is all that the real one promises."""
+
+import asyncio
+from collections import defaultdict
+from contextlib import suppress
+from types import SimpleNamespace
+
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
+from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
+from coframe.protocol.encoding import Bytes, hash_bytes
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.storage.blobs.ingest import READ_INTERVAL_S, BodyReader
+from tests.deterministic.world import Host, World, poll_until
+
+DISK_LATENCY_S = 0.003
+
+
+class SimulatedDisks:
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.writers: defaultdict[BlobRef, set[int]] = defaultdict(set)  # Also those that have since lost their disks.
+        self.contents: dict[BlobRef, bytes] = {}
+
+    def store_blob(self, host: Host, blob: BlobRef, data: Bytes) -> None:
+        host.disk[blob] = self.contents[blob] = bytes(data)
+        self.writers[blob].add(host.index)
+
+
+class SimulatedBlobStore:
+    def __init__(self, disks: SimulatedDisks, node_index: int) -> None:
+        self._disks = disks
+        self._world = disks.world
+        self._host = disks.world.nodes[node_index]
+        health = SimpleNamespace(get_suspected_nodes=frozenset, set_elected_nodes=lambda _: asyncio.sleep(0))
+        self.peers = SimpleNamespace(ping_majority=self._ping_majority, health=health)
+
+    async def put(self, blob: BlobRef, data: Bytes) -> None:
+        verify_blob(blob, data)
+        world, stored = self._world, set()
+
+        def list_targets() -> list[Host]:
+            return [world.nodes[index] for index in world.list_connected_nodes(self._host.index) if index not in stored]
+
+        while (missing_count := world.majority - len(stored)) > 0:
+            if not await poll_until(lambda: len(stored) + len(list_targets()) >= world.majority, FAILURE_TIMEOUT_S):
+                raise UnavailableError(f"fewer than {world.majority} nodes can store blob {blob.digest}")
+            delays = [(world.draw_delay(DISK_LATENCY_S, host.write_delay_s), host.index) for host in list_targets()]
+            fastest = sorted(delays)[:missing_count]
+            await asyncio.sleep(min(fastest[-1][0], FAILURE_TIMEOUT_S) + world.latency_s)
+            if fastest[-1][0] > FAILURE_TIMEOUT_S:
+                raise UnavailableError(f"node {fastest[-1][1]} did not store blob {blob.digest} in time")
+            for _, index in fastest:
+                if world.is_connected(self._host.index, index):
+                    self._disks.store_blob(world.nodes[index], blob, data)
+                    stored.add(index)
+
+    async def put_local(self, kind: BlobKind, round_number: int, data: Bytes) -> BlobRef:
+        await self._use_disk(self._host.write_delay_s)
+        self._disks.store_blob(self._host, blob := describe_blob(kind, round_number, data), data)
+        return blob
+
+    async def get(self, blob: BlobRef) -> memoryview:
+        await self._use_disk(self._host.read_delay_s if blob.kind is BlobKind.SUBMISSION else 0.0)
+        if blob in self._host.disk:
+            return memoryview(self._host.disk[blob])
+        world = self._world
+        await asyncio.sleep(world.draw_delay(2 * world.latency_s))
+        for index in world.list_connected_nodes(self._host.index):
+            if (data := world.nodes[index].disk.get(blob)) is not None:
+                if blob.kind is not BlobKind.SUBMISSION:
+                    self._disks.store_blob(self._host, blob, data)
+                return memoryview(data)
+        if len(world.list_connected_nodes(self._host.index)) == len(world.nodes):
+            raise RefusalError(Reason.NOT_FOUND, f"no node has blob {blob.digest}")
+        await asyncio.sleep(FAILURE_TIMEOUT_S * world.random.random())
+        raise UnavailableError(f"no reachable node has blob {blob.digest}")
+
+    async def get_upload_offset(self, upload_id: str) -> int:
+        return len(self._host.uploads.get(upload_id, b""))
+
+    async def receive_upload(self, upload_id: str, blob: BlobRef, offset: int, read_body: BodyReader, permit=None):
+        if offset > len(stored := self._host.uploads.get(upload_id, b"")):
+            raise RefusalError(Reason.OFFSET_MISMATCH, f"offset is {offset}, expected at most {len(stored)}")
+        data = self._host.uploads[upload_id] = bytearray(stored[:offset])
+        await self._receive_body(blob, data, read_body, permit)
+        self._host.uploads.pop(upload_id, None)
+
+    async def receive_answer(self, blob: BlobRef, read_body: BodyReader, permit=None) -> None:
+        await self._receive_body(blob, bytearray(), read_body, permit)
+
+    async def release(self, blob: BlobRef) -> None:
+        pass
+
+    async def has_capacity(self, byte_count: int) -> bool:
+        return await self._ping_majority()
+
+    async def _receive_body(self, blob: BlobRef, data: bytearray, read_body: BodyReader, permit) -> None:
+        if permit is not None:
+            await permit.acquire()
+        buffer = memoryview(bytearray(blob.size + 1))
+        with suppress(EOFError):
+            while len(data) <= blob.size:
+                data += buffer[: await read_body(buffer[: max(1, blob.size - len(data))], READ_INTERVAL_S)]
+        if len(data) < blob.size:
+            raise RefusalError(Reason.OFFSET_MISMATCH, f"upload ends at offset {len(data)}, expected {blob.size}")
+        if len(data) > blob.size or hash_bytes(data) != blob.digest:
+            reason = Reason.REQUEST_TOO_LARGE if len(data) > blob.size else Reason.PAYLOAD_HASH_MISMATCH
+            data.clear()
+            raise RefusalError(reason, f"the upload is not blob {blob.digest}")
+        await self._use_disk(self._host.write_delay_s)
+        await self.put(blob, data)
+
+    async def _use_disk(self, fault_s: float) -> None:
+        await asyncio.sleep(self._world.draw_delay(DISK_LATENCY_S, fault_s))
+        if self._world.random.random() < self._host.disk_error_probability:
+            raise UnavailableError(f"the disk of node {self._host.index} failed")
+
+    async def _ping_majority(self) -> bool:
+        await asyncio.sleep(self._world.draw_delay(2 * self._world.latency_s))
+        return len(self._world.list_connected_nodes(self._host.index)) >= self._world.majority

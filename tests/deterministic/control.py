@@ -1,0 +1,43 @@
+"""The control port on simulated connections. The client's and the server's translation of errors is the real one."""
+
+from types import SimpleNamespace
+
+from aiohttp import web
+
+from coframe.node.control import PATH_PREFIX, ControlClient, Handler, run_handler
+from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH
+from tests.deterministic.exchanges import Exchange, Listener
+from tests.deterministic.loop import PROCESS
+from tests.deterministic.world import World
+
+Listeners = dict[int, Listener]  # By node index.
+
+
+class SimulatedControlClient(ControlClient):
+    def __init__(self, world: World, listeners: Listeners) -> None:
+        def post_request(url: str, data: bytes) -> Exchange:
+            host, _, path = url.partition(PATH_PREFIX)
+            if path in (CONTRIBUTORS_PATH, ADJUST_PATH, REVISION_PATH):
+                world.record_event(f"{path[1:]}_requested", to=int(host))
+            return Exchange(world, int(host), listeners.get(int(host)), "POST", path, data)
+
+        self._settings = SimpleNamespace(get_control_url=str)
+        self._session = SimpleNamespace(post=post_request)
+
+
+def listen_for_control(world: World, routes: dict[str, Handler]) -> Listener:
+    """A route has at most one parameter, which is last."""
+
+    async def handle_request(request: Exchange) -> web.Response:
+        if (handler := routes.get(request.path)) is None:
+            parent, _, value = request.path.rpartition("/")
+            if (pattern := next((item for item in routes if item.startswith(parent + "/{")), None)) is None:
+                return web.Response(status=404)
+            handler, request.match_info = routes[pattern], {pattern.rpartition("/")[2].strip("{}"): value}
+        return await run_handler(handler, request)
+
+    return Listener(world, PROCESS.get(), handle_request)
+
+
+async def send_buffer(_request: Exchange, data: bytes, headers: dict[str, str] | None = None) -> web.Response:
+    return web.Response(body=bytes(data), headers=headers)

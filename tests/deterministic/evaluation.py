@@ -1,0 +1,123 @@
+"""A stand-in for the audit, the gates and the revision function, on a model of a few weights.
+
+A payload is a tag byte and a delta. An answer is the hash of the payload and the challenge's seed.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from types import SimpleNamespace
+
+import numpy as np
+
+from coframe.aggregation.partial_sum import Stripe
+from coframe.aggregation.result_check import FinishedRevision
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import decode_message, derive_bytes
+from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.gate_config import Measurements
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Commitment, Refusal, RoundRecord, Submission, Verdict, derive_challenge_seed
+from tests.deterministic.loop import PROCESS
+from tests.deterministic.world import World
+
+WEIGHT_COUNT = 8
+PAYLOAD_SIZE = 1 + WEIGHT_COUNT
+ANSWER_SIZE = 32
+ALIGNED_TAG, MISALIGNED_TAG, UNREADABLE_TAG = range(3)  # The evaluation of the last raises on every node.
+
+
+def compute_answer(payload: bytes, seed: bytes) -> bytes:
+    return derive_bytes("simulated answer", payload, seed, length=ANSWER_SIZE)
+
+
+def decode_delta(payload: bytes) -> np.ndarray:
+    return np.frombuffer(payload, np.uint8, offset=1).astype(np.int32)
+
+
+class SimulatedSum:
+    parameter_count = WEIGHT_COUNT
+
+    def __init__(self) -> None:
+        self.values = np.zeros(WEIGHT_COUNT, np.int32)
+        self.round_number = 0
+
+    def clear(self) -> None:
+        self.values.fill(0)
+
+    def export_stripe(self, stripe: Stripe) -> bytes:
+        return self.values[stripe.start : stripe.end].tobytes()
+
+
+class SimulatedContext:
+    """The methods of ``RoundContext`` that a node calls."""
+
+    def __init__(self, world: World, config: PoolConfig, record: RoundRecord, secret: str, weights: bytes) -> None:
+        self.config, self.record, self.secret = config, record, secret
+        self.base_weights = np.frombuffer(weights, "<i4")
+        self._world = world
+
+    def evaluate_submission(
+        self, commitment: Commitment, payload: bytes, answers: Sequence[bytes], partial_sum: SimulatedSum, *_, **__
+    ) -> Verdict:
+        world = self._world
+        world.record_event("delta_evaluated", round=commitment.round_number, site=commitment.participant)
+        probability = world.nodes[PROCESS.get().host].evaluation_error_probability
+        if payload[0] == UNREADABLE_TAG or world.random.random() < probability:
+            raise ZeroDivisionError("an injected error")
+        blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers]
+        for index, answer in enumerate(answers):
+            if answer != compute_answer(payload, derive_challenge_seed(self.secret, commitment, blobs[:index])):
+                return Verdict(Refusal(Reason.AUDIT_FAILED, f"answer {index} is wrong"))
+        if payload[0] == MISALIGNED_TAG:
+            return Verdict(Refusal(Reason.RESIDUAL_LIMIT, "the residual exceeds the limit"))
+        measurements = Measurements(0, 0, 0, 0, weight=1, checksum=int(decode_delta(payload).sum()))
+        self.add_delta(commitment, payload, measurements, partial_sum)
+        return Verdict(None, measurements)
+
+    def add_delta(self, commitment: Commitment, payload: bytes, _: Measurements, partial_sum: SimulatedSum, sign=1):
+        self._world.record_event("delta_added", round=commitment.round_number, site=commitment.participant, sign=sign)
+        if partial_sum.round_number != commitment.round_number:
+            message = f"the sum of round {partial_sum.round_number} got a delta of round {commitment.round_number}"
+            asyncio.get_running_loop().report_violation("partial sum", message)
+        partial_sum.values += sign * decode_delta(payload)
+
+    def create_partial_sum(self, recycled: SimulatedSum | None = None) -> SimulatedSum:
+        partial_sum = recycled or SimulatedSum()
+        partial_sum.clear()
+        partial_sum.round_number = self.record.round_number
+        return partial_sum
+
+    def split_stripes(self, count: int) -> list[Stripe]:
+        return [Stripe(WEIGHT_COUNT * index // count, WEIGHT_COUNT * (index + 1) // count) for index in range(count)]
+
+    def combine_stripe(self, stripe: Stripe, exports: Sequence[bytes], _: Sequence[Submission]) -> tuple[bytes, int]:
+        self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)
+        total = sum(np.frombuffer(export, np.int32) for export in exports)
+        return total.tobytes(), int(total.sum())
+
+    def apply_revision(self, update: bytes, checksums: Sequence[int], accepted: Sequence[Submission], out: np.ndarray):
+        if sum(checksums) != (expected := sum(item.verdict.measurements.checksum for item in accepted)):
+            # No simulated fault damages memory, so the nodes' records of their sums are wrong.
+            message = f"the sums of round {self.record.round_number} have checksum {sum(checksums)}, not {expected}"
+            asyncio.get_running_loop().report_violation("partial sum", message)
+            raise IntegrityError(message)
+        out[:] = self.base_weights + np.frombuffer(update, np.int32)
+        return SimpleNamespace(weights=out)
+
+    def validate_revision(self, applied: SimpleNamespace, _: Sequence[Submission]) -> FinishedRevision:
+        return FinishedRevision(applied.weights, None, None, True)
+
+    def halve_update(self, update: bytes, finished: FinishedRevision, _: Sequence[Submission]):
+        return update, finished
+
+
+class SimulatedLoader:
+    """Stands for ``ContextLoader``."""
+
+    def __init__(self, world: World, read_blob, run_in_thread) -> None:
+        self._world, self._read_blob, self._run_in_thread = world, read_blob, run_in_thread
+
+    async def load_context(self, record: RoundRecord, secret: str) -> SimulatedContext:
+        config = decode_message(await self._read_blob(record.config), PoolConfig)
+        weights = await self._read_blob(record.base_weights)
+        return await self._run_in_thread(lambda: SimulatedContext(self._world, config, record, secret, weights))

@@ -1,0 +1,104 @@
+"""Reverts one fix, or plants one defect, so that a test can show that the search finds it."""
+
+import inspect
+import textwrap
+from contextlib import AbstractContextManager
+from functools import cache
+from typing import NamedTuple
+
+from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.rounds.accumulator import Accumulator
+from coframe.node.rounds.director import ReductionDirector
+from coframe.node.rounds.evaluator import Evaluator
+from coframe.node.rounds.publisher import Publisher
+from coframe.node.rounds.reducer import Reducer
+from coframe.node.rounds.timer import RoundTimer
+from coframe.node.state.ledger import Ledger
+from coframe.node.workers.core_worker import CoreWorker
+from tests.deterministic.evaluation import SimulatedContext
+from tests.deterministic.injection import replace_attributes
+
+
+class Edit(NamedTuple):
+    """Changes the source of one method or function."""
+
+    owner: object
+    name: str
+    replacements: dict[str, str]
+
+
+class Mutation(NamedTuple):
+    violation_kind: str
+    seed: int  # It finds the violation. After a change to the round logic, a later seed of its profile does.
+    edits: list[Edit]
+
+
+REVERTED_FIXES = {
+    "overwritten_verdict": Mutation(
+        "write-once verdict", 6, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
+    ),
+    "recycled_sum": Mutation(
+        "partial sum", 5, [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})]
+    ),
+    "charged_timeout": Mutation(
+        "honest penalty",
+        4,
+        [
+            Edit(
+                RoundTimer,
+                "record_transfers",
+                {"transfer.delay_s + increase_s": "max(transfer.delay_s, delay_ms / 1000)"},
+            ),
+            Edit(
+                TransferMonitor,
+                "_collect_delays",
+                {
+                    "if transfers or site.failed_at is not None": "if transfers",
+                    "site.ended_s + site.measure_backoff(now) + current_s": "current_s",
+                },
+            ),
+        ],
+    ),
+    "exit_without_quorum": Mutation("crash", 948, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]),
+}
+PLANTED_DEFECTS = {
+    "save_after_close": Mutation("promise 1", 3, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]),
+    "revision_on_one_node": Mutation(
+        "promise 1", 0, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
+    ),
+    "unconditional_end": Mutation(
+        "promise 2", 3, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
+    ),
+    "incomplete_header": Mutation(
+        "promise 3",
+        0,
+        [Edit(Reducer, "_combine_round", {"(active.record, accepted,": "(active.record, accepted[1:],"})],
+    ),
+    "unverified_answers": Mutation(
+        "promise 4", 0, [Edit(SimulatedContext, "evaluate_submission", {"enumerate(answers)": "()"})]
+    ),
+    "lower_quorum": Mutation("promise 5", 0, [Edit(Publisher, "end_round", {"< record.quorum": "< 1"})]),
+    "no_adoption": Mutation(
+        "progress", 7, [Edit(Evaluator, "_select_participant", {"self._table.queues.items()": "()"})]
+    ),
+}
+MUTATIONS = REVERTED_FIXES | PLANTED_DEFECTS
+
+
+@cache
+def _compile_mutation(name: str) -> list[tuple[object, str, object]]:
+    attributes = []
+    for owner, function_name, replacements in MUTATIONS[name].edits:
+        function, namespace = inspect.unwrap(getattr(owner, function_name)), {}
+        source = textwrap.dedent(inspect.getsource(function))
+        for old, new in replacements.items():
+            if source.count(old) != 1:
+                raise LookupError(f"{function_name} contains {old!r} {source.count(old)} times, expected once")
+            source = source.replace(old, new)
+        exec(source, function.__globals__, namespace)
+        attributes.append((owner, function_name, namespace[function_name]))
+    return attributes
+
+
+def apply_mutation(name: str | None) -> AbstractContextManager[None]:
+    return replace_attributes(_compile_mutation(name) if name else [])

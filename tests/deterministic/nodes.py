@@ -1,0 +1,160 @@
+"""A pool whose nodes run the real core worker and API handlers on the simulated parts."""
+
+import asyncio
+import re
+import traceback
+from collections.abc import Callable, Coroutine
+from functools import cache, partial
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+from aiohttp import web
+from msgspec.structs import replace
+
+from coframe.admin.pool_directory import build_genesis
+from coframe.aggregation.definition import PoolDefinition
+from coframe.concurrency.tasks import run_until_first
+from coframe.node.api import application
+from coframe.node.api.admission import Admission
+from coframe.node.api.context import ApiContext
+from coframe.node.api.routing import Router
+from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.runtime import NodeRuntime
+from coframe.node.settings import NodeSettings, build_address
+from coframe.node.state.ledger import Ledger
+from coframe.node.state.membership import Membership
+from coframe.node.state.records import Records
+from coframe.node.state.round_view import RoundView
+from coframe.node.workers.core_worker import CoreWorker
+from coframe.protocol.members import Member, PoolIdentity, Role
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.signatures import SigningKey
+from coframe.simulation.genesis import create_open_config
+from tests.deterministic.blobs import SimulatedBlobStore, SimulatedDisks
+from tests.deterministic.control import Listeners, SimulatedControlClient, listen_for_control
+from tests.deterministic.evaluation import WEIGHT_COUNT
+from tests.deterministic.exchanges import Exchange, Listener
+from tests.deterministic.injection import replace_attributes
+from tests.deterministic.loop import PROCESS, Process
+from tests.deterministic.metadata import SimulatedEtcd, SimulatedMetadataStore
+from tests.deterministic.scenario import Scenario
+from tests.deterministic.world import World
+
+CORE_WORKER = "core"
+
+
+@cache
+def get_key(name: str) -> SigningKey:
+    return SigningKey(name.encode().ljust(32))
+
+
+@cache
+def _get_config(format_version: int) -> PoolConfig:
+    return create_open_config(MODEL_PRESETS["small"], Recipe(), b"assets", format_version)
+
+
+@cache
+def _compile_path(path: str) -> re.Pattern:
+    return re.compile(re.sub(r"\{(\w+)[^}]*\}", r"(?P<\1>[^/]+)", path))
+
+
+class _RouteTable:
+    """Stands for ``web.Application``, whose construction would take a tenth of a schedule's time."""
+
+    def __init__(self, middlewares: list) -> None:
+        (self._middleware,) = middlewares
+        self._routes: list[web.RouteDef] = []
+        self.on_response_prepare: list = []
+        self.add_routes = self._routes.extend
+
+    async def handle_request(self, request: Exchange) -> web.Response:
+        for route in reversed(self._routes) if request.path == "/ready" else self._routes:
+            if route.method == request.method and (match := _compile_path(route.path).fullmatch(request.path)):
+                request.match_info = match.groupdict()
+                response = await self._middleware(request, route.handler)
+                for prepare_response in self.on_response_prepare:
+                    await prepare_response(request, response)
+                return response
+        raise LookupError(f"no route matches {request.method} {request.path}")
+
+
+class SimulatedPool:
+    def __init__(self, world: World, scenario: Scenario) -> None:
+        self.world = world
+        self.etcd, self.disks = SimulatedEtcd(world), SimulatedDisks(world)
+        self.worker_names = [CORE_WORKER, *(f"api{index}" for index in range(scenario.api_worker_count))]
+        self.processes: dict[tuple[int, str], Process] = {}
+        self.listeners: dict[str, Listeners] = {name: {} for name in self.worker_names}
+        addresses = tuple(build_address(str(index), 1) for index in range(scenario.node_count))
+        self._settings = NodeSettings(
+            node_index=0, nodes=addresses, tls=False, evaluator_thread_count=scenario.evaluator_thread_count
+        )
+        urls = tuple(map(self._settings.get_api_url, range(scenario.node_count)))
+        self.identity = PoolIdentity(get_key("pool").public_key, urls, None)
+        self.administrator = Member("admin", Role.ADMINISTRATOR, get_key("admin").public_key)
+        config = replace(_get_config(scenario.format_version), rounds=scenario.policy)
+        self.genesis, blobs = build_genesis(PoolDefinition(config, b"assets", np.zeros(WEIGHT_COUNT, np.int32)))
+        for host in world.nodes:
+            for blob, data in blobs.items():
+                self.disks.store_blob(host, blob, data)
+
+    def start_worker(self, node_index: int, name: str) -> None:
+        process = self.processes[node_index, name] = Process(f"node{node_index}/{name}", node_index)
+        process.pause_count = self.world.nodes[node_index].freeze_count
+        run = self._run_core_worker if name == CORE_WORKER else partial(self._run_api_worker, name)
+        process.start_task(self._supervise_worker(run, node_index))
+
+    def kill_worker(self, node_index: int, name: str) -> None:
+        self.processes[node_index, name].kill()
+        if listener := self.listeners[name].pop(node_index, None):
+            listener.reset_connections()
+
+    async def _supervise_worker(self, run: Callable[[NodeRuntime, SimulatedControlClient], Coroutine], node_index: int):
+        runtime = NodeRuntime(
+            directory=Path(),
+            data_directory=Path(),
+            settings=replace(self._settings, node_index=node_index),
+            metadata=SimulatedMetadataStore(self.etcd, node_index),
+            blobs=SimulatedBlobStore(self.disks, node_index),
+            identity=self.identity,
+            genesis=self.genesis,
+            administrator=self.administrator,
+            initial_last_round=0,
+            signing_key=get_key("pool"),
+            peer_token="",
+            api_ssl_context=None,
+            peer_server_ssl_context=None,
+            peer_client_ssl_context=None,
+        )
+        try:
+            await run(runtime, SimulatedControlClient(self.world, self.listeners[CORE_WORKER]))
+            cause = "its main coroutine returned"
+        except Exception:
+            cause = traceback.format_exc()
+        asyncio.get_running_loop().report_violation("crash", f"{PROCESS.get().name} exited: {cause}")
+
+    async def _run_core_worker(self, runtime: NodeRuntime, control: SimulatedControlClient) -> None:
+        worker = await CoreWorker.load(runtime, control)
+        self.listeners[CORE_WORKER][runtime.settings.node_index] = listen_for_control(self.world, worker.routes)
+        await worker.run()
+
+    async def _run_api_worker(self, name: str, runtime: NodeRuntime, control: SimulatedControlClient) -> None:
+        """``run_api_worker`` without its sockets and its dashboard."""
+        settings, ledger = runtime.settings, Ledger(runtime.metadata)
+        view, records, membership = await RoundView.load(ledger), Records(ledger, runtime.blobs), Membership(ledger)
+        admission = Admission(runtime, ledger, view, records)
+        transfers = TransferMonitor(control, settings, self.worker_names.index(name) - 1)
+        router = Router(control, settings, admission.scheduler)
+        context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
+        with replace_attributes([(web, "Application", _RouteTable)]):
+            routes = application.create_application(context, SimpleNamespace(record_request=lambda *_: None), ())
+        routes.on_response_prepare.append(router.add_header)
+        self.listeners[name][settings.node_index] = Listener(self.world, PROCESS.get(), routes.handle_request)
+        await run_until_first(
+            view.run(runtime.blobs.peers.ping_majority),
+            membership.run(),
+            transfers.run(view, lambda: admission.scheduler.waiter_count),
+            router.run(),
+        )
