@@ -207,3 +207,12 @@ async def test_slow_sender_passes_its_permit_on_and_waits_for_it_again(start_clu
     others[0].release()
     await upload
     cluster.check_invariant(blob, data)
+
+
+async def test_prompt_upload_resumes_after_a_loss_of_the_majority(start_cluster):
+    cluster = await start_cluster(3)
+    store, (blob, data) = cluster.stores[0], create_blob(100_000)
+    for node in (1, 2):
+        await cluster.stop_node(node)
+    assert await get_reason(store.receive_upload("upload", blob, 0, stream_bytes(data))) is Reason.UNAVAILABLE
+    assert await store.get_upload_offset("upload") == blob.size

@@ -54,7 +54,12 @@ class UploadReceiver:
             stripe, content = allocate_stripe(piece, 0)
             start = content[: await _read_promptly(read_body, content)]
             if len(start) == blob.size and await _has_ended(read_body, blob, SENDER_GRACE_S):
-                await self._store_stripe(piece, stripe, permit, is_answer)
+                try:
+                    await self._store_stripe(piece, stripe, permit, is_answer)
+                except (RefusalError, asyncio.CancelledError) as error:
+                    if not is_answer and getattr(error, "reason", Reason.UNAVAILABLE) is Reason.UNAVAILABLE:
+                        await self._keep_for_resumption(upload_id, blob, content)
+                    raise
                 return
             del stripe, content
         upload = await run_compute_task(self._working_copies.open_upload, upload_id, blob, offset, is_answer)
@@ -83,6 +88,11 @@ class UploadReceiver:
         """Return an equal share of the budget, or more while little of it is in use."""
         share = max(BATCH_BUDGET_BYTES // self.stream_count, (BATCH_BUDGET_BYTES - self.buffered_size) // 4, 1)
         return STRIPE_SIZE >> (-(-STRIPE_SIZE // share) - 1).bit_length()  # Few sizes, so that buffers are reused.
+
+    async def _keep_for_resumption(self, upload_id: str, blob: BlobRef, content: memoryview) -> None:
+        """Otherwise an outage would make a site send its payload again and again, up to its upload limit."""
+        with suppress(RefusalError):
+            await run_disk_task(lambda: self._working_copies.open_upload(upload_id, blob, 0).append(content))
 
     async def _store_stripe(self, piece: Piece, stripe: memoryview, permit: Permit, is_answer: bool) -> None:
         blob, content = piece.blob, stripe[: piece.blob.size]
