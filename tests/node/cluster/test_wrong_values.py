@@ -1,5 +1,8 @@
 """Mistyped values in a command or in ``node.toml``. ``benchmarks/operator_mistakes.py`` tries many more."""
 
+import asyncio
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,12 +10,14 @@ from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
 from coframe.cli.addresses import parse_hosts
 from coframe.node.runtime import open_metadata
-from coframe.node.settings import build_address, read_node_set
+from coframe.node.settings import NodeOptions, build_address, read_node_set, read_settings_file, save_settings
 from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.nodes import NodeSet
-from tests.node.cluster.metadata_cluster import wait_for_log
+from coframe.storage.blobs import StorageOptions, read_maintenance_status
+from coframe.storage.clock import get_unix_time_ms
+from tests.node.cluster.metadata_cluster import wait_for_log, wait_until
 from tests.node.cluster.test_guard import ADDRESSES
 from tests.node.cluster.training_pool import TrainingPool
 
@@ -44,3 +49,42 @@ async def test_a_pool_that_has_stored_an_invalid_host_serves_and_takes_the_corre
         assert (await pool.run_round(1))[0].revision == 1
         assert "'node-1..test' is invalid" in (await node_changes.fetch_node_status(pool.administrator)).pending_step
         assert (await node_changes.remove_nodes(pool.administrator, pool_path)).is_stable
+
+
+def edit_settings(node_path: Path, **changes) -> None:
+    save_settings(node_path, replace(read_settings_file(node_path), **changes))
+
+
+async def test_rounds_expire_only_once_all_nodes_have_a_retention(pool_path):
+    archive_path = pool_path.parent / "archive"
+    archive_path.mkdir()
+    storage = StorageOptions(archive_url=str(archive_path), local_round_count=0)
+    options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
+
+    def count_archived_blobs() -> int:
+        return sum(path.is_file() for path in archive_path.rglob("*"))
+
+    async def is_maintenance_idle() -> bool:
+        statuses = [read_maintenance_status(cluster.get_node_directory(index).blobs_directory) for index in range(3)]
+        return all(item and item.checked_at_ms > since_ms and not item.pending_round_count for item in statuses)
+
+    async def restart_with_retention(node_indices: list[int]) -> None:
+        for index in node_indices:
+            edit_settings(pool_path / f"node-{index}", storage=replace(storage, retention_round_count=1))
+            cluster.kill_node(index)
+            cluster.start_node(index)
+        await cluster.wait_until_ready()
+
+    async with TrainingPool(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await pool.run_round(2)
+        since_ms = get_unix_time_ms()
+        await wait_until(is_maintenance_idle)
+        blob_count = count_archived_blobs()
+        await restart_with_retention([0])
+        since_ms = get_unix_time_ms()
+        await wait_until(is_maintenance_idle)
+        assert count_archived_blobs() == blob_count
+        await restart_with_retention([1, 2])
+        await wait_until(lambda: asyncio.to_thread(lambda: count_archived_blobs() < blob_count))

@@ -17,7 +17,8 @@ class MaintainedCluster:
         self._maintenances: dict[int, Maintenance] = {}
 
     async def get_progress(self) -> PoolProgress:
-        return PoolProgress(self.ended_round_number + 1, self.ended_round_number, False, self.blobs_in_use)
+        ended, retention_round_count = self.ended_round_number, self.cluster.options.retention_round_count
+        return PoolProgress(ended + 1, ended, False, self.blobs_in_use, retention_round_count)
 
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         assert round_number <= self.ended_round_number

@@ -40,6 +40,11 @@ class PoolProgress:
     ended_round_number: int
     is_publishing: bool
     blobs_in_use: frozenset[BlobRef]  # Revision blobs that the next round needs, which are never evicted.
+    retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
+
+    @property
+    def expired_round_count(self) -> int:
+        return max(0, self.ended_round_number - self.retention_round_count) if self.retention_round_count else 0
 
 
 class UnreadableReportError(RefusalError):
@@ -174,10 +179,10 @@ class Maintenance:
             for round_number in range(previous.ended_round_number + 1, progress.ended_round_number + 1):
                 self._schedule_check(round_number)
                 self._schedule_routine_check(0)
-                if options.retention_round_count:
-                    self._schedule_routine_check(round_number - options.retention_round_count)
                 if self._archiver is not None:
                     self._schedule_routine_check(round_number - options.local_round_count)
+            for round_number in range(previous.expired_round_count + 1, progress.expired_round_count + 1):
+                self._schedule_routine_check(round_number)
             for blob in previous.blobs_in_use - progress.blobs_in_use if self._archiver else ():
                 if blob.round_number <= progress.ended_round_number:
                     self._schedule_routine_check(blob.round_number)
@@ -267,9 +272,11 @@ class Maintenance:
             return
         is_expired = 0 < options.retention_round_count <= age
         kept_blobs = {blob for blob in blobs if not (is_expired and blob.kind is BlobKind.SUBMISSION)}
+        # One node's mistyped setting must delete nothing, least of all from the archive.
+        retained_blobs = kept_blobs if round_number <= progress.expired_round_count else blobs
         own_pieces = await run_disk_task(self._directory.list_pieces, round_number)
         for piece in own_pieces:
-            if piece.blob not in kept_blobs:
+            if piece.blob not in retained_blobs:
                 await run_disk_task(self._directory.delete_piece, piece)
 
         archived_blobs = None
@@ -299,7 +306,7 @@ class Maintenance:
                 await self._repairer.recode_blobs(kept_blobs, inventory, check)
             return
 
-        await self._archiver.delete_blobs(archived_blobs - kept_blobs)
+        await self._archiver.delete_blobs(archived_blobs - retained_blobs)
         readable_blobs = [blob for blob in unarchived_blobs if count_tolerated_losses(inventory.holdings[blob]) >= 0]
         uploaded_blobs = await self._archiver.upload_share(round_number, readable_blobs)
         check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
