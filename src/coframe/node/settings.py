@@ -46,8 +46,10 @@ class EtcdOptions(Message, frozen=True):
 class NodeOptions(Message, frozen=True, kw_only=True):
     """The settings that ``pool init`` gives to every node."""
 
-    api_worker_count: Count = 0  # 0 derives the count from the available cores.
-    evaluator_thread_count: Count = 0  # 0 derives the count from the available cores.
+    api_worker_count: Annotated[int, msgspec.Meta(ge=0, le=64)] = 0  # 0 derives the count from the available cores.
+    evaluator_thread_count: Annotated[int, msgspec.Meta(ge=0, le=256)] = (
+        0  # 0 derives the count from the available cores.
+    )
     listen_host: str | None = None  # The address that the ports between nodes bind; by default the node's host.
     api_listen_host: str | None = None  # The address that the API port binds; by default the node's host.
     log_level: Literal["debug", "info", "warning", "error"] = "info"

@@ -1,23 +1,37 @@
 """Mistyped values in a command or in ``node.toml``. ``benchmarks/operator_mistakes.py`` tries many more."""
 
 import asyncio
+import shutil
+import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from coframe.admin import node_changes
-from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.local_cluster import NODE_COMMAND, LocalCluster
+from coframe.admin.pool_directory import create_pool
+from coframe.admin.ports import allocate_loopback_address
 from coframe.cli.addresses import parse_hosts
+from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import open_metadata
-from coframe.node.settings import NodeOptions, build_address, read_node_set, read_settings_file, save_settings
+from coframe.node.settings import (
+    NodeOptions,
+    NodeSettings,
+    build_address,
+    read_node_set,
+    read_settings_file,
+    save_settings,
+)
+from coframe.node.start_checks import check_node_files
 from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.config_files import ConfigError
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import NodeSet
 from coframe.storage.blobs import StorageOptions, read_maintenance_status
 from coframe.storage.clock import get_unix_time_ms
-from tests.node.cluster.metadata_cluster import wait_for_log, wait_until
+from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log, wait_until
 from tests.node.cluster.test_guard import ADDRESSES
 from tests.node.cluster.training_pool import TrainingPool
 
@@ -88,3 +102,74 @@ async def test_rounds_expire_only_once_all_nodes_have_a_retention(pool_path):
         assert count_archived_blobs() == blob_count
         await restart_with_retention([1, 2])
         await wait_until(lambda: asyncio.to_thread(lambda: count_archived_blobs() < blob_count))
+
+
+def replace_second_node(**changes) -> Callable[[NodeSettings], NodeSettings]:
+    return lambda item: replace(item, nodes=(item.nodes[0], replace(item.nodes[1], **changes), item.nodes[2]))
+
+
+@pytest.mark.parametrize(
+    ("edit", "message"),
+    [
+        (lambda item: replace(item, node_index=1), "issued to CN=node-0, but node_index is 1"),
+        (lambda item: replace(item, listen_host="127.0..1"), "'127.0..1' is invalid"),
+        (lambda item: replace(item, nodes=(*item.nodes[:2], item.nodes[1])), "which node 1 has"),
+        (replace_second_node(host="node..test"), "'node..test' is invalid"),
+        (lambda item: replace(item, api_worker_count=7400), "api_worker_count"),
+    ],
+)
+def test_a_node_with_inconsistent_settings_does_not_start(pool_path, edit, message):
+    create_pool(pool_path, build_untrained_definition(), 3)
+    path = pool_path / "node-0"
+    save_settings(path, edit(read_settings_file(path)))
+    with pytest.raises(CoframeError, match=message):
+        check_node_files(NodeDirectory(path), read_settings_file(path))
+
+
+def test_a_node_with_the_keys_of_another_pool_does_not_start(pool_path):
+    for name in ("first", "second"):
+        create_pool(pool_path / name, build_untrained_definition(), 1)
+    shutil.copytree(pool_path / "first/node-0/keys", pool_path / "second/node-0/keys", dirs_exist_ok=True)
+    result = subprocess.run([*NODE_COMMAND, pool_path / "second/node-0"], capture_output=True, text=True, timeout=30)
+    assert "has the key of pool" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("edit", "message"),
+    [
+        (replace_second_node(etcd_peer_port=allocate_loopback_address().etcd_peer_port), "the pool has members at"),
+        (lambda item: replace(item, nodes=item.nodes[:1]), "node.toml lists one node"),
+    ],
+    ids=["port", "count"],
+)
+async def test_a_wrong_node_list_stops_only_its_own_node(pool_path, edit, message):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await cluster.create_record(0, "early", b"value")
+        settings = read_settings_file(pool_path / "node-0")
+        cluster.kill_node(0)
+        save_settings(pool_path / "node-0", edit(settings))
+        cluster.start_node(0)
+        await wait_for_log(cluster, 0, message)
+        await cluster.create_record(1, "late", b"value")
+        cluster.kill_node(0)
+        save_settings(pool_path / "node-0", settings)
+        cluster.start_node(0)
+        assert await cluster.read_record(0, "late") == b"value"
+
+
+async def test_a_clone_of_a_running_node_leaves_its_member_alone(pool_path):
+    async with MetadataCluster(pool_path, 3) as cluster:
+        shutil.copytree(pool_path / "node-1", pool_path / "node-3", ignore=shutil.ignore_patterns("data", "*.sock:0"))
+        edit_settings(pool_path / "node-3", listen_host="127.0.0.2")  # As on another machine.
+        cluster.start_node(3)
+        await wait_for_log(cluster, 3, "another process answers at this node's address")
+        await cluster.create_record(1, "record", b"value")
+        assert "etcd_stopped" not in cluster.get_log_path(1).read_text()
+
+
+async def test_a_clone_of_a_running_single_node_does_not_start(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1):
+        clone_path = shutil.copytree(pool_path / "node-0", pool_path / "clone")
+        async with LocalCluster(pool_path):
+            result = subprocess.run([*NODE_COMMAND, clone_path], capture_output=True, text=True, timeout=20)
+    assert "another process answers at this node's address" in result.stderr

@@ -31,7 +31,7 @@ from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etc
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls, list_members
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
-from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
@@ -121,6 +121,8 @@ class EtcdMember:
             statuses = await self._state.poll_nodes()
             action, reason = choose_action(self._settings.node_index, self._state.node_set, statuses)
             problem = self._state.describe_certificate_problem() if action is Action.WAIT else None
+            if self._state.has_duplicate:
+                action, problem = Action.WAIT, DUPLICATE_NODE_MESSAGE
             if previous_reason != (previous_reason := problem or reason):
                 (log.error if problem else log.info)("etcd_guard", action=action, reason=problem or reason)
             if action is not Action.WAIT:

@@ -13,7 +13,7 @@ from coframe.node.etcd.member import EtcdMember, read_successor_records
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
 from coframe.node.etcd.resizing import Resizer
 from coframe.node.etcd.supervisor_api import serve_supervisor_api
-from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import is_listed
 from coframe.node.state.initial_records import InitialRecords, import_records
@@ -93,7 +93,7 @@ class MetadataReplica:
             if is_listed(state.settings, state.node_set.target):
                 advice = "the pool is about to add this node"
             else:
-                advice = "the pool has removed this node; stop it, and erase its keys"
+                advice = "no node has the address in node.toml; if the pool has removed it, stop it and erase its keys"
             if previous_advice != (previous_advice := state.describe_certificate_problem() or advice):
                 log.warning("node_not_in_pool", advice=previous_advice)
             await state.fetch_statuses(state.node_set.target)
@@ -106,7 +106,12 @@ class MetadataReplica:
         if (best_log := await logs.find_best_log()) is None:
             return False
         if best_log.path != self._directory.database_path:
-            await logs.write_database(await read_successor_records(state, logs, best_log), best_log.epoch + 1)
+            records = await read_successor_records(state, logs, best_log)
+            if state.node_set.generation == 0:
+                raise CoframeError(f"node.toml lists one node, but {best_log.path} is the log of a pool of several")
+            if self._get_backend() != "sqlite":
+                return False
+            await logs.write_database(records, best_log.epoch + 1)
         logs.delete_etcd_logs()
         async with open_metadata(self._directory) as store:
             if (stored := await fetch_node_set(store)) is None:
@@ -118,6 +123,9 @@ class MetadataReplica:
 
     async def _run_sqlite(self) -> None:
         state, problem = self._state, f"{self._directory.database_path} is missing or was never used"
+        await state.poll_nodes()
+        if state.has_duplicate:  # The workers of both would share the API port, and fork the chain.
+            raise CoframeError(DUPLICATE_NODE_MESSAGE)
         while True:
             # The administrator's copy of the node set has the request to grow, but not the steps that followed.
             await state.fetch_statuses(state.node_set.target[1:])
@@ -125,7 +133,7 @@ class MetadataReplica:
                 return
             if await self._prepare_database():
                 break
-            if len(state.node_set.target) == 1:
+            if self._get_backend() == "sqlite" and len(state.node_set.target) == 1:
                 # An empty database would reissue revision numbers.
                 raise CoframeError(f"{problem}; run `coframe pool restore` with a backup")
             log.warning("waiting_for_other_nodes", cause=problem)

@@ -22,6 +22,7 @@ from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import reach_crash_point
 
 ANNOUNCEMENT_INTERVAL_S = 1.0
+DUPLICATE_NODE_MESSAGE = "another process answers at this node's address; stop this copy"
 
 log = structlog.get_logger()
 
@@ -42,6 +43,7 @@ class SupervisorState:
         self.node_set = read_node_set(directory.path)
         self.member = MemberStatus("joining", "")
         self.changes = Notifier()
+        self.has_duplicate = False  # In the last poll, another process answered at this node's address.
         self._session = session
         self._started_at_ms = get_unix_time_ms()
         self._repaired_generation: int | UnsetType = UNSET
@@ -86,6 +88,11 @@ class SupervisorState:
                 self.adopt_node_set(reply.node_set or None)
             statuses.append(reply if isinstance(reply, MemberStatus) else None)
         if is_listed(self.settings, tuple(nodes)):
+            own_reply = statuses[self.settings.node_index]
+            self.has_duplicate = own_reply is not None and (own_reply.run_id, own_reply.state) != (
+                self.member.run_id,
+                self.member.state,
+            )
             statuses[self.settings.node_index] = self.build_status()
         return statuses
 

@@ -20,6 +20,7 @@ from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import claim_data_directory
 from coframe.node.settings import NodeSettings, is_listed, load_settings
+from coframe.node.start_checks import check_node_files
 from coframe.node.workers.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
 from coframe.protocol.errors import CoframeError
 
@@ -143,6 +144,7 @@ def run_node(node_directory: Path, trust_disk: bool = False) -> None:
     configure_process(settings.log_level, node=str(settings.node_index), process="supervisor")
     if settings.node_count > 1:
         find_etcd_executable(settings.etcd.executable)
+    check_node_files(directory, settings)
     worker_commands = list_worker_commands(directory, settings)
     with lock_node_directory(directory):
         claim_data_directory(directory, settings.node_index)
