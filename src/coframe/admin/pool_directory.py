@@ -81,7 +81,7 @@ def read_target_settings(pool_directory: Path) -> list[NodeSettings]:
 def issue_node_certificates(directory: NodeDirectory, settings: NodeSettings, authorities: Authorities) -> None:
     """Write new API and node key pairs."""
     name, host = f"node-{settings.node_index}", settings.address.host
-    api_key_pair = issue_certificate(authorities.api, name, [host], is_client=False)
+    api_key_pair = issue_certificate(authorities.api, name, [host, *(settings.api_aliases or ())], is_client=False)
     node_key_pair = issue_certificate(authorities.node, name, [host], is_client=True)
     write_file_atomically(directory.api_key_pair_path, api_key_pair.encode_pem(), PRIVATE_FILE_MODE)
     write_file_atomically(directory.node_key_pair_path, node_key_pair.encode_pem(), PRIVATE_FILE_MODE)

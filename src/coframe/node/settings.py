@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from coframe.concurrency.resources import count_available_cores
 from coframe.protocol.config_files import load_config
 from coframe.protocol.encoding import Count, Message, encode_message
-from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url
+from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url, is_valid_host
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
@@ -52,9 +52,15 @@ class NodeOptions(Message, frozen=True, kw_only=True):
     )
     listen_host: str | None = None  # The address that the ports between nodes bind; by default the node's host.
     api_listen_host: str | None = None  # The address that the API port binds; by default the node's host.
+    api_aliases: tuple[str, ...] | None = None  # Further hosts in the API certificate: a load balancer's, or NAT's.
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     etcd: EtcdOptions = msgspec.field(default_factory=EtcdOptions)
     storage: StorageOptions = msgspec.field(default_factory=StorageOptions)
+
+    def __post_init__(self) -> None:
+        for host in self.api_aliases or ():
+            if not is_valid_host(host):
+                raise ValueError(f"api_aliases has {host!r}, expected a DNS name or an IP address without a port")
 
 
 class NodeSettings(NodeOptions, frozen=True, kw_only=True):
@@ -64,6 +70,7 @@ class NodeSettings(NodeOptions, frozen=True, kw_only=True):
     version: Literal[1] = 1
 
     def __post_init__(self) -> None:
+        NodeOptions.__post_init__(self)
         if self.node_count not in NODE_COUNTS:
             raise ValueError(f"the pool has {self.node_count} nodes, expected one of {NODE_COUNTS}")
         if self.node_index >= self.node_count:

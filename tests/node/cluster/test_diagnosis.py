@@ -1,6 +1,7 @@
 """Expired certificates, both IP families, exhausted file descriptors, and files that are not Coframe's."""
 
 import asyncio
+import json
 import os
 import resource
 import socket
@@ -9,6 +10,7 @@ from datetime import timedelta
 
 import psutil
 import pytest
+from click.testing import CliRunner
 
 from coframe.admin import pki
 from coframe.admin.key_rotation import rotate_certificates
@@ -17,6 +19,7 @@ from coframe.admin.node_changes import write_replacement_node
 from coframe.admin.pool_directory import create_pool
 from coframe.admin.ports import allocate_loopback_address
 from coframe.cli.addresses import choose_listen_hosts, parse_hosts
+from coframe.cli.syntax.pool import POOL_GROUP
 from coframe.node.certificates import describe_certificate_warning
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeOptions, build_address
@@ -67,6 +70,28 @@ async def test_running_workers_load_a_renewed_certificate(pool_path):
         rotate_certificates(pool_path)
         await cluster.wait_until_ready()
         await pool.enroll_sites("a")
+
+
+async def test_an_invitation_reaches_a_running_node_under_its_alias(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        settings_path, port = pool_path / "node-0" / "node.toml", cluster.settings.address.api_port
+        settings_path.write_text('api_aliases = ["localhost"]\n' + settings_path.read_text())
+        rotate_certificates(pool_path)
+        arguments = [
+            "enroll",
+            "a",
+            "-c",
+            pool_path / "admin",
+            "--via",
+            f"localhost:{port}",
+            "--output-directory",
+            pool_path / "out",
+        ]
+        await asyncio.to_thread(CliRunner().invoke, POOL_GROUP, list(map(str, arguments)), catch_exceptions=False)
+        urls = json.loads(next(pool_path.glob("out/*.json")).read_text())["identity"]["node_urls"]
+        assert urls == [f"https://localhost:{port}"]
+        pool.administrator.connection.set_node_urls(urls)
+        assert "a" in [member.name for member in await pool.administrator.list_members()]
 
 
 async def test_ipv4_and_ipv6_hosts_form_one_pool(pool_path):

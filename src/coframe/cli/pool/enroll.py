@@ -10,12 +10,14 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from coframe.admin.node_changes import fetch_node_status
+from coframe.cli.addresses import DEFAULT_FIRST_PORT, parse_address
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, Role
+from coframe.protocol.nodes import format_url
 from coframe.site.invitations import Invitation, save_invitations
 from coframe.site.transport import PoolClient
 
@@ -35,6 +37,7 @@ def enroll_members(
     public_key: str | None,
     output_directory: Path,
     is_reissue: bool,
+    hosts: Sequence[str],
     csv_path: Path | None,
     as_json: bool,
 ) -> None:
@@ -46,8 +49,9 @@ def enroll_members(
         entries = load_roster(roster_path, role)
     else:
         raise CoframeError("give either a name, with or without --public-key, or --roster")
+    addresses = [parse_address(host, DEFAULT_FIRST_PORT) for host in hosts]
     enrollments = run_with_client(
-        credentials, lambda client: _enroll_entries(client, entries, output_directory, is_reissue)
+        credentials, lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses)
     )
     if csv_path is not None:
         write_csv(csv_path, Enrollment.__struct_fields__, map(astuple, enrollments))
@@ -60,7 +64,11 @@ def enroll_members(
 
 
 async def _enroll_entries(
-    client: PoolClient, entries: Sequence[RosterEntry], output_directory: Path, is_reissue: bool
+    client: PoolClient,
+    entries: Sequence[RosterEntry],
+    output_directory: Path,
+    is_reissue: bool,
+    addresses: Sequence[tuple[str, int]],
 ) -> list[Enrollment]:
     """Enroll the entries that are new. A repeated call changes nothing, so an interrupted one can be rerun."""
     existing = {member.name.casefold(): member for member in await client.list_members()}
@@ -70,8 +78,11 @@ async def _enroll_entries(
         _check_entry(entry, existing.get(entry.name.casefold()), is_reissue)
 
     identity, node_set = client.credentials.identity, (await fetch_node_status(client)).node_set
-    if node_set.generation > 0:
-        identity = replace(identity, node_urls=node_set.list_api_urls(identity.ca_certificate is not None))
+    tls = identity.ca_certificate is not None
+    if addresses:
+        identity = replace(identity, node_urls=tuple(format_url(host, port, tls) for host, port in addresses))
+    elif node_set.generation > 0:
+        identity = replace(identity, node_urls=node_set.list_api_urls(tls))
     changes: list[Member] = []
     invitations: dict[str, Invitation] = {}
     enrollments: list[Enrollment] = []

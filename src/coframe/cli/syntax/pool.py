@@ -190,6 +190,12 @@ _MEMBER_COMMANDS = (
             is_flag=True,
             help="Replace the key, invitation and role of members that exist.",
         ),
+        Option(
+            ["--via", "hosts"],
+            metavar="HOST[:PORT]",
+            multiple=True,
+            help="Write this address, one of the nodes' api_aliases, into the invitations in place of the nodes' own.",
+        ),
         _CSV_OPTION,
         JSON_OPTION,
     ),
