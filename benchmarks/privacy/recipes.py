@@ -28,7 +28,7 @@ CASES: dict[str, tuple[ModelConfig, list[Recipe]]] = {
             *(Recipe(100, size) for size in (12, 24, 128, 1024, 32768, MAX_STEP_SIZE)),
         ],
     ),
-    "full, many deltas": (FULL, [Recipe(count, size) for count in (100, 500) for size in (8192, 32768)]),
+    "full, many deltas": (FULL, [Recipe(count, size) for count in (100, 500) for size in (8192, 16384, 32768)]),
     "small": (SMALL, [Recipe(1), Recipe(16), *(Recipe(100, size) for size in (1, 16, 8192, 32768, MAX_STEP_SIZE))]),
     "small, default": (SMALL, [Recipe()]),
     "relu": (replace(FULL, architecture=Architecture(decoder_width=512, activation="relu")), [Recipe(100)]),

@@ -197,7 +197,7 @@ async def test_tampered_reports_are_refused(pool_path):
             # Weights that another site has supplied meanwhile are acknowledged without being read.
             request = Request("PUT", "/v1/restore/weights/0", object, body=bytes(80_000_000))
             await client.connection.run_operation(lambda attempt: attempt.send_request(request))
-            await client.request("POST", "/v1/restore/report", object, report)
+            await client.request("POST", "/v1/restore/report", object, replace(report, encrypted_roster=b"damaged"))
             with expect_refusal(Reason.CONFLICT, "none has supplied the header of revision 2"):
                 await attempt_reconciliation(
                     pool.administrator, keep_members=True

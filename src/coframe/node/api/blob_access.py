@@ -69,7 +69,11 @@ async def _is_public_pool_blob(context: ApiContext, blob: BlobRef) -> bool:
     """Decide on a blob that belongs to no round."""
     if blob in context.public_blobs:
         return True
-    if await _is_legacy_roster(context, context.view.state, blob):
+    state = context.view.state
+    config_blob = state.head.config if state.record is None else state.record.config
+    if blob in (config_blob, (await context.records.get_config(config_blob)).assets):
+        return True
+    if await _is_legacy_roster(context, state, blob):
         return True
     if blob == (await context.ledger.get_revision(0)).weights or await _has_public_content(context, blob):
         context.public_blobs.add(blob)
