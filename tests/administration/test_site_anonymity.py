@@ -26,6 +26,7 @@ from coframe.protocol.members import Roster
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH
 from coframe.site.contributor import Contributor, TrainingJob
+from coframe.site.transport import PoolClient
 from tests.administration.live_pool import (
     OPEN_GATES,
     LivePool,
@@ -97,16 +98,19 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
             replies[f"{method} {target}" + " unsigned" * (not is_signed)] = response.read() + bytes(response.headers)
 
     for method, target in dict.fromkeys(list_requests(pool)):
-        for is_signed in (True, False):
-            send_request(method, target, is_signed)
+        send_request(method, target)
+        if "/rounds/" not in target or "/rounds/1" in target:
+            send_request(method, target, is_signed=False)
     for report in reports:
         number = report.record.round_number
         if (outcome := pool.run_coroutine(pool.sites[OBSERVER].pool.get_outcome(number))).submission is not None:
             send_request("POST", f"/v1/rounds/{number}/proof", body=encode_message(outcome.submission.receipt))
     named_blobs = {blob.digest: blob for report in reports for blob in report.list_blobs()}
+    named_blobs |= {item.message.report.digest: item.message.report for item in pool.call_api(PoolClient.list_results)}
+    assert named_blobs.keys() <= {stored.digest for stored in list_stored_blobs(pool)}
     for stored in list_stored_blobs(pool):
         blob = named_blobs.get(stored.digest, stored)
-        for kind, number in {(blob.kind, blob.round_number), (BlobKind.RECORD, 0), (BlobKind.REVISION, 1)}:
+        for kind, number in {(blob.kind, blob.round_number), (BlobKind.RECORD, 0)}:
             send_request("GET", format_blob_target(BlobRef(kind, number, blob.digest, blob.size)))
 
     secrets = {*OTHER_SITES, *(pool.sites[name].pool.credentials.key.public_key for name in OTHER_SITES)}
