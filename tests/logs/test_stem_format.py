@@ -1,12 +1,13 @@
 import json
 import re
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from coframe.model.formats import ShapeError
-from coframe.model.stem import Stem
+from coframe.model.stem import Stem, resize_frames
 
 PAGE = (Path(__file__).parents[2] / "docs/formats/stem.md").read_text(encoding="utf-8")
 VECTOR = json.loads(re.search(r"```json\n(.*?)```", PAGE, re.DOTALL)[1])
@@ -30,3 +31,16 @@ def test_absent_camera_or_state_is_refused():
         Stem.from_tensors(TENSORS).compute_frame_features(FRAMES[0], np.array(VECTOR["state"]))
     with pytest.raises(ShapeError, match=r"states has shape \(0,\), expected \(1,\)"):
         Stem.from_tensors(TENSORS).compute_frame_features(FRAMES)
+
+
+@pytest.mark.parametrize("size", [(2, 3), (9, 20), (23, 31), (40, 5)])
+def test_resizing_gives_the_rounded_mean_of_each_box(size):
+    def list_boxes(length, count):
+        starts = [index * length // count for index in range(count + 1)]
+        return [slice(start, max(stop, start + 1)) for start, stop in pairwise(starts)]
+
+    frame = np.random.default_rng(0).integers(0, 256, (23, 47, 3), np.uint8)
+    means = [
+        [frame[rows, columns].mean((0, 1)) for columns in list_boxes(47, size[1])] for rows in list_boxes(23, size[0])
+    ]
+    np.testing.assert_array_equal(resize_frames(frame, *size), np.floor(np.array(means) + 0.5))

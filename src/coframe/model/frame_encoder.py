@@ -26,7 +26,7 @@ _IMAGENET_STATISTICS = {"image_mean": "0.485,0.456,0.406", "image_std": "0.229,0
 _GPU_PROVIDERS = tuple(f"{name}ExecutionProvider" for name in ("CUDA", "MIGraphX", "ROCM"))
 _STANDARD_DOMAINS = ("", "ai.onnx")
 _REFUSED_OPERATORS = ("Bernoulli", "Loop", "Multinomial", "Random")  # By prefix. They are random, or may never end.
-_BATCH_SIZE = 8
+_GPU_BATCH_SIZE = 32  # On a CPU, single frames are as fast as batches, and take less memory.
 _MAX_LEADING_TOKEN_COUNT = 8
 
 
@@ -168,7 +168,8 @@ class FrameEncoder:
     def embed_frames(self, frames: NDArray[np.uint8], max_side: int) -> NDArray[np.float32]:
         """Map [frame, height, width, 3] of the input size to [frame, row, column, channel], averaged to `max_side`."""
         session, input_shape, mean, deviation = self._runtime
-        batch_size, grids = input_shape[0] or _BATCH_SIZE, []
+        has_gpu, grids = session.get_providers()[0] in _GPU_PROVIDERS, []
+        batch_size = input_shape[0] or (_GPU_BATCH_SIZE if has_gpu else 1)
         for start in range(0, len(frames), batch_size):
             batch = (np.ascontiguousarray(frames[start : start + batch_size].transpose(0, 3, 1, 2)) - mean) / deviation
             try:

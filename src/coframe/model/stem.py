@@ -23,19 +23,31 @@ CameraFrames = NDArray[np.uint8] | Sequence[NDArray[np.uint8]]
 """RGB frames [..., H, W, 3] of one camera, or a list with one such array for each camera."""
 
 
+def _sum_boxes(values: NDArray[Any], axis: int, box_count: int) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
+    """Return the sums of `box_count` boxes along `axis`, and their sizes. Loops over the fewer of boxes and offsets."""
+    edges = np.arange(box_count + 1) * values.shape[axis] // box_count
+    # Where a frame is smaller than the target, a box would be empty and takes the nearest pixel instead.
+    starts, sizes, leading_axes = edges[:-1], np.maximum(np.diff(edges), 1), (slice(None),) * axis
+    if box_count < sizes.max():
+        boxes = (values[(*leading_axes, slice(start, start + size))] for start, size in zip(starts, sizes, strict=True))
+        return np.stack([box.sum(axis, np.uint32) for box in boxes], axis), sizes
+    sums = values.take(starts, axis).astype(np.uint32)
+    for offset in range(1, sizes.max()):
+        part = values.take(starts + offset, axis, mode="clip")
+        part[(*leading_axes, sizes <= offset)] = 0
+        sums += part
+    return sums, sizes
+
+
 def resize_frames(frames: NDArray[np.uint8], height: int, width: int) -> NDArray[np.uint8]:
     """Resize [..., H, W, 3] frames to [..., height, width, 3] by the rounded mean of each box of pixels."""
     if frames.ndim < 3 or frames.shape[-1] != 3 or frames.dtype != np.uint8 or 0 in frames.shape[-3:]:
         raise ShapeError(f"frames are {frames.dtype} with shape {frames.shape}, expected uint8 (..., height, width, 3)")
     if frames.shape[-3:-1] == (height, width):
         return frames
-    rows = np.arange(height + 1) * frames.shape[-3] // height
-    columns = np.arange(width + 1) * frames.shape[-2] // width
-    # Where a frame is smaller than the target, a box would be empty and takes the nearest pixel instead.
-    heights, widths = np.maximum(np.diff(rows), 1), np.maximum(np.diff(columns), 1)
-    bands = [frames[..., rows[i] : rows[i] + heights[i], :, :].sum(axis=-3, dtype=np.uint32) for i in range(height)]
-    sums = np.add.reduceat(np.stack(bands, axis=-3), columns[:-1], axis=-2)
-    areas = np.outer(heights, widths)[..., None]
+    bands, heights = _sum_boxes(frames, frames.ndim - 3, height)
+    sums, widths = _sum_boxes(bands, frames.ndim - 2, width)
+    areas = np.outer(heights, widths.repeat(3)).astype(np.uint32).reshape(height, width, 3)
     resized: NDArray[np.uint8] = ((sums + areas // 2) // areas).astype(np.uint8)
     return resized
 
