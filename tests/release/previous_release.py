@@ -1,7 +1,9 @@
-"""Builds an earlier release from the git history, once, and gives the command that runs it."""
+"""Builds an earlier release from the git history, once, and runs it."""
 
+import asyncio
 import fcntl
 import io
+import os
 import subprocess
 import sys
 import tarfile
@@ -28,6 +30,12 @@ def build_release(release: str) -> dict[str, str]:
             _install_commit(RELEASE_COMMITS[release], directory)
             (directory / "complete").touch()
     return {"PYTHONPATH": str(directory / "packages")}
+
+
+async def run_release(release: str, *python_arguments: object) -> None:
+    environment = os.environ | await asyncio.to_thread(build_release, release)
+    command = [sys.executable, "-P", *map(str, python_arguments)]
+    await asyncio.to_thread(subprocess.run, command, env=environment, check=True)
 
 
 def _install_commit(commit: str, directory: Path) -> None:

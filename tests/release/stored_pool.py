@@ -1,9 +1,5 @@
 """The archives of stored state. Never regenerate one or change its hashes."""
 
-import asyncio
-import os
-import subprocess
-import sys
 import tarfile
 from pathlib import Path
 
@@ -12,7 +8,7 @@ from msgspec.structs import replace
 from coframe.admin.ports import allocate_loopback_address
 from coframe.node.settings import read_settings, save_settings
 from coframe.site.credentials import save_node_urls
-from tests.release.previous_release import build_release
+from tests.release.previous_release import run_release
 
 # The last revision is not in the archive: it is what finishing the open round must give.
 REVISION_HASHES = {
@@ -33,11 +29,12 @@ from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import load_credentials
 
-async def finish_round(directory):
+async def answer_audit(directory):
     async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:
-        await site.run_round()
+        submission = await site.load_submission()
+        await site.answer_audit(submission, await site.submit(submission))
 
-asyncio.run(finish_round(pathlib.Path(sys.argv[1])))
+asyncio.run(answer_audit(pathlib.Path(sys.argv[1])))
 """
 
 
@@ -54,8 +51,6 @@ def move_to_free_ports(directory: Path) -> None:
         save_node_urls(member_directory, (settings.get_api_url(0),))
 
 
-async def finish_round_with_first_release(site_directory: Path) -> None:
+async def answer_audit_with_first_release(site_directory: Path) -> None:
     """Only release 0.1.0 can answer the audit that is open in the archive ``v1``."""
-    environment = os.environ | await asyncio.to_thread(build_release, "0.1.0")
-    command = [sys.executable, "-P", "-c", _SITE_PROGRAM, str(site_directory)]
-    await asyncio.to_thread(subprocess.run, command, env=environment, check=True)
+    await run_release("0.1.0", "-c", _SITE_PROGRAM, site_directory)

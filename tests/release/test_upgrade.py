@@ -10,24 +10,28 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.api import RoundStatus
+from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
+from coframe.replay.bundle import Bundle
 from coframe.site.client import SiteClient
-from coframe.site.credentials import Credentials, load_credentials
+from coframe.site.credentials import Credentials, load_credentials, save_node_urls
 from coframe.site.evidence import load_evidence
 from coframe.site.restore_reporter import report_head
 from coframe.site.transport import PoolClient
 from tests.administration.live_pool import OPEN_GATES, invoke_command
 from tests.node.api_pool import expect_refusal
-from tests.release.previous_release import build_release
+from tests.release.previous_release import build_release, run_release
 from tests.release.stored_pool import (
     REVISION_HASHES,
+    answer_audit_with_first_release,
     extract_archive,
-    finish_round_with_first_release,
     move_to_free_ports,
 )
 from tests.release.write_fixture import create_contributor
@@ -44,8 +48,9 @@ class StoredPool:
 
     async def finish_old_round(self):
         """The site answers its open audit, and is upgraded afterwards."""
-        await finish_round_with_first_release(self.directory / "site")
+        await answer_audit_with_first_release(self.directory / "site")
         await self.upgrade_site()
+        assert (await self.site.run_round()).verdict.refusal is None
 
     async def run_command(self, command, *arguments):
         credentials = self.directory / "pool" / "admin"
@@ -202,7 +207,7 @@ async def test_site_on_nodes_of_the_first_release_says_what_to_upgrade(pool):
         with expect_refusal(
             Reason.NOT_FOUND, f"0.2.0 or older and this machine runs {RELEASE}, so upgrade .* the nodes"
         ):
-            await pool.site.wait_for_round()
+            await pool.site.pool.get_roster_entry(2)
 
 
 async def test_forced_upgrade_names_the_sites_that_it_shuts_out(tmp_path):
@@ -225,3 +230,72 @@ async def test_forced_upgrade_names_the_sites_that_it_shuts_out(tmp_path):
             "outdated_sites": {"site": None},
             "outdated_idle_sites": {"idle": None},
         }
+
+
+async def test_archive_and_backup_of_the_first_release_open_whole(pool):
+    node_directory, admin_directory = pool.directory / "pool" / "node-0", pool.directory / "pool" / "admin"
+    (archive_directory := pool.directory / "archive").mkdir()
+    settings = read_settings(node_directory)
+    text = (node_directory / "node.toml").read_text()
+    (node_directory / "node.toml").write_text(text.replace('archive_url = ""', f'archive_url = "{archive_directory}"'))
+    async with LocalCluster(pool.directory / "pool", await asyncio.to_thread(build_release, "0.1.0")):
+        await answer_audit_with_first_release(pool.directory / "site")
+        async with asyncio.timeout(120):  # Until only the archive has the deltas of round 1.
+            while any((node_directory / "data" / "blobs").glob("pieces-v1/submission/1/*")):
+                await asyncio.sleep(0.1)
+        await run_release("0.1.0", "-m", "coframe", "pool", "backup", pool.directory / "backup", "-c", admin_directory)
+    async with LocalCluster(pool.directory / "pool"):
+        assert tuple(await pool.run_replay("-c", admin_directory)) == REVISION_HASHES["v1"]
+    save_settings(node_directory, settings)  # Without the archive.
+    await pool.upgrade_site()
+    async with await pool.restore_cluster():
+        assert (await pool.site.run_round()).verdict.refusal is None
+        assert await report_head(pool.site.pool, pool.directory / "site")
+        await attempt_reconciliation(pool.administrator)
+        await pool.upgrade()
+        assert (await pool.publish_round(3)).version == 3
+        assert tuple(await pool.run_replay("-c", admin_directory))[:3] == REVISION_HASHES["v1"]
+
+
+CREATE_POOL_PROGRAM = """
+import pathlib, sys, numpy, types
+from coframe.admin.pool_directory import create_pool
+from coframe.node.settings import NodeOptions
+from coframe.protocol.encoding import decode_message
+from coframe.protocol.pool_config import PoolConfig
+
+directory = pathlib.Path(sys.argv[1])
+config, assets, weights = ((directory / name).read_bytes() for name in ("config", "assets", "weights"))
+definition = types.SimpleNamespace(
+    config=decode_message(config, PoolConfig), assets_bytes=assets, genesis_weights=numpy.frombuffer(weights, "<i4")
+)
+create_pool(directory / "pool", definition, 3, options=NodeOptions(api_worker_count=1, evaluator_thread_count=1))
+"""
+
+
+async def test_status_during_the_restart_from_the_first_release_reports_no_outage(pool):
+    """Nodes of release 0.1.0 exchange no heartbeats with later ones."""
+    bundle, directory = Bundle(pool.directory / "bundle"), pool.directory / "three-nodes"
+    genesis = bundle.revisions[0].message
+    assets = decode_message(bundle.read_blob(genesis.config), PoolConfig).assets
+    directory.mkdir()
+    for name, blob in {"config": genesis.config, "assets": assets, "weights": genesis.weights}.items():
+        (directory / name).write_bytes(bundle.read_blob(blob))
+    await run_release("0.1.0", "-c", CREATE_POOL_PROGRAM, directory)
+    old_environment, cluster = build_release("0.1.0"), LocalCluster(directory / "pool")
+    try:
+        for index in range(3):
+            cluster.start_node(index, old_environment)
+        await cluster.wait_until_ready()
+        await cluster.stop_node(0)
+        cluster.start_node(0)
+        await cluster.wait_until_ready()
+        save_node_urls(directory / "pool" / "admin", (cluster.settings.get_api_url(0),))
+        run_command = StoredPool(directory, None, None).run_command
+        status = await run_command("status")
+        assert "no quorum" not in status and "replace" not in status
+        assert f"Node 2 runs release 0.1.0, and others run {RELEASE}: upgrade it." in status
+        with pytest.raises(CoframeError, match=r"Nodes with release 0\.1\.0: 1, 2"):
+            await run_command("upgrade")
+    finally:
+        await cluster.stop()
