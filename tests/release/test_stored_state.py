@@ -113,6 +113,6 @@ def test_tensor_files_match_their_vectors(stored_state):
     export_revision(model_path, None, bundle.directory, 1, as_json=False)
     assert hash_tensors(model_path.read_bytes()) == read_vector("README", model_path.name)
     assert WorldModel.load(model_path).metadata["revision_hash"] == hash_message(revision)
-    model_path.write_bytes(model_path.read_bytes().replace(b"coframe world model 2", b"coframe world model 3"))
-    with pytest.raises(IntegrityError, match="coframe_format 'coframe world model 3'"):
+    model_path.write_bytes(model_path.read_bytes().replace(b"coframe world model 2", b"coframe world model 9"))
+    with pytest.raises(IntegrityError, match="coframe_format 'coframe world model 9'"):
         WorldModel.load(model_path)

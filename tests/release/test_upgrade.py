@@ -118,7 +118,7 @@ async def test_upgrade_continues_the_chain_through_an_abort_and_a_revert(pool):
         old_head = pool.site.get_head()
         await pool.open_round(3)
         with expect_refusal(
-            Reason.CONFLICT, f"release 0.1.0 reads up to version 1; upgrade Coframe on the site .*{RELEASE}"
+            Reason.CONFLICT, f"version 3, but .* reads up to version 1; upgrade Coframe on the site .*{RELEASE}"
         ):
             await poll_as_release()
         await pool.run_command("abort")
@@ -259,7 +259,7 @@ async def test_archive_and_backup_of_the_first_release_open_whole(pool):
 
 CREATE_POOL_PROGRAM = """
 import pathlib, sys, numpy, types
-from coframe.admin.pool_directory import create_pool
+from coframe.node.pool_directory import create_pool
 from coframe.node.settings import NodeOptions
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.pool_config import PoolConfig
