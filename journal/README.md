@@ -17,7 +17,7 @@ current workloads.
 | Audit | [What to commit to and what to open](audit-design.md), [speed and storage](audit-speed.md), [shares](audit-shares.md), [refusal bounds](audit-bounds.md), [the trace](audit-trace.md) |
 | Rounds | [The round protocol](round-protocol.md), [the site's client](site-client.md), [replay and bundles](replay.md), [the time budget](time-budget.md), [report proofs](report-proofs.md) |
 | Access | [Who reads a delta](delta-access.md), [users' files](user-files.md), [certificates](certificates.md) |
-| Upgrade | [The record](upgrade-record.md), [converting the weights](upgrade-conversion.md) |
+| Upgrade | [One owner for each format](round-format.md), [mixed releases](mixed-releases.md), [the record](upgrade-record.md), [converting the weights](upgrade-conversion.md) |
 | Blobs | [The data path](data-path.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md), [slow nodes in writes](slow-nodes.md) and [in rounds](slow-nodes-in-rounds.md) |
 | Metadata | [Rejoining with an old disk](rejoin.md), [tuning etcd](etcd-tuning.md), [what a delta costs it](metadata-cost.md), [restoring a backup](restore.md), [changing the node count](node-changes.md) |
 | Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [the independent check](promise-check.md), [saturated disks and links](saturation.md) |
