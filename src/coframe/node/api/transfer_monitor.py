@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 from aiohttp import web
@@ -56,6 +56,7 @@ class TransferMonitor:
         self._lag_s = 0.0  # By which this process's timers were late, because it was saturated or paused.
         self._sites: dict[str, _SiteDelay] = {}
         self._active_sites: dict[str, _SiteDelay] = {}  # Those with a request or a backoff in progress.
+        self._receiving_nodes: set[int] = set()
         self._changes = Notifier()
 
     @contextmanager
@@ -111,7 +112,9 @@ class TransferMonitor:
                 for transfer in site.transfers:
                     if transfer.body is None or transfer.body.idle_s == 0:
                         transfer.interim_replies.send_if_due(time.monotonic())
-            for node_index in range(self._settings.node_count):
+            # The delays are totals, so a node that is still receiving a report can skip this one.
+            for node_index in set(range(self._settings.node_count)) - self._receiving_nodes:
+                self._receiving_nodes.add(node_index)
                 start_task(self._send_report(node_index, report))
 
     def _measure_delay(self, transfer: _Transfer, now: float) -> float:
@@ -133,9 +136,13 @@ class TransferMonitor:
         return delays_ms
 
     async def _send_report(self, node_index: int, report: TransferReport) -> None:
-        with suppress(UnavailableError, TimeoutError):
+        try:
             async with asyncio.timeout(REPORT_LIFETIME_S), self._control.open_reply(node_index, TRANSFER_PATH, report):
                 pass
+        except (UnavailableError, TimeoutError):
+            pass
+        finally:
+            self._receiving_nodes.discard(node_index)
 
 
 def _is_node_failure(error: RefusalError | OSError) -> bool:

@@ -99,7 +99,7 @@ class PieceDirectory:
         self.space = SpaceMonitor(path, options)
 
     def get_round_directory(self, kind: BlobKind, round_number: int) -> Path:
-        return self.path / PIECES_DIRECTORY_NAME / kind / str(round_number)
+        return self.path / f"{PIECES_DIRECTORY_NAME}/{kind}/{round_number}"
 
     def get_path(self, piece: Piece) -> Path:
         blob = piece.blob
@@ -125,7 +125,7 @@ class PieceDirectory:
     def begin_piece(self, piece: Piece, transfer_id: str, may_use_reserve: bool) -> None:
         """Allocates nothing: in a burst, the whole pieces and the working copies of all uploads would not fit."""
         self.space.require_space(piece.size, WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD)
-        self._get_partial_path(piece, transfer_id).touch()
+        os.close(os.open(self._get_partial_path(piece, transfer_id), os.O_WRONLY | os.O_CREAT, 0o666))
 
     def write_chunk(
         self, piece: Piece, transfer_id: str, stripe_index: int, chunk: memoryview, may_use_reserve: bool
@@ -217,9 +217,9 @@ class PieceDirectory:
 
     def confirm_piece(self, piece: Piece) -> bool:
         """Return whether ``piece`` is present, intact and durable."""
-        if not self.verify_piece(piece):
-            return False
         path = self.get_path(piece)
+        if not os.access(path, os.F_OK) or not self.verify_piece(piece):
+            return False
         with open_descriptor(path, os.O_RDONLY) as descriptor:
             os.fsync(descriptor)  # A file that was copied here, as from a backup, may not be durable yet.
         self._create_round_directory(path.parent)

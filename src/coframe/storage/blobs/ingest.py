@@ -107,7 +107,7 @@ class UploadReceiver:
                 await run_disk_task(self._working_copies.store_blob, blob, content, is_answer)
 
         replication = Replication(self.replicator, piece, read_stripe, is_answer, lambda: nullcontext(permit.release))
-        replication.mark_verified()
+        replication.mark_verified(is_in_memory=True)
         if blob.size < MIN_CODED_SIZE:  # This node's piece is a full copy.
             await replication.run()
         else:

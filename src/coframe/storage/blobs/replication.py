@@ -11,13 +11,14 @@ from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 
 from coframe.concurrency.timing import TICK_S
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.directory import create_transfer_id
 from coframe.storage.blobs.erasure import encode_chunks
-from coframe.storage.blobs.file_io import run_compute_task
+from coframe.storage.blobs.file_io import run_compute_task, run_memory_pass
 from coframe.storage.blobs.layout import FULL_COPY, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import BeginPiece, CommitPiece, DiscardPartialPiece, Request, StorePiece, WriteChunk
 from coframe.storage.blobs.peers import PeerGroup
@@ -29,7 +30,7 @@ MAX_FAILURES_PER_NODE = 3
 MAJORITY_WAIT_TICK_COUNT = 20
 
 StripeReader = Callable[[Piece, int], memoryview]
-"""Returns the padded stripe with an index. It runs in a thread."""
+"""Returns the padded stripe with an index. It may run in a thread."""
 PermitHolder = Callable[[], AbstractAsyncContextManager[Callable[[], None]]]
 """Is entered for each stripe in flight. It yields a function that passes the permit on, once a node lags."""
 
@@ -92,7 +93,7 @@ class Replication:
         self._errors: dict[int, list[RefusalError]] = {}
         self._received_size = 0
         self._sent_stripe_count = 0
-        self._is_verified = False
+        self._is_verified = self._is_in_memory = False
         self._progress = asyncio.Event()
 
     def report_received(self, size: int) -> None:
@@ -101,8 +102,9 @@ class Replication:
         if is_stripe_complete:
             self._notify_progress()
 
-    def mark_verified(self) -> None:
-        """The whole blob is readable and matches its hash."""
+    def mark_verified(self, is_in_memory: bool = False) -> None:
+        """The whole blob is readable and matches its hash. ``is_in_memory`` says that reading it does no I/O."""
+        self._is_in_memory = is_in_memory
         self._received_size = self._blob.size
         self._is_verified = True
         self._notify_progress()
@@ -286,7 +288,8 @@ class Replication:
         self, transfers: list[Transfer], stripe_index: int, release_permit: Callable[[], None]
     ) -> None:
         if transfers:
-            chunks = await run_compute_task(self._encode_stripe, transfers, stripe_index)
+            run_encoder = partial(run_memory_pass, self._blob.size) if self._is_in_memory else run_compute_task
+            chunks = await run_encoder(self._encode_stripe, transfers, stripe_index)
             pairs = zip(transfers, chunks, strict=True)
             requests = {item.node_index: self._send_chunk(item, stripe_index, *chunk) for item, chunk in pairs}
             await self._await_requests(requests, len(chunks[0][0]), release_permit)
