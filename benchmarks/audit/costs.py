@@ -10,9 +10,10 @@ import msgspec
 
 from benchmarks.audit.detection import SETTINGS
 from benchmarks.audit.inputs import get_start_weights, get_transitions
+from coframe.audit.base_responder import Fields
 from coframe.audit.commitment import train_and_commit
 from coframe.audit.prover import Prover
-from coframe.audit.responder import Fields, Responder
+from coframe.audit.responder import Responder
 from coframe.audit.verifier import verify_transcript
 from coframe.model.layout import split_layers
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
@@ -50,7 +51,7 @@ def answer_audit(directory: Path, seeds: list[bytes], field_bytes: dict[str, int
                 field_bytes[name] = field_bytes.get(name, 0) + sum(memoryview(part).nbytes for part in parts)
             return fields
 
-    prover = Prover(directory, create_responder=MeasuringResponder)
+    prover = Prover(directory, responder_types={3: MeasuringResponder})
     return [prover.answer(index, seed) for index, seed in enumerate(seeds)]
 
 

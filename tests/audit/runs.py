@@ -9,12 +9,12 @@ from blake3 import blake3
 
 from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
-from coframe.audit.verifier import verify_transcript
+from coframe.audit.scheme import AUDIT_SCHEMES, AuditScheme
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.model.step_table import BATCH_SIZE
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
+from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy, CheckCounts
 from coframe.protocol.model_config import Architecture, DeltaEncoding, ModelConfig, Recipe
 from coframe.testbed.forgers.detection import round_delta
 
@@ -42,16 +42,21 @@ class Run:
     directory: Path
     step_count: int = 8
     model: ModelConfig = MODEL
-    policy: AuditPolicy = field(default_factory=AuditPolicy)
+    policy: CheckCounts = field(default_factory=AuditPolicy)
     context: bytes = CONTEXT
     secret: bytes = SECRET
     has_step_records: bool = False
     thread_count: int = 1
     delta_encoding: DeltaEncoding = "compact"
+    memory_budget: int = 0
+
+    @property
+    def scheme(self) -> AuditScheme:
+        return AUDIT_SCHEMES[self.policy.version]
 
     @property
     def recipe(self) -> Recipe:
-        return Recipe(self.step_count, delta_encoding=self.delta_encoding)
+        return Recipe(self.step_count, delta_encoding=self.delta_encoding, warmup_steps=self.scheme.warmup_steps)
 
     @cached_property
     def start_weights(self) -> Int32Array:
@@ -68,11 +73,12 @@ class Run:
 
     @cached_property
     def trained(self) -> TrainedDelta:
-        return train_and_commit(*self.arguments, has_step_records=self.has_step_records)
+        return train_and_commit(
+            *self.arguments, has_step_records=self.has_step_records, memory_budget=self.memory_budget
+        )
 
     def create_prover(self) -> Prover:
-        assert self.trained
-        return Prover(self.directory, self.thread_count)
+        return Prover(self.directory, self.thread_count, self.trained.memory_trace)
 
     def answer_all(self, seeds: list[bytes]) -> list[bytes]:
         prover = self.create_prover()
@@ -85,4 +91,6 @@ class Run:
             "trace_root": self.trained.trace_root,
             "context": self.context,
         }
-        verify_transcript(self.model, self.recipe, self.policy, seeds=seeds, answers=answers, **arguments | overrides)
+        self.scheme.verify_transcript(
+            self.model, self.recipe, self.policy, seeds=seeds, answers=answers, **arguments | overrides
+        )

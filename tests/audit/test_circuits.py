@@ -2,13 +2,16 @@
 
 from dataclasses import replace
 from typing import get_args
+from unittest import mock
 
 import numpy as np
 import pytest
 
-from coframe.audit import circuit_proof
+from coframe.audit import circuit_proof, circuit_reference
 from coframe.audit.circuits import MIN_ACCUMULATOR_BITS, build_circuit, compile_circuits
 from coframe.audit.gate_builder import ACCUMULATOR_BITS
+from coframe.audit.layout import build_trace_layout
+from coframe.audit.masks import sum_shares
 from coframe.audit.seed_trees import SHARE_COUNT, SeedTrees, derive_tree_roots
 from coframe.model.formats import STEM_LIMIT
 from coframe.model.step_table import BATCH_SIZE, STEM_NAMES, Elementwise, TensorSpec, build_step_table
@@ -42,6 +45,7 @@ def generate_valid_columns(model: ModelConfig, group: str, bit_count: int) -> Co
     return columns
 
 
+@mock.patch.object(circuit_proof, "compute_setups", circuit_reference.compute_setups)  # It takes the masks to test.
 def list_refused_units(
     model: ModelConfig, group: str, bit_count: int, columns: Columns, flipped_field: int | None = None
 ) -> list[int]:
@@ -60,7 +64,7 @@ def list_refused_units(
         (1 << 32) - (1 << 16),
         1 << 30,
     ]  # Long carries.
-    proof = circuit_proof.CircuitProof(circuit, CONTEXT, TREES.seeds, TREES.digests, salts, cells, masks)
+    proof = circuit_proof.CircuitProof(circuit, CONTEXT, masks, TREES.seeds, TREES.digests, salts, cells, masks)
     expected = proof.compute_commitments(proof.wire_digests)
     public = circuit, CONTEXT, circuit_proof.derive_parity_matrix(CONTEXT, circuit, proof.wire_digests)
     for other_masks, is_valid in ((masks, True), (masks ^ 1, False), (masks ^ 1 << 31, False)):
@@ -108,6 +112,25 @@ def test_an_accumulator_beyond_its_declared_bits_is_refused() -> None:
 @pytest.mark.parametrize("field_index", range(3))
 def test_every_field_of_a_view_is_bound(field_index: int) -> None:
     assert list_refused_units(MODEL, "hidden0", 24, generate_valid_columns(MODEL, "hidden0", 24), field_index) == [5]
+
+
+@pytest.mark.parametrize("group", GROUPS)
+@pytest.mark.parametrize("count", [0, 5, 19])
+def test_the_kernels_match_the_reference(simd_level: int, group: str, count: int) -> None:
+    circuit = compile_circuits(MODEL, dict.fromkeys(build_step_table(MODEL).matmuls, 28))[group]
+    generator, tensors = np.random.default_rng(count), build_trace_layout(MODEL).describe_group_masks(group)
+    seeds, cells, wires, corrections = (
+        generator.integers(1 << 32, size=(count, *shape), dtype=np.uint32)
+        for shape in [(SHARE_COUNT, 4), circuit.addends.shape, (2 * len(circuit.secret_wires),), (3,)]
+    )
+    public = circuit, CONTEXT, circuit_proof.derive_parity_matrix(CONTEXT, circuit, TREES.digests), seeds
+    view = generator.integers(SHARE_COUNT, size=count), cells, wires.view(np.uint64), corrections
+    actual = *circuit_proof.compute_setups(*public, tensors), circuit_proof.compute_messages(*public, *view)
+    assert [len(part) for part in actual] == [count] * 3
+    if count:
+        masks = np.hstack([sum_shares(CONTEXT, seeds, *tensor)[0] for tensor in tensors.tolist()])
+        expected = *circuit_reference.compute_setups(*public, masks), circuit_reference.compute_messages(*public, *view)
+        assert all(map(np.array_equal, actual, expected))
 
 
 def test_a_tensor_without_an_operation_does_not_compile() -> None:

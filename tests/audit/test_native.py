@@ -40,11 +40,22 @@ def test_gather_strips_matches_numpy(simd_level: int, are_columns: bool) -> None
     assert np.array_equal(forward, quantize_weights(expected))
 
 
+def pack_rows(rows: np.ndarray) -> bytes:
+    """Encode as format version 1 did: each row's bit width, and then its zigzag codes."""
+    parts = []
+    for row in rows.tolist():
+        codes = [2 * value if value >= 0 else -2 * value - 1 for value in row]
+        width = max(codes).bit_length()
+        number = sum(code << width * index for index, code in enumerate(codes))
+        parts.append(bytes([width]) + number.to_bytes((width * len(codes) + 7) // 8, "little"))
+    return b"".join(parts)
+
+
 @settings(derandomize=True, deadline=None)
 @given(arrays(np.int16, array_shapes(min_dims=2, max_dims=2, max_side=40)), st.integers(0, 16))
 def test_packed_rows_round_trip_and_reject_truncation(rows: np.ndarray, shift: int) -> None:
     rows = rows >> shift
-    packed, unpacked = _native.pack_rows(rows), np.empty_like(rows)
+    packed, unpacked = pack_rows(rows), np.empty_like(rows)
     assert _native.unpack_rows(memoryview(packed), unpacked) == len(packed)
     assert np.array_equal(unpacked, rows)
     assert _native.unpack_rows(memoryview(packed)[:-1], unpacked) == -1
@@ -55,7 +66,7 @@ def test_packed_rows_round_trip_and_reject_truncation(rows: np.ndarray, shift: i
 def test_unpack_rows_accepts_only_canonical_bytes(bit_width: int, body: bytes, row_length: int) -> None:
     data, rows = bytes([bit_width]) + body, np.empty((1, row_length), np.int16)
     size = _native.unpack_rows(memoryview(data), rows)
-    assert size == -1 or _native.pack_rows(rows) == data[:size]
+    assert size == -1 or pack_rows(rows) == data[:size]
 
 
 def test_invalid_buffers_raise_value_error() -> None:

@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
-from coframe.audit.challenge import Challenge, StepSample
+from coframe.audit.base_plan import OpeningChoice
+from coframe.audit.challenge import Challenge
 from coframe.audit.layout import get_steps
-from coframe.audit.plan import CheckPlan, OpeningChoice
+from coframe.audit.plan import CheckPlan
+from coframe.audit.step_sample import StepSample
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from tests.audit.runs import MODEL, VERSION_1_MODEL, derive_seeds

@@ -1,5 +1,6 @@
 """The site's own limits, against a coordinator that asks for more."""
 
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -7,9 +8,13 @@ import msgspec
 import numpy as np
 import pytest
 
+from coframe.audit.base_responder import Fields
 from coframe.audit.commitment import train_and_commit
 from coframe.audit.disclosure import DisclosureError, DisclosureLimits, check_disclosure_limits
+from coframe.audit.layout import build_trace_layout
+from coframe.audit.mixture_code import get_mixture_code
 from coframe.audit.prover import Prover
+from coframe.audit.responder import Responder
 from coframe.audit.sizes import compute_audit_bounds
 from coframe.audit.transcript import AnswerReader
 from coframe.model.step_table import BATCH_SIZE
@@ -123,7 +128,7 @@ def test_the_disclosed_values_do_not_depend_on_the_order_of_a_batch(tmp_path: Pa
         batches[:] = batches[:, ::-1].copy()
     for run in runs:
         cell_count = compute_audit_bounds(run.model, run.recipe, run.policy).history_cell_count
-        histories = AnswerReader(2, 0, run.answer_all(SEEDS)[0]).read_encoded_rows(cell_count, run.step_count)
+        histories = AnswerReader(3, 0, run.answer_all(SEEDS)[0]).read_encoded_rows(cell_count, run.step_count)
         disclosed.append((run.trained.delta.tobytes(), histories.tobytes()))
     assert disclosed[0] == disclosed[1]
 
@@ -161,7 +166,21 @@ def test_the_last_answer_is_indistinguishable_from_noise_on_all_zero_data(tmp_pa
     run = Run(tmp_path, step_count=1)
     for array in (run.transitions.current, run.transitions.next, run.transitions.actions):
         array[:] = 0
-    answer = run.answer_all(SEEDS)[2]
-    # The mixtures, columns and circuit views come first; the packed strips and the proof follow them.
-    counts = np.bincount(np.frombuffer(answer, np.uint8, len(answer) * 8 // 10))
+    fields = {}
+
+    class RecordingResponder(Responder):
+        def compute_fields(self, seeds: Sequence[bytes]) -> Fields:
+            fields.update(result := super().compute_fields(seeds))
+            return result
+
+    prover = Prover(tmp_path, 1, run.trained.memory_trace, responder_types={3: RecordingResponder})
+    for index, seed in enumerate(SEEDS):
+        prover.answer(index, seed)
+    code = get_mixture_code(run.model)
+    # The claims are sign-extended. A dropped check claims 0, and the padding of the mixtures encodes to zeros.
+    proofs, *columns, _ = fields["mixtures"]
+    claims = proofs[:, : code.claim_count]
+    parts = [claims[claims != 0].astype(np.uint32), *fields["seeds and salts"], *fields["columns"]]
+    parts += [column[:, : build_trace_layout(run.model).mixture_length // code.row_length] for column in columns]
+    counts = np.bincount(np.frombuffer(b"".join(part.tobytes() for part in parts + fields["circuit views"]), np.uint8))
     assert ((counts - counts.mean()) ** 2 / counts.mean()).sum() < 350  # Chi-squared, 255 degrees of freedom.

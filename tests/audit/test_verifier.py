@@ -5,13 +5,18 @@ from typing import get_args
 import numpy as np
 import pytest
 
-from coframe.audit.sizes import get_answer_size_limit
 from coframe.audit.transcript import HEADER_SIZE, AuditError
 from coframe.model.layout import split_layers
 from coframe.model.rounding import get_rounding_grid
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY, AuditPolicy
+from coframe.protocol.audit_policy import (
+    EXCHANGE_COUNT,
+    MINIMAL_AUDIT_POLICY,
+    AuditPolicy,
+    CheckCounts,
+    Version2AuditPolicy,
+)
 from coframe.protocol.errors import Reason
-from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig, Recipe
+from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig
 from coframe.testbed.forgers.detection import round_delta
 from tests.audit.runs import MODEL, Run, derive_seeds
 
@@ -24,7 +29,7 @@ MODELS = [
 ]
 
 
-@pytest.fixture(scope="module", params=[AuditPolicy()], ids=["version 2"])
+@pytest.fixture(scope="module", params=[Version2AuditPolicy(), AuditPolicy()], ids=["version 2", "version 3"])
 def run(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Run:
     return Run(tmp_path_factory.mktemp("trace"), policy=request.param)
 
@@ -47,16 +52,24 @@ def replace_answer(answers: list[bytes], index: int, answer: bytes) -> list[byte
     return [*answers[:index], answer, *answers[index + 1 :]]
 
 
-@pytest.mark.parametrize("step_count", [1, 2, 50])
+@pytest.mark.parametrize(
+    ("policy", "step_count"), [(AuditPolicy(), 1), (AuditPolicy(), 2), (AuditPolicy(), 50), (Version2AuditPolicy(), 9)]
+)
 @pytest.mark.parametrize("model", MODELS)
-def test_honest_audit_passes_and_both_trace_stores_agree(tmp_path: Path, model: ModelConfig, step_count: int) -> None:
-    replayed = Run(tmp_path / "replayed", step_count, model)
+def test_honest_audit_passes_and_all_trace_stores_agree(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, model: ModelConfig, policy: CheckCounts, step_count: int
+) -> None:
+    monkeypatch.setattr("coframe.audit.memory_trace.CHECKPOINT_INTERVAL", 20)
+    replayed = Run(tmp_path / "replayed", step_count, model, policy)
     stored = replace(replayed, directory=tmp_path / "stored", has_step_records=True, thread_count=2)
     answers = replayed.answer_all(SEEDS)
     assert get_failed_check(replayed, answers) is None
     assert stored.answer_all(SEEDS) == answers
+    in_memory = replace(stored, directory=tmp_path / "memory", memory_budget=1 << 30)
+    assert in_memory.trained.memory_trace is not None
+    assert in_memory.answer_all(SEEDS) == answers
     for index, answer in enumerate(answers):
-        assert len(answer) <= get_answer_size_limit(model, replayed.recipe, replayed.policy, index)
+        assert len(answer) <= replayed.scheme.compute_bounds(model, replayed.recipe, policy).answer_sizes[index]
 
 
 def test_a_trace_of_only_the_large_layers_gives_the_same_answers(
@@ -72,7 +85,12 @@ def test_a_trace_of_only_the_large_layers_gives_the_same_answers(
 @pytest.mark.parametrize("seed_index", range(12))
 def test_honest_audit_passes_with_two_checks_of_each_kind(tmp_path: Path, seed_index: int) -> None:
     run, seeds = (
-        Run(tmp_path, policy=MINIMAL_AUDIT_POLICY, has_step_records=seed_index % 2 == 1),
+        Run(
+            tmp_path,
+            policy=AuditPolicy(**MINIMAL_AUDIT_POLICY),
+            has_step_records=seed_index % 2 == 1,
+            memory_budget=seed_index % 3 << 30,
+        ),
         derive_seeds(seed_index),
     )
     assert get_failed_check(run, run.answer_all(seeds), seeds) is None
@@ -86,7 +104,7 @@ def test_other_delta_is_refused(run: Run, answers: list[bytes]) -> None:
 @pytest.mark.parametrize("encoding", ["exact", "compact"])
 def test_only_the_rounding_of_the_recipe_passes(tmp_path: Path, encoding: str) -> None:
     run = Run(tmp_path, delta_encoding=encoding)
-    answers, compact = run.answer_all(SEEDS), Recipe(run.step_count, delta_encoding="compact")
+    answers, compact = run.answer_all(SEEDS), replace(run, delta_encoding="compact").recipe
     deltas = {"exact": run.trained.delta, "compact": round_delta(MODEL, compact, run.trained.delta)}
     deltas["biased"] = round_delta(MODEL, compact, run.trained.delta + get_rounding_grid(MODEL, compact).steps[0] // 8)
     checks = {name: get_failed_check(run, answers, delta=delta) for name, delta in deltas.items()}
@@ -112,7 +130,7 @@ def test_answers_from_another_sharing_of_the_same_run_are_refused(
 ) -> None:
     other = Run(tmp_path, policy=run.policy, secret=bytes(32)).answer_all(SEEDS)
     checks = [get_failed_check(run, replace_answer(answers, index, other[index])) for index in range(EXCHANGE_COUNT)]
-    assert checks == ["merkle", "circuit", "merkle"]
+    assert checks == ["merkle", "circuit" if run.policy.version == 2 else "merkle", "merkle"]
 
 
 @pytest.mark.parametrize("index", range(EXCHANGE_COUNT))

@@ -9,7 +9,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from coframe.model.data import Episodes, EpisodeSource
-from coframe.protocol.audit_policy import AuditPolicy
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials
@@ -43,7 +42,7 @@ async def test_no_canary_record_is_on_the_wire(tmp_path, pool, credentials, pool
     frames = generator.integers(256, size=(8, 9, 16, 16, 3), dtype=np.uint8)
     actions = generator.integers(-127, 128, (8, 8, 3), dtype=np.int8)
     episodes = Episodes(stem.compute_frame_features(frames), stem.compute_action_features(actions))
-    pool.config = replace(pool.config, audit=AuditPolicy())
+    pool.config = replace(pool.config, audit={})
     async with AsyncExitStack() as stack:
         urls = []
         for url in credentials.identity.node_urls:

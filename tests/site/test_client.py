@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
 from coframe.protocol.api import RosterEntry
-from coframe.protocol.audit_policy import EXCHANGE_COUNT
+from coframe.protocol.audit_policy import EXCHANGE_COUNT, MINIMAL_AUDIT_POLICY
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
@@ -177,7 +177,7 @@ async def test_site_does_not_train_on_a_parent_older_than_its_head(pool, create_
 
 @pytest.fixture(params=[2, 3])
 def version(request, pool):
-    pool.config = replace(pool.config, version=request.param)
+    pool.config = replace(pool.config, version=request.param, audit=MINIMAL_AUDIT_POLICY)
     return request.param
 
 

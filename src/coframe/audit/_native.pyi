@@ -63,9 +63,6 @@ def propagate_wires(
 ) -> None:
     """For each row of `free_wires` (inputs, then AND gates), write the AND gates' operands and the outputs."""
 
-def pack_rows(rows: _Array, /) -> bytes:
-    """Bit-pack each int16 row at its own smallest width."""
-
 def unpack_rows(data: memoryview, rows: _Array, /) -> int:
     """Fill `rows`. Return the number of bytes consumed, or -1 if `data` is truncated or not canonical."""
 
@@ -74,9 +71,6 @@ def multiply_strips(operand: _Array, strips: _Array, columns: _Array, /) -> None
 
 def sum_shares(key: bytes, seeds: _Array, labels: _Array, sums: _Array, weighted_sums: _Array, /) -> None:
     """Sum share k, and k times share k, of each mask. The outputs are [mask // 16, word, mask % 16]."""
-
-def compute_parities(matrix: _Array, rows: _Array, parities: _Array, /) -> None:
-    """Set bit j of `parities[i]` to the parity of `matrix[j] & rows[i]`."""
 
 def advance_momenta(gradients: _Array, momenta: _Array, /) -> None:
     """Compute row t + 1 of `momenta` from its row t and from row t of `gradients`."""
@@ -92,6 +86,97 @@ def pack_tensor(cells: _Array, /) -> bytes:
 
 def unpack_tensor(data: _Array, cells: _Array, /) -> int:
     """Fill `cells`. Return the number of bytes consumed, or 0 if `data` is truncated or invalid."""
+
+def pack_groups(tensors: tuple[_Array, ...], lines: _Array, first_line: int, groups: _Array, /) -> int:
+    """Bit-pack int16 `tensors` into `lines`, write one group_t for each 16 units, and return the next free line."""
+
+def gather_columns(lines: _Array, groups: _Array, steps: _Array, columns: _Array, cells: _Array, /) -> None:
+    """Unpack the first rows of each column into a row of `cells`. `groups` is [step, group]."""
+
+def multiply_packed_columns(lines: _Array, groups: _Array, jobs: _Array, products: _Array, /) -> None:
+    """Set `products` [step, job] to the dot product of each job's (left column, right column, row count)."""
+
+def mix_groups(lines: _Array, groups: _Array, jobs: _Array, coefficients: _Array, mixture: _Array, /) -> None:
+    """Set 16 words of `mixture` to `coefficients` times each job's (group, row count). `groups` has one step."""
+
+def replay_strips(
+    lines: _Array,
+    groups: _Array,
+    step_sizes: _Array,
+    operand_groups: _Array,
+    steps: _Array,
+    factor_columns: _Array,
+    weights: _Array,
+    momenta: _Array,
+    strips: _Array,
+    products: _Array,
+    /,
+) -> None:
+    """Run the optimizer on some strips, and multiply each with its step's operand. See replay_job_t."""
+
+def evaluate_polynomials(coefficients: _Array, roots: _Array, values: _Array, /) -> None:
+    """Set `values` [root, polynomial] from [coefficient, polynomial]. `roots` are the powers of a root of unity."""
+
+def multiply_field_rows(left: _Array, right: _Array, products: _Array, /) -> None:
+    """Compute the dot product of each row of `left` with the same row of `right`, or with its only row."""
+
+def scale_cells(cells: _Array, factors: _Array, factor_indices: _Array, products: _Array, /) -> None:
+    """Multiply each 8 int16 `cells` by the field element at their entry of `factor_indices`."""
+
+def compute_messages(
+    key: bytes,
+    circuit: tuple[_Array, ...],
+    matrix: _Array,
+    seeds: _Array,
+    hidden_shares: _Array,
+    masked_cells: _Array,
+    padded_wires: _Array,
+    messages: _Array,
+    /,
+) -> None:
+    """For each view, write the messages of the 4 halves without the hidden party, and the hash of the public part."""
+
+def compute_setups(
+    key: bytes,
+    circuit: tuple[_Array, ...],
+    matrix: _Array,
+    seeds: _Array,
+    tensors: _Array,
+    padded_masks: _Array,
+    corrections: _Array,
+    /,
+) -> None:
+    """Write each seed tree's padded mask wires and correction. A row of `tensors` is (label, row count)."""
+
+def open_columns(
+    key: bytes,
+    seeds: _Array,
+    salts: _Array,
+    tree_digests: _Array,
+    hidden_shares: _Array,
+    words: _Array,
+    jobs: _Array,
+    row_count: int,
+    masked: _Array,
+    tags: _Array,
+    digests: _Array,
+    /,
+) -> None:
+    """For each column_job_t, copy its masked column from `words`, and compute its tag and its digest."""
+
+def gather_ranges(matrix: _Array, are_columns: bool, factor: int, ranges: _Array, output: _Array, /) -> None:
+    """Write `factor` times each strip_range_t of an int8 or int32 `matrix`, quantized to Q12, to a row of `output`."""
+
+def restore_strips(
+    data: memoryview, ranges: _Array, final_cells: _Array, progress: _Array, cells: _Array, distances: _Array, /
+) -> int:
+    """Add a Rice row of residuals and its prediction to each range of `cells`. Return the bytes consumed, or -1.
+
+    A row of `distances` is the largest distance from the starting weights, and from the final ones.
+    """
+
+def reserve_trees(trees: _Array, owners: _Array, tree_owners: _Array, attempts: _Array, /) -> None:
+    """Give each check, in order, its first attempt whose `trees` are free (-1) or have its non-negative owner."""
 
 def limit_simd_level(level: int, /) -> int:
     """Use at most 0 (portable), 1 (AVX2) or 2 (AVX-512), and return the level in use. All give identical bits."""

@@ -14,6 +14,7 @@ padded mask wires. Neither view depends on the column. Arrays are [instance, wir
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coframe.audit import _native
 from coframe.audit.circuits import BORROW, MASK, MASKED, VALUE, Circuit
@@ -26,7 +27,6 @@ from coframe.protocol.encoding import derive_bytes
 PARITY_WORDS = 3  # A prover needs 2**96 commitments to find one whose linear map hides a false constraint.
 WIRES_DIGEST, SETUP_DIGEST, MESSAGES_DIGEST = range(3)
 COMMITMENT_SHAPE = (3, DIGEST_WORDS)
-_MESSAGE_PAD_WIRES = 2
 
 
 def derive_parity_matrix(context: bytes, circuit: Circuit, wire_digests: Words) -> Wires:
@@ -37,13 +37,7 @@ def derive_parity_matrix(context: bytes, circuit: Circuit, wire_digests: Words) 
     )
 
 
-def _hash_constraints(matrix: Wires, values: Wires) -> Words:
-    parities = np.empty((len(values), PARITY_WORDS), np.uint32)
-    _native.compute_parities(matrix, values, parities)
-    return parities
-
-
-def _propagate_wires(
+def propagate_wires(
     circuit: Circuit, free_wires: Wires, operand_count: int, has_constants: bool, is_evaluating: bool = False
 ) -> Wires:
     """Return [operand, instance, constraint] for the first `operand_count` of left, right and result."""
@@ -55,7 +49,7 @@ def _propagate_wires(
     return outputs.reshape(count, *wires.shape).transpose(1, 0, 2)
 
 
-def _build_public_wires(circuit: Circuit, masked_cells: Words) -> Wires:
+def build_public_wires(circuit: Circuit, masked_cells: Words) -> Wires:
     cells = masked_cells + circuit.addends
     upper_bits = cells >> circuit.bit_counts
     wires = np.zeros((len(cells), circuit.free_wire_count), np.uint64)
@@ -64,86 +58,83 @@ def _build_public_wires(circuit: Circuit, masked_cells: Words) -> Wires:
     return wires
 
 
-class _Tapes:
-    """The XOR of all parties' tapes, and for each bit of the party index the XOR over the parties that have it set.
+def _describe_circuit(circuit: Circuit) -> tuple[NDArray[np.integer], ...]:
+    secret_inputs = circuit.secret_wires[: len(circuit.secret_wires) - circuit.and_count]
+    return circuit.gates, circuit.constraints, secret_inputs, circuit.addends, circuit.bit_counts
 
-    These are SHARE_BITS two-party sharings of the same pads. A hidden party leaves one half of each known.
+
+def compute_setups(
+    circuit: Circuit, context: bytes, matrix: Wires, seeds: Words, tensors: Int64Array
+) -> tuple[Wires, Words]:
+    """Return the padded mask wires and the corrections. `tensors` is from `TraceLayout.describe_group_masks`."""
+    padded_masks = np.empty((len(seeds), len(circuit.mask_wires)), np.uint64)
+    corrections = np.empty((len(seeds), PARITY_WORDS), np.uint32)
+    _native.compute_setups(context, _describe_circuit(circuit), matrix, seeds, tensors, padded_masks, corrections)
+    return padded_masks, corrections
+
+
+def compute_messages(
+    circuit: Circuit,
+    context: bytes,
+    matrix: Wires,
+    seeds: Words,
+    hidden_shares: Int64Array,
+    masked_cells: Words,
+    padded_wires: Wires,
+    corrections: Words,
+) -> Words:
+    """Return [instance, word]: for each bit of the party index, the message of the parties that have it set.
+
+    If those include the hidden party, their message is the one that makes all constraints hold.
     """
-
-    def __init__(self, circuit: Circuit, context: bytes, seeds: Words) -> None:
-        self._circuit, self._wire_count = circuit, len(circuit.secret_wires)
-        word_count = 2 * (self._wire_count + _MESSAGE_PAD_WIRES)
-        tapes = expand_seeds(context, seeds.transpose(1, 0, 2), Label.TAPE, word_count).view(np.uint64)
-        self.halves: list[Wires] = []
-        while len(tapes) > 1:
-            tapes, upper = tapes[: len(tapes) // 2], tapes[len(tapes) // 2 :]
-            self.halves.insert(0, np.bitwise_xor.reduce(upper))
-            tapes ^= upper
-        self.total: Wires = tapes[0].copy()
-        self.pads = self.total[:, : self._wire_count]
-
-    def _get_message_pads(self, tape: Wires) -> Words:
-        return tape[:, self._wire_count :].view(np.uint32)[:, :PARITY_WORDS]
-
-    def compute_message(self, tape: Wires, matrix: Wires, padded_operands: Wires) -> Words:
-        """Return the share of the constraints' second part that belongs to the parties of `tape`."""
-        wires = np.zeros((len(tape), self._circuit.free_wire_count), np.uint64)
-        wires[:, self._circuit.secret_wires] = tape[:, : self._wire_count]
-        left, right = _propagate_wires(self._circuit, wires, 2, has_constants=False)
-        values = padded_operands[0] & right ^ padded_operands[1] & left
-        return _hash_constraints(matrix, values) ^ self._get_message_pads(tape)
-
-    def compute_setup(self, masks: Words, matrix: Wires) -> tuple[Wires, Words]:
-        """Return the padded mask wires and the correction. An upper mask wire is its own pad, and so padded to 0."""
-        circuit = self._circuit
-        wires = np.zeros((len(masks), circuit.free_wire_count), np.uint64)
-        wires[:, circuit.get_section(MASK)] = slice_bits(masks)
-        padded_masks = wires.take(circuit.mask_wires, axis=1) ^ self.pads[:, : len(circuit.mask_wires)]
-        wires[:, circuit.secret_wires] = self.pads
-        left, right, result = _propagate_wires(circuit, wires, 3, has_constants=False)
-        return padded_masks, _hash_constraints(matrix, left & right ^ result) ^ self._get_message_pads(self.total)
+    parities = np.empty((len(seeds), SHARE_BITS + 1, PARITY_WORDS), np.uint32)
+    views = seeds, hidden_shares, masked_cells, padded_wires
+    _native.compute_messages(context, _describe_circuit(circuit), matrix, *views, parities)
+    is_hidden = (hidden_shares[:, None, None] >> np.arange(SHARE_BITS)[:, None] & 1).astype(np.uint32)
+    messages: Words = parities[:, :-1] ^ (parities[:, -1] ^ corrections)[:, None] * is_hidden
+    return messages.reshape(len(seeds), SHARE_BITS * PARITY_WORDS)
 
 
 class CircuitProof:
-    """The prover's side for several units. `cells` and `masks` have the rows of all tensors of the circuit's group."""
+    """The prover's side for several units. `cells` and `masks` have the rows of the group's `tensors`."""
 
     def __init__(
         self,
         circuit: Circuit,
         context: bytes,
+        tensors: Int64Array,
         seeds: Words,
         tree_digests: Words,
         salts: Words,
         cells: Words,
         masks: Words,
     ) -> None:
-        tapes, wires = _Tapes(circuit, context, seeds), _build_public_wires(circuit, cells - masks)
-        plain_wires = wires.copy()
-        plain_wires[:, circuit.get_section(MASK)] = slice_bits(masks)
-        plain_wires[:, circuit.get_section(VALUE)] = slice_bits(cells + circuit.addends)
-        _propagate_wires(circuit, plain_wires, 0, has_constants=True, is_evaluating=True)
-        self.padded_wires = plain_wires.take(circuit.secret_wires, axis=1) ^ tapes.pads
+        self._masked_cells = cells - masks
+        wires = build_public_wires(circuit, self._masked_cells)
+        wires[:, circuit.get_section(MASK)] = slice_bits(masks)
+        wires[:, circuit.get_section(VALUE)] = slice_bits(cells + circuit.addends)
+        propagate_wires(circuit, wires, 0, has_constants=True, is_evaluating=True)
+        tapes = expand_seeds(context, seeds, Label.TAPE, 2 * len(circuit.secret_wires)).view(np.uint64)
+        self.padded_wires = wires.take(circuit.secret_wires, axis=1) ^ np.bitwise_xor.reduce(tapes, axis=1)
         self.wire_digests = hash_rows(context, salts, self.padded_wires)
-        wires[:, circuit.secret_wires] = self.padded_wires
-        self._operands = _propagate_wires(circuit, wires, 2, has_constants=True)
-        self._circuit, self._context, self._tapes = circuit, context, tapes
-        self._tree_digests, self._salts, self._masks = tree_digests, salts, masks
+        self._circuit, self._context, self._tensors = circuit, context, tensors
+        self._seeds, self._tree_digests, self._salts = seeds, tree_digests, salts
 
     def compute_commitments(self, all_wire_digests: Words) -> Words:
         """Return [unit, digest, word], and set `corrections`. `all_wire_digests` must depend on `wire_digests`."""
-        context, tapes = self._context, self._tapes
-        matrix = derive_parity_matrix(context, self._circuit, all_wire_digests)
-        padded_masks, self.corrections = tapes.compute_setup(self._masks, matrix)
-        messages = [tapes.compute_message(half, matrix, self._operands) for half in tapes.halves]
+        context, first_shares = self._context, np.zeros(len(self._seeds), np.int64)
+        arguments = self._circuit, context, derive_parity_matrix(context, self._circuit, all_wire_digests), self._seeds
+        padded_masks, self.corrections = compute_setups(*arguments, self._tensors)
+        messages = compute_messages(*arguments, first_shares, self._masked_cells, self.padded_wires, self.corrections)
         setup_digests = hash_rows(context, self._tree_digests, padded_masks, self.corrections)
-        return np.stack([self.wire_digests, setup_digests, hash_rows(context, self._salts, *messages)], axis=1)
+        return np.stack([self.wire_digests, setup_digests, hash_rows(context, self._salts, messages)], axis=1)
 
 
 def compute_setup_digests(
-    circuit: Circuit, context: bytes, matrix: Wires, seeds: Words, tree_digests: Words, masks: Words
+    circuit: Circuit, context: bytes, matrix: Wires, seeds: Words, tree_digests: Words, tensors: Int64Array
 ) -> Words:
     """Return the setup digests that the disclosed `seeds` imply."""
-    return hash_rows(context, tree_digests, *_Tapes(circuit, context, seeds).compute_setup(masks, matrix))
+    return hash_rows(context, tree_digests, *compute_setups(circuit, context, matrix, seeds, tensors))
 
 
 def compute_opened_commitments(
@@ -158,19 +149,10 @@ def compute_opened_commitments(
 ) -> Words:
     """Return the commitments that a view (salts, corrections, padded wires) implies if all constraints hold."""
     salts, corrections, padded_wires = view
-    tapes, wires = _Tapes(circuit, context, seeds), _build_public_wires(circuit, masked_cells)
-    wires[:, circuit.secret_wires] = padded_wires
-    operands = _propagate_wires(circuit, wires, 3, has_constants=True)
-    total = _hash_constraints(matrix, operands[0] & operands[1] ^ operands[2]) ^ corrections
-    messages = []
-    for bit in range(SHARE_BITS):
-        # The message of the half with the hidden party follows from the other half and the total.
-        is_hidden = (hidden_shares[:, None] >> bit & 1).astype(bool)
-        known_half = tapes.halves[bit] ^ tapes.total * is_hidden
-        messages.append(tapes.compute_message(known_half, matrix, operands) ^ total * is_hidden)
+    messages = compute_messages(circuit, context, matrix, seeds, hidden_shares, masked_cells, padded_wires, corrections)
     digests = [
         hash_rows(context, salts, padded_wires),
         hash_rows(context, tree_digests, padded_wires[:, : len(circuit.mask_wires)], corrections),
-        hash_rows(context, salts, *messages),
+        hash_rows(context, salts, messages),
     ]
     return np.stack(digests, axis=1)

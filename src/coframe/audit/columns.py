@@ -7,7 +7,8 @@ from collections.abc import Iterator, Mapping
 
 import numpy as np
 
-from coframe.audit.hashing import BoolArray, Words, hash_rows, sort_distinct
+from coframe.audit import _native
+from coframe.audit.hashing import DIGEST_WORDS, BoolArray, Words, hash_rows, sort_distinct
 from coframe.audit.layout import BLINDING_ROW_COUNT, LEAF_MASK, MAX_ROW_COUNT, TensorLayout, TraceLayout, get_steps
 from coframe.audit.masks import TreeRange, sum_shares
 from coframe.audit.seed_trees import Label, SeedTrees
@@ -94,6 +95,28 @@ class ColumnSet:
     def hash_columns(self, context: bytes, salts: Words, masked_parts: list[Words], tree_digests: Words) -> Words:
         parts = zip(self.slices.values(), masked_parts, strict=True)
         return np.concatenate([hash_rows(context, salts[part], masked, tree_digests[part]) for part, masked in parts])
+
+    def count_words(self) -> int:
+        return sum(tensor.column_length * (part.stop - part.start) for tensor, part in self.iterate_tensors())
+
+    def open_columns(
+        self, context: bytes, trees: SeedTrees, salts: Words, hidden_shares: Int64Array, words: Words
+    ) -> tuple[Words, Words, Words]:
+        """Return the rows of the masked columns `words`, their tags, and their digests."""
+        tensors = [(item.row_count, item.leaf_offset, part.stop - part.start) for item, part in self.iterate_tensors()]
+        row_counts, labels, counts = np.array(tensors).T
+        lengths = row_counts.repeat(counts) + BLINDING_ROW_COUNT
+        # Each is a column_job_t of `native/kernels.h`.
+        jobs = np.stack([np.arange(len(lengths)), lengths.cumsum() - lengths, self.tree_rows, labels.repeat(counts)], 1)
+        masked, tags = np.empty((2, len(jobs), COLUMN_WORDS), np.uint32)
+        digests, opened = (
+            np.empty((len(jobs), DIGEST_WORDS), np.uint32),
+            (trees.seeds, salts, trees.digests, hidden_shares),
+        )
+        for row_count in set(row_counts.tolist()):
+            selected = jobs[lengths == row_count + BLINDING_ROW_COUNT]
+            _native.open_columns(context, *opened, words, selected, row_count, masked, tags, digests)
+        return masked, tags, digests
 
     def gather_units(self, rows: Words, group: str, steps: Int64Array, units: Int64Array) -> Words:
         """Return for each unit the cells of all tensors of `group`, side by side."""

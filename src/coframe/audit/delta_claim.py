@@ -35,18 +35,6 @@ def require_equal(
         raise AuditError(check, detail)
 
 
-def check_strip_ties(
-    matmul: MatmulLayout, keys: Int64Array, strips: Int16Array, cells: WeightCells, cell_weights: Int16Array
-) -> None:
-    """Compare the strips with every weight [cell, step] that a history implies."""
-    units, positions = (cells.columns, cells.rows) if matmul.has_bias else (cells.rows, cells.columns)
-    indices, cell_indices = np.nonzero(
-        matmul.get_units(keys)[:, None] == np.where(cells.layers == matmul.layer, units, -1)
-    )
-    expected = cell_weights[cell_indices, get_steps(keys)[indices]]
-    require_equal("weight", matmul, keys[indices], strips[indices, positions[cell_indices]], expected)
-
-
 def check_moments(
     matmul: MatmulLayout, keys: Int64Array, positions: Int64Array, moments: Words, entries: Int16Array
 ) -> None:
@@ -56,23 +44,54 @@ def check_moments(
 
 
 @dataclass(frozen=True)
-class DeltaClaim:
-    """`delta` results from `recipe` on `start_layers`, by the computation that `trace_root` commits to."""
+class DeltaPath:
+    """The endpoints of a training run, and the distance that `recipe` allows from each."""
 
     model: ModelConfig
     recipe: Recipe
     start_layers: Sequence[Int32Array]
     delta: Codes
-    trace_root: str
-    context: bytes
 
     @cached_property
-    def _displacement_limits(self) -> Int64Array:
+    def displacement_limits(self) -> Int64Array:
         return get_displacement_limits(self.model, self.recipe)
 
     @cached_property
-    def _delta_layers(self) -> list[DeltaLayer]:
+    def delta_layers(self) -> list[DeltaLayer]:
         return split_delta(self.model, self.recipe, self.delta)
+
+    @cached_property
+    def _rounding_errors(self) -> Int32Array:
+        return get_rounding_errors(self.model, self.recipe)
+
+    def check_distances(
+        self, matmul: MatmulLayout, keys: Int64Array, from_start: Int64Array, from_end: Int64Array
+    ) -> list[AuditError]:
+        """Return the errors of the range check, from the largest Q12 distances of each strip's cells.
+
+        Each weight must be reachable from its starting value, and able to reach its final value.
+        """
+        if (layer := matmul.layer) is None:
+            return []
+        elapsed, errors = self.displacement_limits[layer, get_steps(keys)], []
+        remaining = self.displacement_limits[layer, -1] - elapsed + self._rounding_errors[layer]
+        # The limits allow for the roundings to Q12.
+        for name, distances, limits in (
+            ("starting", from_start, (elapsed >> FORWARD_SHIFT) + 1),
+            ("final", from_end, (remaining >> FORWARD_SHIFT) + 2),
+        ):
+            for index in np.flatnonzero(distances > limits)[:1]:
+                detail = f"is {distances[index]} from the {name} weights, limit {limits[index]}"
+                errors.append(AuditError("strip range", f"{describe_leaf(matmul, keys, index)} {detail}"))
+        return errors
+
+
+@dataclass(frozen=True)
+class DeltaClaim(DeltaPath):
+    """`delta` results from `recipe` on `start_layers`, by the computation that `trace_root` commits to."""
+
+    trace_root: str
+    context: bytes
 
     def check_histories(self, cells: WeightCells, gradients: Int32Array) -> Int16Array:
         """Return the forward weights [cell, step] that `gradients` [step, cell] imply. They must end at the delta."""
@@ -83,36 +102,12 @@ class DeltaClaim:
         weights = replay_histories(start, gradients.T, get_step_sizes(self.model, self.recipe)[cells.layers])
         indices = cells.get_parameter_indices(self.model)
         exact = weights[:, -1].astype(np.int64) - start
-        steps = np.array([layer.step for layer in self._delta_layers])[cells.layers]
+        steps = np.array([layer.step for layer in self.delta_layers])[cells.layers]
         actual, expected = self.delta[indices] * steps, round_cells(self.model, self.recipe, cells.layers, exact)
         for index in np.flatnonzero(actual != expected)[:1]:
             cell = f"layer {cells.layers[index]}, row {cells.rows[index]}, column {cells.columns[index]}"
             raise AuditError("delta", f"{cell} is {actual[index]}, but its gradient history gives {expected[index]}")
         return quantize_weights(weights)
-
-    def add_start_strips(self, matmul: MatmulLayout, keys: Int64Array, strips: Int16Array) -> list[AuditError]:
-        """Turn displacements into weights, in place. Return the errors of the range check.
-
-        Each weight must be reachable from its starting value, and able to reach its final value.
-        """
-        if (layer := matmul.layer) is None:
-            return []
-        units, elapsed, errors = matmul.get_units(keys), self._displacement_limits[layer, get_steps(keys)], []
-        remaining = self._displacement_limits[layer, -1] - elapsed + get_rounding_errors(self.model, self.recipe)[layer]
-        final_strips = self._delta_layers[layer].gather_values(units, axis=int(matmul.has_bias))
-        from_end = matmul.select_strips(final_strips, np.arange(len(units)), np.int16)
-        from_end -= strips
-        # The limits allow for the roundings to Q12.
-        for name, offsets, limits in (
-            ("starting", strips, (elapsed >> FORWARD_SHIFT) + 1),
-            ("final", from_end, (remaining >> FORWARD_SHIFT) + 2),
-        ):
-            distances = np.maximum(offsets.max(axis=1), -offsets.min(axis=1).astype(np.int64))
-            for index in np.flatnonzero(distances > limits)[:1]:
-                detail = f"is {distances[index]} from the {name} weights, limit {limits[index]}"
-                errors.append(AuditError("strip range", f"{describe_leaf(matmul, keys, index)} {detail}"))
-        strips += matmul.select_strips(self.start_layers[layer], units, np.int16)
-        return errors
 
     def check_step_roots(self, step_roots: Words) -> None:
         if (actual := compute_trace_root(self.context, step_roots)) != self.trace_root:

@@ -4,16 +4,12 @@ Whatever the policy and the seeds, no answer opens a cell of a per-example tenso
 and sums over a whole batch, and a site caps their number.
 """
 
-from coframe.audit.sizes import compute_audit_bounds
+from coframe.audit.scheme import AUDIT_SCHEMES
+from coframe.audit.trace_directory import DisclosureError as DisclosureError
 from coframe.model.layout import LATENT_WIDTH
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import CheckCounts
 from coframe.protocol.encoding import Count, Message
-from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig, Recipe
-
-
-class DisclosureError(CoframeError):
-    """The coordinator asks for more than the site's limits allow."""
 
 
 class DisclosureLimits(Message, frozen=True):
@@ -27,9 +23,9 @@ class DisclosureLimits(Message, frozen=True):
     min_local_steps: Count = 1
 
 
-def describe_disclosure(model: ModelConfig, recipe: Recipe, policy: AuditPolicy) -> dict[str, int]:
+def describe_disclosure(model: ModelConfig, recipe: Recipe, policy: CheckCounts) -> dict[str, int]:
     """Return upper bounds on what the three answers of one audit disclose."""
-    bounds = compute_audit_bounds(model, recipe, policy)
+    bounds = AUDIT_SCHEMES[policy.version].compute_bounds(model, recipe, policy)
     return {
         "example_cells": 0,
         "gradient_cells_per_step": bounds.history_cell_count,
@@ -40,7 +36,7 @@ def describe_disclosure(model: ModelConfig, recipe: Recipe, policy: AuditPolicy)
 
 
 def check_disclosure_limits(
-    model: ModelConfig, recipe: Recipe, policy: AuditPolicy, limits: DisclosureLimits | None = None
+    model: ModelConfig, recipe: Recipe, policy: CheckCounts, limits: DisclosureLimits | None = None
 ) -> None:
     """Raise `DisclosureError` if an audit under `policy` can exceed `limits` (by default, the default limits)."""
     disclosure, limits = describe_disclosure(model, recipe, policy), limits or DisclosureLimits()

@@ -50,7 +50,8 @@ def draw_integers(seed: bytes, label: str, count: int, limit: int | Int64Array =
 
 def draw_evenly(seed: bytes, label: str, count: int, limit: int) -> Int64Array:
     """Return `count` integers below `limit` from a repeated random permutation, so that none recurs needlessly."""
-    return np.resize(np.argsort(draw_integers(seed, label, limit), kind="stable"), count)
+    order = np.argsort(draw_integers(seed, label, limit), kind="stable")
+    return order[:count] if count <= limit else order[np.arange(count) % limit]
 
 
 def draw_weighted(seed: bytes, label: str, count: int, weights: Int64Array) -> Int64Array:

@@ -3,14 +3,16 @@
 A key names one leaf of one step: `step << 32 | leaf`. Its 8 bytes are also the input that derives the leaf's secrets.
 """
 
+import math
 from dataclasses import dataclass
 from functools import cache
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.audit import _native
+from coframe.audit.histories import WeightCells
 from coframe.model.formats import Int32Array, Int64Array
 from coframe.model.step_table import BATCH_SIZE, build_step_table
 from coframe.protocol.model_config import ModelConfig
@@ -18,11 +20,20 @@ from coframe.protocol.model_config import ModelConfig
 BLINDING_ROW_COUNT = 2  # One for each matmul that reads a tensor; `latent` feeds two.
 MAX_ROW_COUNT = 2 * BATCH_SIZE
 LEAF_MASK = (1 << 32) - 1
-
-# Above this ratio of inputs to outputs, most opened columns of an operand are opened without the rest of their unit.
-_SEPARATE_SECTION_RATIO = 8
+BIAS_KEY = -1  # In place of a column: the constant bias input. It has all bits set.
 
 _Weight = TypeVar("_Weight", np.int16, np.int32)
+
+
+class _TreeShape(NamedTuple):
+    chunk_length: int  # Each run of this many cells of a strip has a digest, so that a tie opens only one.
+    separate_section_ratio: (
+        float  # From this ratio of inputs to outputs, a matmul's operand leaves its group's section.
+    )
+
+
+_TREE_SHAPES = {2: _TreeShape(1 << 20, 8), 3: _TreeShape(512, math.inf)}
+"""By format version."""
 
 
 def get_steps(keys: Int64Array) -> Int64Array:
@@ -68,6 +79,7 @@ class MatmulLayout(LeafRange):
     operand_width: int
     mixture_offset: int
     blinding_index: int
+    chunk_length: int
 
     @property
     def strip_length(self) -> int:
@@ -78,8 +90,17 @@ class MatmulLayout(LeafRange):
         return (self.strip_length + 1) // 2
 
     @property
+    def chunk_count(self) -> int:
+        return -(-self.strip_length // self.chunk_length)
+
+    @property
     def mixture_slice(self) -> slice:
         return slice(self.mixture_offset, self.mixture_offset + self.operand_width)
+
+    def locate_cells(self, cells: WeightCells) -> tuple[Int64Array, Int64Array]:
+        """Return the unit of each cell's strip, or -1 if no strip has the cell, and the cell's position in it."""
+        units, positions = (cells.columns, cells.rows) if self.has_bias else (cells.rows, cells.columns)
+        return np.where((cells.layers == self.layer) & (units < self.width), units, -1), positions
 
     def select_strips(self, matrix: Int32Array, units: Int64Array, dtype: type[_Weight]) -> NDArray[_Weight]:
         """Return [unit, position] from a layer's `matrix`: its columns going forward, its rows going backward.
@@ -124,19 +145,37 @@ class TraceLayout:
     def list_group_tensors(self, group: str) -> list[TensorLayout]:
         return [tensor for tensor in self.tensors.values() if tensor.group == group]
 
+    def describe_group_masks(self, group: str) -> Int64Array:
+        """Return [tensor, (label of its shares, row count)]."""
+        return np.array([(tensor.leaf_offset, tensor.row_count) for tensor in self.list_group_tensors(group)])
+
+    def locate_factors(self, cells: WeightCells) -> tuple[Int64Array, Int64Array]:
+        """Return the leaves of the two columns whose product is each cell's gradient. The bias input is BIAS_KEY."""
+        left, right = np.full(len(cells.layers), BIAS_KEY), cells.columns.copy()
+        for matmul in self.matmuls.values():
+            if matmul.has_bias and matmul.layer is not None:
+                is_in_layer = cells.layers == matmul.layer
+                right[is_in_layer] += self.tensors[f"gradient{matmul.layer}"].leaf_offset
+                for tensor, offset in matmul.operands:
+                    selection = is_in_layer & (cells.rows >= offset) & (cells.rows < offset + tensor.width)
+                    left[selection] = cells.rows[selection] + (tensor.leaf_offset - offset)
+        return left, right
+
     def list_operand_leaves(self) -> Int32Array:
         """Return the leaf of the column behind each mixture entry."""
         operands = [tensor for matmul in self.matmuls.values() for tensor, _ in matmul.operands]
         return np.concatenate([tensor.leaf_offset + np.arange(tensor.width, dtype=np.int32) for tensor in operands])
 
 
-def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulLayout]) -> Int32Array:
+def _arrange_leaves(
+    tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulLayout], shape: _TreeShape
+) -> Int32Array:
     """Order the tree by group, then unit, then leaf, because leaves that are opened together then share a path.
 
-    The operands of narrowing matmuls get many checks of their own, so each is a separate section after the groups.
+    An operand that gets many input checks of its own is a separate section after the groups.
     A strip has the position of its accumulator column, because one digest covers both.
     """
-    narrowing = [item for item in matmuls.values() if item.operand_width >= _SEPARATE_SECTION_RATIO * item.width]
+    narrowing = [item for item in matmuls.values() if item.operand_width >= shape.separate_section_ratio * item.width]
     separate_names = [matmul.operands[0][0].name for matmul in narrowing]
     group_names = list(dict.fromkeys(tensor.group for tensor in tensors.values()))
     sections: list[int] = []
@@ -154,9 +193,9 @@ def _arrange_leaves(tensors: dict[str, TensorLayout], matmuls: dict[str, MatmulL
 
 
 @cache
-def build_trace_layout(model: ModelConfig) -> TraceLayout:
+def build_trace_layout(model: ModelConfig, version: int = 3) -> TraceLayout:
     """Number the leaves: the columns of the step table, then the strips."""
-    table = build_step_table(model)
+    table, shape = build_step_table(model), _TREE_SHAPES[version]
     tensors: dict[str, TensorLayout] = {}
     groups: dict[str, TensorLayout] = {}
     leaf_count = 0
@@ -181,13 +220,14 @@ def build_trace_layout(model: ModelConfig) -> TraceLayout:
             mixture_offset=mixture_length,
             # Two mixtures with one blinding row would disclose their difference.
             blinding_index=sum(earlier.operands[0][0].name == matmul.operands[0] for earlier in matmuls.values()),
+            chunk_length=shape.chunk_length,
         )
         leaf_count += tensors[name].width
         mixture_length += sum(widths)
     activation_names = tuple(name for name in table.tensors if name not in table.matmuls)
     if readers := [name for name, matmul in matmuls.items() if matmul.blinding_index >= BLINDING_ROW_COUNT]:
         raise ValueError(f"the operand of {readers[0]} feeds more than {BLINDING_ROW_COUNT} matmuls")
-    positions = _arrange_leaves(tensors, matmuls)
+    positions = _arrange_leaves(tensors, matmuls, shape)
     return TraceLayout(
         tensors,
         matmuls,

@@ -16,17 +16,17 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache, partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from coframe.audit import _native
 from coframe.audit.hashing import DIGEST_WORDS, Words
-from coframe.audit.layout import MatmulLayout, TensorLayout, build_trace_layout
+from coframe.audit.layout import TensorLayout, build_trace_layout
 from coframe.audit.seed_trees import SeedTrees, derive_tree_roots
 from coframe.audit.tasks import TaskRunner
 from coframe.model.formats import Int64Array
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import CheckCounts
 from coframe.protocol.model_config import ModelConfig
 
 LANE_COUNT = 16
@@ -36,33 +36,26 @@ _EXPANSION_BATCH_SIZE = 512  # Keeps the temporary arrays in the cache.
 _Index = TypeVar("_Index", int, Int64Array)
 
 
-def get_input_check_count(policy: AuditPolicy, matmul: MatmulLayout) -> int:
-    """Return the input columns to check in each draw of a step.
-
-    A forger can fit a mixture to any outputs by changing as many of its entries as there are outputs.
-    """
-    return max(1, (policy.input_check_percent * matmul.operand_width // matmul.width + 50) // 100)
-
-
-@dataclass(frozen=True)
-class TreeRange:
+class TreeRange(NamedTuple):
     """The seed trees of one group. One tree masks the same unit of all of the group's tensors."""
 
     start: int
-    count: int
+    size: int
     stride: int
 
     def locate_trees(self, steps: _Index, units: _Index) -> _Index:
-        return self.start + (steps * self.stride + units) % self.count
+        return self.start + (steps * self.stride + units) % self.size
 
 
 @lru_cache(maxsize=64)
-def assign_tree_ranges(model: ModelConfig, step_count: int, policy: AuditPolicy) -> dict[str, TreeRange]:
-    layout, ranges, start = build_trace_layout(model), {}, 0
+def assign_tree_ranges(model: ModelConfig, step_count: int, policy: CheckCounts) -> dict[str, TreeRange]:
+    layout, ranges, start = build_trace_layout(model, policy.version), {}, 0
     draw_count = policy.step_draw_count + policy.outlier_draw_count
     for name, group in layout.groups.items():
         readers = [item for item in layout.matmuls.values() if any(part.group == name for part, _ in item.operands)]
-        needed_count = draw_count * sum(get_input_check_count(policy, matmul) for matmul in readers)
+        needed_count = draw_count * sum(
+            policy.count_input_checks(matmul.operand_width, matmul.width) for matmul in readers
+        )
         count = max(_MIN_TREE_COUNT, group.width, needed_count * 5 // 4 // LANE_COUNT * LANE_COUNT)
         count, stride = min(count, step_count * group.width), group.width
         # With this stride, one unit passes through count / LANE_COUNT trees before it meets one again.
@@ -101,11 +94,11 @@ def expand_masks(
 ) -> MaskTables:
     tables: dict[str, Words] = {}
     for tensor in tensors:
-        shape = (ranges[tensor.group].count // LANE_COUNT, DIGEST_WORDS + tensor.column_length, LANE_COUNT)
+        shape = (ranges[tensor.group].size // LANE_COUNT, DIGEST_WORDS + tensor.column_length, LANE_COUNT)
         tables[tensor.name] = np.empty(shape, np.uint32)
 
     def expand_batch(group: str, start: int) -> None:
-        end = min(start + _EXPANSION_BATCH_SIZE, ranges[group].count)
+        end = min(start + _EXPANSION_BATCH_SIZE, ranges[group].size)
         trees = SeedTrees.from_roots(context, derive_tree_roots(secret, ranges[group].start + np.arange(start, end)))
         for tensor in tensors:
             if tensor.group == group:
@@ -115,6 +108,6 @@ def expand_masks(
                 rows[:, DIGEST_WORDS:] = masks
 
     groups = {tensor.group for tensor in tensors}
-    batches = [(group, start) for group in groups for start in range(0, ranges[group].count, _EXPANSION_BATCH_SIZE)]
+    batches = [(group, start) for group in groups for start in range(0, ranges[group].size, _EXPANSION_BATCH_SIZE)]
     runner.run_tasks([partial(expand_batch, *batch) for batch in batches])
     return MaskTables(ranges, tables)

@@ -1,6 +1,6 @@
 """The columns, strips and Merkle nodes that a check plan needs, copied from a trace one step at a time."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from coframe.audit import _native
 from coframe.audit.hashing import DIGEST_WORDS, Words
-from coframe.audit.layout import LEAF_MASK, MatmulLayout, TraceLayout, get_steps
+from coframe.audit.layout import LEAF_MASK, TraceLayout, get_steps
 from coframe.model.formats import Int16Array, Int32Array, Int64Array
 from coframe.model.kernels import PANEL_WIDTH, PackedMatrix
 from coframe.protocol.errors import IntegrityError
@@ -29,7 +29,7 @@ class Openings:
         step_roots: Words,
     ) -> None:
         self.layout, self.column_keys, self.strip_keys, self._step_roots = layout, column_keys, strip_keys, step_roots
-        tensors, matmuls = layout.tensors.values(), layout.matmuls.values()
+        self.node_keys, tensors, matmuls = node_keys, layout.tensors.values(), layout.matmuls.values()
         word_count = len(node_keys) * DIGEST_WORDS
         word_count += sum(len(column_keys[tensor.name]) * tensor.column_length for tensor in tensors)
         word_count += sum(len(strip_keys[matmul.name]) * matmul.strip_word_count for matmul in matmuls)
@@ -46,7 +46,6 @@ class Openings:
             self._add_jobs(keys, (source, item_size, tensor.width, tensor.row_count), tensor.get_units(keys), outputs)
             self._add_jobs(keys, (_BLINDING_SOURCE, 4, 1, 1), keys & LEAF_MASK, outputs + tensor.row_count)
         self.strips: dict[str, Int16Array] = {}
-        self.start_strips: dict[str, Int16Array] = {}  # The same units before step 0, if the trace has read them.
         for source, matmul in enumerate(matmuls, _FIRST_TENSOR_SOURCE + len(tensors)):
             keys, pair_count = strip_keys[matmul.name], matmul.strip_word_count
             pairs, outputs = self._allocate_rows(len(keys), pair_count)
@@ -98,13 +97,3 @@ class Openings:
         sources += [strips[name].data if name in strips else _ABSENT for name in self.layout.matmuls]
         jobs = self._jobs[self._job_bounds[step] : self._job_bounds[step + 1]]
         _native.copy_items((nodes, blinding, *sources), jobs, self._words)
-
-    def subtract_start_strips(self, matmul: MatmulLayout, start_layers: Sequence[Int32Array]) -> Int16Array:
-        """Return the strips of `matmul` as an answer sends them: weights are relative to their starting values."""
-        strips, start_strips = self.strips[matmul.name], self.start_strips.get(matmul.name)
-        if matmul.layer is None:
-            return strips
-        if start_strips is None:
-            units = matmul.get_units(self.strip_keys[matmul.name])
-            start_strips = matmul.select_strips(start_layers[matmul.layer], units, np.int16)
-        return strips - start_strips

@@ -1,20 +1,27 @@
 """The site's side of an audit. It accepts nothing but one seed for each exchange."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from coframe.audit.committed_run import CommittedRun, ExchangeCache, TrainerFactory
-from coframe.audit.disclosure import DisclosureError
+from coframe.audit.base_responder import BaseResponder
+from coframe.audit.committed_run import CommittedRun, TrainerFactory
 from coframe.audit.hashing import DIGEST_WORDS
+from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.responder import Responder
-from coframe.audit.trace import DirectoryTrace, Trace
-from coframe.audit.trace_directory import TraceDirectory
+from coframe.audit.trace import DirectoryTrace
+from coframe.audit.trace_directory import DisclosureError, TraceDirectory
+from coframe.audit.version2 import responder as version2
 from coframe.model.layout import get_parameter_count
 from coframe.model.trainer import Trainer
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
+
+ResponderTypes = Mapping[int, type[BaseResponder[Any, Any]]]
+RESPONDER_TYPES: ResponderTypes = {2: version2.Responder, 3: Responder}
+"""By the format version in a trace's manifest, which a restarted site reads before it knows the round."""
 
 
 class Prover:
@@ -24,13 +31,14 @@ class Prover:
         self,
         directory: Path,
         thread_count: int = 1,
+        memory_trace: MemoryTrace | None = None,
         *,
         create_trainer: TrainerFactory = Trainer,
-        create_responder: Callable[[CommittedRun, Trace], Responder] = Responder,
+        responder_types: ResponderTypes = RESPONDER_TYPES,
     ) -> None:
         self._files, self._thread_count = TraceDirectory(directory), thread_count
-        self._create_trainer, self._create_responder = create_trainer, create_responder
-        self._responder: ExchangeCache | None = None
+        self._memory_trace, self._create_trainer, self._responder_types = memory_trace, create_trainer, responder_types
+        self._responder: BaseResponder[Any, Any] | None = None
         self._lock = threading.Lock()
 
     def answer(self, exchange_index: int, seed: bytes) -> bytes:
@@ -52,12 +60,15 @@ class Prover:
                 self._responder = None
             return answer
 
-    def _load_responder(self) -> ExchangeCache:
+    def _load_responder(self) -> BaseResponder[Any, Any]:
         files, manifest = self._files, self._files.load_manifest()
         model, recipe = manifest.model, manifest.recipe
         secret, context = bytes.fromhex(manifest.secret), bytes.fromhex(manifest.context)
         start_weights = files.map_array("start_weights", np.int32, (get_parameter_count(model),))
         step_roots = files.map_array("step_roots", np.uint32, (recipe.local_steps, DIGEST_WORDS))
-        run = CommittedRun(model, recipe, manifest.policy, secret, context, start_weights, step_roots)
-        arguments = files, manifest, run, self._create_trainer, self._thread_count
-        return self._create_responder(run, DirectoryTrace(*arguments))
+        delta = None  # Release 0.2.0 stored none.
+        if files.get_array_path("delta").exists():
+            delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, start_weights.shape)
+        run = CommittedRun(model, recipe, manifest.policy, secret, context, start_weights, step_roots, delta)
+        trace = self._memory_trace or DirectoryTrace(files, manifest, run, self._create_trainer, self._thread_count)
+        return self._responder_types[manifest.version](run, trace)

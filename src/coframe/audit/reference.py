@@ -37,7 +37,9 @@ class ReferenceCommitter:
                 leaf = self._hash_column(step, tensor, unit, column)
                 if matmul:
                     strip = strips[tensor.name][:, unit].tobytes()
-                    leaf = self._hash_bytes(leaf + self._hash_bytes(strip + bytes(len(strip) % 4)))
+                    strip, size = strip + bytes(len(strip) % 4), 2 * matmul.chunk_length
+                    chunks = [strip[start : start + size] for start in range(0, len(strip), size)]
+                    leaf = self._hash_bytes(leaf + b"".join(map(self._hash_bytes, chunks)))
                 nodes[layout.tree_positions[tensor.leaf_offset + unit]] = leaf
         while len(nodes) > 1:
             nodes += [bytes(_DIGEST_SIZE)] * (len(nodes) % 2)
@@ -60,7 +62,7 @@ class ReferenceCommitter:
 
     def _hash_column(self, step: int, tensor: TensorLayout, unit: int, column: Words) -> bytes:
         trees = self._ranges[tensor.group]
-        tree_index = trees.start + (step * trees.stride + unit) % trees.count
+        tree_index = trees.start + (step * trees.stride + unit) % trees.size
         seeds = [
             blake3(tree_index.to_bytes(8, "little"), key=derive_bytes("audit seed trees", self._secret)).digest(16)
         ]

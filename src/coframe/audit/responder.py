@@ -1,193 +1,36 @@
-"""Computes the three answers from a trace."""
+"""Computes the three answers of format version 3 from a trace."""
 
-from collections.abc import Sequence
-from typing import Any
-
-import numpy as np
-from numpy.typing import NDArray
-
-from coframe.audit.challenge import Challenge, StepSample
-from coframe.audit.circuit_proof import CircuitProof
-from coframe.audit.circuits import compile_circuits, count_accumulator_bits
-from coframe.audit.columns import ColumnSet
-from coframe.audit.committed_run import CommittedRun, ExchangeCache
-from coframe.audit.hashing import SEED_WORDS, Words, hash_rows, multiply_rows, sort_distinct
-from coframe.audit.histories import reduce_gradients
-from coframe.audit.layout import MAX_ROW_COUNT, build_trace_layout
-from coframe.audit.leaves import derive_leaf_secrets
-from coframe.audit.merkle import list_proof_nodes, list_sibling_nodes
-from coframe.audit.openings import Openings
-from coframe.audit.plan import BIAS_KEY, CheckPlan, OpeningChoice
-from coframe.audit.seed_trees import SeedTrees, derive_tree_roots
-from coframe.audit.short_calls import serialize_short_calls
-from coframe.audit.summaries import StepSummaries
-from coframe.audit.trace import Trace
-from coframe.audit.transcript import encode_answer, encode_rows
-from coframe.model.formats import BIAS_INPUT
-from coframe.model.trainer import Trainer
-from coframe.protocol.errors import IntegrityError
-
-Fields = dict[str, list[NDArray[Any] | bytes]]  # The names serve only the size breakdown of the benchmarks.
+from coframe.audit.base_plan import OpeningChoice
+from coframe.audit.base_responder import BaseResponder, FieldParts
+from coframe.audit.hashing import Words
+from coframe.audit.layout import MatmulLayout
+from coframe.audit.mixture_code import get_mixture_code
+from coframe.audit.mixture_proof import MixtureProver
+from coframe.audit.plan import CheckPlan
+from coframe.audit.step_sample import StepSample
+from coframe.audit.strip_chunks import OpenedStrips
+from coframe.model.formats import Int32Array
 
 
-class Responder(ExchangeCache):
-    """A forger overrides `summarize_step` and `claim_products`."""
+class Responder(BaseResponder[StepSample, CheckPlan]):
+    def create_sample(self, histories: Int32Array) -> StepSample:
+        return StepSample(self.challenge, histories)
 
-    def __init__(self, run: CommittedRun, trace: Trace) -> None:
-        super().__init__()
-        self.run, self.trace, self.layout = run, trace, build_trace_layout(run.model)
+    def create_plan(self, seed: bytes) -> CheckPlan:
+        return CheckPlan(self.challenge, self.sample, seed)
 
-    def compute_answer(self, seeds: Sequence[bytes]) -> bytes:
-        fields = self.compute_fields(seeds)
-        return encode_answer(2, len(seeds) - 1, [part for parts in fields.values() for part in parts])
+    def commit_mixtures(self, mixtures: Words) -> Words:
+        code = get_mixture_code(self.run.model)
+        self._mixture_prover = MixtureProver(code, self.run.context, self.sample.distinct_steps, mixtures)
+        return self._mixture_prover.roots
 
-    def compute_fields(self, seeds: Sequence[bytes]) -> Fields:
-        self.prepare_exchanges(seeds)
-        if len(seeds) == 1:
-            digests = hash_rows(self.run.context, self.mixtures)
-            return {"histories": [encode_rows(self.histories.T)], "mixture digests": [digests]}
-        with serialize_short_calls():
-            return self._announce_terms() if len(seeds) == 2 else self._open_draws(OpeningChoice(self.plan, seeds[2]))
+    def prove_mixtures(self) -> FieldParts:
+        return [self._mixture_prover.prove_draws(self.plan, self.openings.strip_keys, self.openings.strips)]
 
-    def summarize_step(self, summaries: StepSummaries, trainer: Trainer) -> None:
-        summaries.add_step(trainer.step, tuple([trainer.tensors[name] for name in self.layout.activation_names]))
+    def open_mixtures(self, choice: OpeningChoice) -> FieldParts:
+        return self._mixture_prover.open_draws(self.plan, choice)
 
-    def claim_products(self, products: Words) -> Words:
-        return products
-
-    def prepare_claims(self, seed: bytes) -> None:
-        self.challenge = challenge = Challenge(self.run.model, self.run.recipe, self.run.policy, seed)
-        summaries = StepSummaries(self.layout, challenge.cells, challenge.coefficients)
-        self.trace.visit_steps(lambda trainer: self.summarize_step(summaries, trainer))
-        self.histories = reduce_gradients(summaries.gradients)
-        self.sample = StepSample(challenge, self.histories)
-        self.mixtures = summaries.blind_mixtures(self.run.secret, self.sample.distinct_steps)
-
-    def prepare_openings(self, seed: bytes) -> None:
-        """Read what any third seed can open."""
-        layout = self.layout
-        with serialize_short_calls():
-            self.plan = plan = CheckPlan(self.challenge, self.sample, seed)
-            all_draws = np.ones(len(self.sample.drawn_steps), bool)
-            strip_keys = plan.select_strips(all_draws)
-            keys = [plan.select_columns(all_draws).keys, *layout.get_strip_columns(strip_keys).values()]
-            self._columns = columns = ColumnSet(layout, self.challenge.tree_ranges, np.concatenate(keys))
-            positions = np.sort(layout.locate_leaves(columns.keys))
-            self._node_keys = sort_distinct(np.append(positions, list_sibling_nodes(positions, layout.position_count)))
-            column_keys = {name: np.sort(columns.keys[part]) for name, part in columns.slices.items()}
-            self.openings = Openings(layout, column_keys, strip_keys, self._node_keys, self.run.step_roots)
-        self.trace.fill_openings(self.openings)
-        with serialize_short_calls():
-            self._mask_columns()
-            self._hash_columns()
-            self._prove_circuits()
-
-    def _mask_columns(self) -> None:
-        columns, openings, run = self._columns, self.openings, self.run
-        self._values = columns.join_tensors(
-            [
-                openings.columns[name][openings.column_keys[name].searchsorted(columns.keys[part])].view(np.uint32)
-                for name, part in columns.slices.items()
-            ]
-        )
-        self._salts = derive_leaf_secrets(run.secret, columns.list_unit_keys()).salts
-        self._values[:, MAX_ROW_COUNT + 1 :] = derive_leaf_secrets(run.secret, columns.keys).blinding_rows[:, 1:]
-        self._trees = SeedTrees.from_roots(run.context, derive_tree_roots(run.secret, columns.trees))
-        self._masks, self._offsets = columns.expand_masks(run.context, self._trees)
-
-    def _hash_columns(self) -> None:
-        """A damaged trace must raise an error, because its answers would count as a forgery."""
-        columns = self._columns
-        parts, tree_digests = columns.split_tensors(self._values - self._masks), self._trees.digests[columns.tree_rows]
-        self._digests = columns.hash_columns(self.run.context, self._salts, parts, tree_digests)
-        leaves = self.openings.nodes[self._node_keys.searchsorted(self.layout.locate_leaves(columns.keys))]
-        for name in self.layout.activation_names:
-            if not np.array_equal(self._digests[columns.slices[name]], leaves[columns.slices[name]]):
-                raise IntegrityError(f"a column of {name} in the trace does not match its Merkle leaf")
-
-    def _prove_circuits(self) -> None:
-        columns, context = self._columns, self.run.context
-        self.accumulator_bits, self._proofs = {}, {}
-        for name in self.layout.matmuls:
-            tensor = self.layout.tensors[name]
-            checks = self.plan.unit_checks[tensor.group]
-            cells = self._values[columns.locate_keys(tensor.build_keys(checks.steps, checks.units)), :MAX_ROW_COUNT]
-            self.accumulator_bits[name] = count_accumulator_bits(cells.view(np.int32))
-        for group, circuit in compile_circuits(self.run.model, self.accumulator_bits).items():
-            checks = self.plan.unit_checks[group]
-            tree_rows = columns.trees.searchsorted(checks.trees)
-            self._proofs[group] = CircuitProof(
-                circuit,
-                context,
-                self._trees.seeds[tree_rows],
-                self._trees.digests[tree_rows],
-                self._salts[columns.locate_keys(self.layout.groups[group].build_keys(checks.steps, checks.units))],
-                columns.gather_units(self._values, group, checks.steps, checks.units),
-                columns.gather_units(self._masks, group, checks.steps, checks.units),
-            )
-        wire_digests = self.plan.hash_draws(context, [proof.wire_digests[:, None] for proof in self._proofs.values()])
-        digests = [proof.compute_commitments(wire_digests[:, 0]) for proof in self._proofs.values()]
-        self._commitments = self.plan.hash_draws(context, digests)
-
-    def _announce_terms(self) -> Fields:
-        checks = self.plan.mixture_checks
-        offsets = self._offsets.take(self._columns.locate_keys(checks.keys), axis=0)
-        terms = multiply_rows(offsets, checks.build_coefficients(self.challenge))
-        return {
-            "accumulator bits": [np.array(list(self.accumulator_bits.values()), np.uint32)],
-            "terms": [
-                checks.hash_terms(self.run.context, terms, len(self.sample.drawn_steps)),
-                *self._list_product_terms(),
-            ],
-            "circuit commitments": [self._commitments],
-        }
-
-    def _list_product_terms(self) -> list[Words]:
-        """Return the coefficients of g * h, g, h and 1 in the product of two tags with the hidden shares g and h."""
-        columns, checks, context = self._columns, self.plan.product_checks, self.run.context
-        left_rows, right_rows = columns.locate_keys(checks.left_keys), columns.locate_keys(checks.right_keys)
-        left, left_offsets = self._values[left_rows, :MAX_ROW_COUNT], self._offsets[left_rows, :MAX_ROW_COUNT]
-        right, right_offsets = self._values[right_rows, :MAX_ROW_COUNT], self._offsets[right_rows, :MAX_ROW_COUNT]
-        is_bias = checks.left_keys == BIAS_KEY
-        left[is_bias], left_offsets[is_bias] = BIAS_INPUT, 0
-        left_mask, left_offset = columns.expand_product_masks(context, self._trees, checks.left_keys, 0)
-        right_keys = np.where(is_bias, BIAS_KEY, checks.right_keys)
-        right_mask, right_offset = columns.expand_product_masks(context, self._trees, right_keys, 1)
-        return [
-            self.claim_products(multiply_rows(left, right)),
-            multiply_rows(left, right_offsets) + left_mask,
-            multiply_rows(left_offsets, right) + right_mask,
-            multiply_rows(left_offsets, right_offsets) + left_offset + right_offset,
-        ]
-
-    def _open_draws(self, choice: OpeningChoice) -> Fields:
-        columns, openings, run, layout = self._columns, self.openings, self.run, self.layout
-        rows, trees = columns.locate_keys(choice.columns.keys), choice.columns.trees
-        closed_keys = choice.strip_column_keys[~choice.is_strip_column_opened]
-        salts = np.empty((len(trees), SEED_WORDS), np.uint32)
-        salts[choice.columns.tree_rows] = self._salts[rows]
-        fields: Fields = {
-            "step roots": [run.step_roots[choice.is_step_closed]],
-            "mixtures": [self.mixtures[self.sample.distinct_steps.searchsorted(choice.steps)]],
-            "seeds and salts": [
-                self._trees.open_trees(columns.trees.searchsorted(trees), choice.get_hidden_shares(trees)),
-                salts,
-            ],
-            "columns": [
-                *choice.columns.split_tensors(self._values.take(rows, axis=0) - self._masks.take(rows, axis=0))
-            ],
-            "circuit views": [],
-            "strips": [self._digests[columns.locate_keys(closed_keys)]],
-        }
-        for group, proof in self._proofs.items():
-            checks = self.plan.unit_checks[group]
-            is_opened = choice.is_draw_opened[checks.draws]
-            fields["circuit views"] += [part[is_opened] for part in (proof.corrections, proof.padded_wires)]
-            fields["circuit views"].append(derive_tree_roots(run.secret, checks.trees[~is_opened]))
-        for name, matmul in layout.matmuls.items():
-            strips = openings.subtract_start_strips(matmul, run.start_layers)
-            fields["strips"].append(
-                encode_rows(strips[openings.strip_keys[name].searchsorted(choice.strip_keys[name])])
-            )
-        proof_keys = list_proof_nodes(np.sort(choice.leaf_positions), layout.position_count)
-        return fields | {"Merkle nodes": [openings.nodes[self._node_keys.searchsorted(proof_keys)]]}
+    def open_strips(self, matmul: MatmulLayout, choice: OpeningChoice) -> FieldParts:
+        opened = OpenedStrips(matmul, self.plan, choice)
+        strips = self.openings.strips[matmul.name][self.openings.strip_keys[matmul.name].searchsorted(opened.keys)]
+        return opened.encode_strips(self.run.path, self.run.context, strips)

@@ -1,16 +1,18 @@
 """The audit of each format version. Every ``policy`` argument has the type ``AUDIT_POLICY_TYPES[version]``."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
-from pathlib import Path
+from dataclasses import dataclass
 from typing import Any
 
+from msgspec import UNSET, UnsetType
+
 from coframe.audit.commitment import TrainedDelta, get_trace_size, train_and_commit
-from coframe.audit.prover import Prover
 from coframe.audit.sizes import compute_audit_bounds
 from coframe.audit.transcript import AuditBounds
 from coframe.audit.verifier import verify_transcript
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.audit.version2 import sizes as version2_sizes
+from coframe.audit.version2 import verifier as version2_verifier
+from coframe.protocol.model_config import WARMUP_STEPS, ModelConfig, Recipe
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -18,7 +20,6 @@ class ProverScheme:
     """What a site runs."""
 
     train_and_commit: Callable[..., TrainedDelta]
-    create_prover: Callable[[Path, int], Prover]  # From the trace's directory and a thread count.
     get_trace_size: Callable[[ModelConfig, Recipe, Any], int]
 
 
@@ -29,11 +30,17 @@ class AuditScheme:
     verify_transcript: Callable[..., None]
     compute_bounds: Callable[[ModelConfig, Recipe, Any], AuditBounds]
     prover: ProverScheme | None  # None in a version that only verifies.
+    warmup_steps: int | UnsetType = UNSET  # Of the recipe. They keep an opened strip from showing a single batch.
 
 
+_PROVER = ProverScheme(train_and_commit=train_and_commit, get_trace_size=get_trace_size)  # The policy selects the tree.
 VERSION_2_AUDIT = AuditScheme(
-    verify_transcript=verify_transcript,
-    compute_bounds=compute_audit_bounds,
-    prover=ProverScheme(train_and_commit=train_and_commit, create_prover=Prover, get_trace_size=get_trace_size),
+    verify_transcript=version2_verifier.verify_transcript,
+    compute_bounds=version2_sizes.compute_audit_bounds,
+    prover=_PROVER,
 )
-VERSION_3_AUDIT = replace(VERSION_2_AUDIT)
+VERSION_3_AUDIT = AuditScheme(
+    verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, prover=_PROVER, warmup_steps=WARMUP_STEPS
+)
+AUDIT_SCHEMES = {2: VERSION_2_AUDIT, 3: VERSION_3_AUDIT}
+"""By the `version` of a policy, for callers that have no round."""

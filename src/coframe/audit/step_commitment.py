@@ -39,12 +39,14 @@ class StepCommitter:
         for index, tensor in enumerate(tensors):
             strip_fields = [-1, 0, 0, 0, 0, 0]
             if matmul := layout.matmuls.get(tensor.name):
-                strip_fields = [self._matmul_names.index(matmul.name), matmul.leaf_offset, matmul.strip_word_count]
+                strip_fields = [
+                    self._matmul_names.index(matmul.name),
+                    matmul.strip_word_count,
+                    matmul.chunk_length // 2,
+                ]
                 strip_fields += [matmul.mixture_offset, matmul.operand_width, matmul.blinding_index]
-            stride = masks.ranges[tensor.group].stride
-            salt_source = layout.groups[tensor.group]
-            offsets = [item.leaf_offset for item in (tensor, salt_source, tensor)]
-            jobs.append([index, *offsets, *strip_fields, stride])
+            offsets = tensor.leaf_offset, layout.groups[tensor.group].leaf_offset
+            jobs.append([index, *offsets, *strip_fields, masks.ranges[tensor.group].stride])
         self._tables = (np.array(jobs, np.int32), layout.list_operand_leaves(), layout.tree_positions)
 
     def list_leaf_tasks(self, trainer: Trainer) -> list[Callable[[], None]]:

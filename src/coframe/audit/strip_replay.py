@@ -52,7 +52,6 @@ class StripReplayer:
         self._step_sizes = step_sizes[matmul.layer, None]
         self._column_panels = PackedMatrix(matmul.row_count, len(self._units)).panels
         self._operand_panels = PackedMatrix(*self._operand.shape).panels
-        openings.start_strips[matmul.name] = self._get_strips({}, self._strips.units)[:, : matmul.strip_length]
 
     def _pad_strips(self, strips: NDArray[Any]) -> NDArray[Any]:
         padding = self._operand.shape[1] - strips.shape[1]

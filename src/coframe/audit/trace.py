@@ -4,6 +4,7 @@ A prover trains again, but without the *stored layers*. For those, each step sto
 and the Merkle leaves of their accumulators. The few strips that an audit opens are replayed from the tensors.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cached_property, partial
@@ -17,10 +18,12 @@ from coframe.audit.committed_run import CommittedRun, TrainerFactory
 from coframe.audit.hashing import DIGEST_TYPE, DIGEST_WORDS, Words
 from coframe.audit.layout import TensorLayout, build_trace_layout
 from coframe.audit.masks import assign_tree_ranges, expand_masks
+from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.merkle import count_subtrees
 from coframe.audit.openings import Openings
 from coframe.audit.step_commitment import StepCommitter
 from coframe.audit.strip_replay import StripReplayer
+from coframe.audit.summaries import StepSummaries
 from coframe.audit.tasks import TaskRunner
 from coframe.audit.trace_directory import TraceDirectory, TraceManifest
 from coframe.model.data import Transitions
@@ -65,9 +68,10 @@ def get_records_size(model: ModelConfig, recipe: Recipe, stored_layers: frozense
     return recipe.local_steps * (tensor_size + 4 * (word_count + DIGEST_WORDS * count_subtrees(layout.position_count)))
 
 
-def select_stored_layers(model: ModelConfig, recipe: Recipe) -> tuple[int, ...]:
+def select_stored_layers(model: ModelConfig, recipe: Recipe, is_fallback: bool = False) -> tuple[int, ...]:
+    """A fallback serves only after a restart, so it stores as little as the time to answer allows."""
     sizes = [rows * columns for rows, columns in get_layer_shapes(model)]
-    if get_records_size(model, recipe, frozenset(range(len(sizes)))) <= MAX_COMPLETE_RECORDS_SIZE:
+    if not is_fallback and get_records_size(model, recipe, frozenset(range(len(sizes)))) <= MAX_COMPLETE_RECORDS_SIZE:
         return tuple(range(len(sizes)))
     minimum = min(max(sizes), get_parameter_count(model) // _LARGE_LAYER_DIVISOR)
     return tuple(layer for layer, size in enumerate(sizes) if size >= minimum)
@@ -77,7 +81,7 @@ def create_committer(
     manifest: TraceManifest, runner: TaskRunner, omitted_tensors: Sequence[TensorLayout] = ()
 ) -> StepCommitter:
     secret, context = bytes.fromhex(manifest.secret), bytes.fromhex(manifest.context)
-    layout = build_trace_layout(manifest.model)
+    layout = build_trace_layout(manifest.model, manifest.policy.version)
     ranges = assign_tree_ranges(manifest.model, manifest.recipe.local_steps, manifest.policy)
     tensors = [tensor for tensor in layout.tensors.values() if tensor not in omitted_tensors]
     return StepCommitter(layout, secret, context, expand_masks(ranges, tensors, secret, context, runner), runner)
@@ -87,7 +91,12 @@ class _TraceWriter:
     """With several threads, a step's tree and its writes overlap with the training of the next step."""
 
     def __init__(
-        self, manifest: TraceManifest, thread_count: int, files: tuple[BinaryIO, ...], executor: ThreadPoolExecutor
+        self,
+        manifest: TraceManifest,
+        thread_count: int,
+        files: tuple[BinaryIO, ...],
+        executor: ThreadPoolExecutor,
+        memory_trace: MemoryTrace | None,
     ) -> None:
         (self._subtree_file, self._tensor_file, self._leaf_file), self._executor = files, executor
         self.committer = create_committer(manifest, TaskRunner(thread_count))
@@ -97,18 +106,21 @@ class _TraceWriter:
             np.ndarray.tobytes if _is_complete(manifest.model, manifest.get_stored_layers()) else _native.pack_tensor
         )
         self._pending: Future[None] | None = None
+        self._memory_trace = memory_trace
         self.step_roots = np.empty((manifest.recipe.local_steps, DIGEST_WORDS), np.uint32)
 
     def commit_step(self, trainer: Trainer) -> None:
         committer = self.committer
         tasks: list[Callable[[], bytes | None]] = [*committer.list_leaf_tasks(trainer)]
         tasks += [partial(self._encode_tensor, trainer.tensors[name]) for name in self._tensor_names]
+        if self._memory_trace:
+            tasks.insert(0, partial(self._memory_trace.record_tensors, trainer))
         tensors = [result for result in committer.runner.run_tasks(tasks) if result]
         if committer.runner.thread_count == 1:
-            self._finish_step(trainer.step, committer.nodes, committer.blinding[self._leaves], tensors)
+            self._finish_step(trainer.step, committer.nodes, committer.blinding, tensors)
             return
         self.wait_for_writes()
-        arguments = trainer.step, committer.nodes.copy(), committer.blinding[self._leaves], tensors
+        arguments = trainer.step, committer.nodes.copy(), committer.blinding.copy(), tensors
         self._pending = self._executor.submit(self._finish_step, *arguments)
 
     def wait_for_writes(self) -> None:
@@ -119,14 +131,22 @@ class _TraceWriter:
         layout = self.committer.layout
         _native.build_tree(self.committer.context, nodes, layout.position_count)
         self.step_roots[step] = nodes[-1]
+        if self._memory_trace:
+            self._memory_trace.record_tree(step, nodes, blinding)
         self._subtree_file.write(nodes[self.committer.subtree_slice].data)
         if tensors:
             self._tensor_file.writelines(tensors)
             leaves = nodes.take(layout.tree_positions[self._leaves], axis=0)
-            self._leaf_file.write(np.column_stack([leaves, blinding]).data)
+            self._leaf_file.write(np.column_stack([leaves, blinding[self._leaves]]).data)
 
 
-def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer, transitions: Transitions) -> Words:
+def write_trace(
+    files: TraceDirectory,
+    manifest: TraceManifest,
+    trainer: Trainer,
+    transitions: Transitions,
+    memory_trace: MemoryTrace | None,
+) -> Words:
     """Run `trainer`, and return the root of each step."""
     with (
         files.create_file(files.get_array_path("subtree_roots")) as subtree_file,
@@ -134,7 +154,9 @@ def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer
         files.create_file(files.get_array_path("leaves")) as leaf_file,
         ThreadPoolExecutor(1, "trace") as executor,
     ):
-        writer = _TraceWriter(manifest, trainer.thread_count, (subtree_file, tensor_file, leaf_file), executor)
+        writer = _TraceWriter(
+            manifest, trainer.thread_count, (subtree_file, tensor_file, leaf_file), executor, memory_trace
+        )
         trainer.run(transitions, writer.commit_step)
         writer.wait_for_writes()
     files.save_transitions(transitions)
@@ -144,13 +166,30 @@ def write_trace(files: TraceDirectory, manifest: TraceManifest, trainer: Trainer
 class Trace(Protocol):
     """A committed training run."""
 
-    def visit_steps(self, observer: Observer) -> None:
-        """Call `observer` for each step in order. Its trainer has at least the int16 tensors."""
+    def summarize_steps(self, summaries: StepSummaries) -> None:
+        """Set `summaries.gradients`."""
+
+    def get_mixtures(self, summaries: StepSummaries, steps: Int64Array) -> Words:
+        """Return the unblinded mixtures of `steps`. Call it after `summarize_steps`."""
 
     def fill_openings(self, openings: Openings) -> None: ...
 
 
-class DirectoryTrace:
+class ReplayedTrace(ABC):
+    """A trace that is read by running its steps again."""
+
+    @abstractmethod
+    def visit_steps(self, observer: Observer) -> None:
+        """Call `observer` for each step in order. Its trainer has at least the int16 tensors."""
+
+    def summarize_steps(self, summaries: StepSummaries) -> None:
+        self.visit_steps(summaries.add_step)
+
+    def get_mixtures(self, summaries: StepSummaries, steps: Int64Array) -> Words:
+        return summaries.mixtures[steps]
+
+
+class DirectoryTrace(ReplayedTrace):
     """The trace that `write_trace` stored. `create_trainer` repeats the run if no layer is stored."""
 
     def __init__(

@@ -5,34 +5,41 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, BinaryIO, Literal
+from typing import Any, BinaryIO
 
 import numpy as np
-from msgspec import UNSET, UnsetType
+from msgspec.structs import force_setattr
 from numpy.typing import DTypeLike, NDArray
 
 from coframe.model.data import IndexedTransitions, Transitions
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
+from coframe.protocol.audit_policy import EXCHANGE_COUNT, convert_audit_policy
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message
-from coframe.protocol.errors import IntegrityError, RefusalError
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 _FEATURE_FIELDS = ("current", "next", "actions")
 _BLOCK_ROW_COUNT = 512  # Keeps the temporary arrays of a comparison in the cache.
 
 
+class DisclosureError(CoframeError):
+    """The coordinator asks for more than the site's limits allow."""
+
+
 class TraceManifest(Message, frozen=True):
     model: ModelConfig
     recipe: Recipe
-    policy: AuditPolicy
+    policy: Any  # AUDIT_POLICY_TYPES[version]
     secret: Digest
     context: Digest
     has_step_records: bool  # Otherwise the prover trains the whole model again.
-    stored_layers: tuple[Count, ...] | UnsetType = UNSET  # Absent in format version 1.
-    version: Literal[1, 2] = 1
+    stored_layers: tuple[Count, ...]
+    version: Count
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "policy", convert_audit_policy(self.policy, self.version))
 
     def get_stored_layers(self) -> frozenset[int]:
-        return frozenset(self.stored_layers or ())
+        return frozenset(self.stored_layers)
 
 
 class TraceDirectory:

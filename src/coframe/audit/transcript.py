@@ -1,7 +1,7 @@
 """The framing of an answer: a header, then little-endian arrays whose shapes follow from the challenge."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -51,6 +51,11 @@ def _pad_field(field: bytes) -> bytes:
     return field + bytes(-len(field) % 4)
 
 
+def encode_row_parts(rows: Iterable[Int32Array]) -> bytes:
+    """Like `encode_rows`, for rows of different lengths."""
+    return _pad_field(b"".join([_native.encode_rice_rows(row[None]) for row in rows]))
+
+
 def encode_rows(rows: NDArray[np.signedinteger]) -> bytes:
     """Rice-code each row. Zeros pad the field to whole words."""
     return _pad_field(_native.encode_rice_rows(np.ascontiguousarray(rows, np.int32)))
@@ -84,15 +89,17 @@ class AnswerReader:
 
     def read_packed_rows(self, row_count: int, row_length: int) -> Int16Array:
         rows = np.empty((row_count, row_length), np.int16)
-        self._skip_rows(_native.unpack_rows(self._data[self._offset :], rows))
+        self.read_rows(lambda data: _native.unpack_rows(data, rows))
         return rows
 
     def read_encoded_rows(self, row_count: int, row_length: int) -> Int32Array:
         rows = np.empty((row_count, row_length), np.int32)
-        self._skip_rows(_native.decode_rice_rows(self._data[self._offset :], rows))
+        self.read_rows(lambda data: _native.decode_rice_rows(data, rows))
         return rows
 
-    def _skip_rows(self, size: int) -> None:
+    def read_rows(self, decode: Callable[[memoryview], int]) -> None:
+        """`decode` returns the number of bytes that it consumed, or -1 if they are invalid."""
+        size = decode(self._data[self._offset :])
         if size < 0 or any(self._read_bytes(size + -size % 4)[size:]):
             raise self._build_error(f"has truncated or non-canonical packed rows near offset {self._offset}")
 

@@ -5,6 +5,8 @@ from coframe.aggregation.version3.config import check_gates
 from coframe.audit.scheme import VERSION_3_AUDIT
 from coframe.formats.round_format import RoundFormat
 from coframe.formats.version2 import check_model
+from coframe.protocol.config_files import ConfigError
+from coframe.protocol.model_config import WARMUP_STEPS
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.record_rules import VERSION_3_RECORDS
 from coframe.protocol.round_budget import compute_version_3_budget
@@ -13,6 +15,8 @@ from coframe.protocol.round_budget import compute_version_3_budget
 def check_config(config: PoolConfig) -> None:
     check_model(config)
     check_gates(config.gates)
+    if (steps := config.recipe.warmup_steps or 0) != WARMUP_STEPS:
+        raise ConfigError(f"recipe.warmup_steps is {steps}, but format version 3 requires {WARMUP_STEPS}")
 
 
 VERSION_3 = RoundFormat(

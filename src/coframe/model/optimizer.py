@@ -16,8 +16,12 @@ def get_step_sizes(model: ModelConfig, recipe: Recipe) -> Int32Array:
     """Return the Q24 step sizes [layer, step]."""
     input_counts = np.array([max(rows - 1, FULL_STEP_INPUT_COUNT) for rows, _ in get_layer_shapes(model)])
     initial_sizes = recipe.step_size * FULL_STEP_INPUT_COUNT // input_counts
-    remaining_counts = np.arange(recipe.local_steps, 0, -1)
-    return (np.outer(initial_sizes, remaining_counts) // recipe.local_steps).astype(np.int32)
+    remaining_counts, moving_count = (
+        np.arange(recipe.local_steps, 0, -1),
+        recipe.local_steps - recipe.count_warmup_steps(),
+    )
+    remaining_counts[remaining_counts > moving_count] = 0
+    return (np.outer(initial_sizes, remaining_counts) // moving_count).astype(np.int32)
 
 
 def get_displacement_limits(model: ModelConfig, recipe: Recipe) -> Int64Array:

@@ -1,6 +1,6 @@
 """The public parameters of the audit."""
 
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 import msgspec
 
@@ -24,13 +24,14 @@ class Version1AuditPolicy(Message, frozen=True):
     weighted_circuit_count: CheckCount = 8
 
 
-class AuditPolicy(Message, frozen=True, kw_only=True):
-    """How many checks one audit makes. The counts do not depend on the number of local steps."""
+class CheckCounts(Message, frozen=True, kw_only=True):
+    """How many checks one audit makes, since format version 2. The counts do not depend on the number of steps."""
+
+    version: ClassVar[int]
 
     # Each draw of a step checks one unit of every tensor. The third seed opens half of the draws.
     step_draw_count: CheckCount = 54
-    outlier_draw_count: CheckCount = 10  # Further draws, only of steps whose gradient histories are outliers.
-    input_check_percent: CheckCount = 140  # Input columns for each draw, relative to a matmul's inputs / outputs.
+    outlier_draw_count: CheckCount = 10  # Further draws of a step whose gradient histories are outliers.
     strip_tie_count: CheckCount = 26  # For each matmul. Each compares one strip with the replayed histories.
 
     # Weights whose gradient histories are sent. Each gets one gradient check.
@@ -40,11 +41,32 @@ class AuditPolicy(Message, frozen=True, kw_only=True):
     block_check_count: CheckCount = 40  # Each checks one layer's block of 4 x 4 weights in one step.
     outlier_check_count: CheckCount = 12  # Further gradient checks, only of history entries that are outliers.
 
+    def count_input_checks(self, input_count: int, output_count: int) -> int:
+        """Return the number of input columns of a matmul that each draw checks."""
+        return 1
 
-AUDIT_POLICY_TYPES: dict[int, type[Message]] = {1: Version1AuditPolicy, 2: AuditPolicy, 3: AuditPolicy}
+
+class Version2AuditPolicy(CheckCounts, frozen=True, kw_only=True):
+    """All outlier steps share `outlier_draw_count` draws."""
+
+    version: ClassVar[int] = 2
+
+    input_check_percent: CheckCount = 140  # Input columns for each draw, relative to a matmul's inputs / outputs.
+
+    def count_input_checks(self, input_count: int, output_count: int) -> int:
+        return max(1, (self.input_check_percent * input_count // output_count + 50) // 100)
+
+
+class AuditPolicy(CheckCounts, frozen=True, kw_only=True):
+    version: ClassVar[int] = 3
+
+    outlier_step_count: CheckCount = 2  # More outlier steps than this share the draws of this many.
+
+
+AUDIT_POLICY_TYPES: dict[int, type[Message]] = {1: Version1AuditPolicy, 2: Version2AuditPolicy, 3: AuditPolicy}
 """By format version."""
-# For tests of the protocol around the audit.
-MINIMAL_AUDIT_POLICY = AuditPolicy(**dict.fromkeys(AuditPolicy.__struct_fields__, 2))
+# For tests of the protocol around the audit. `convert_audit_policy` accepts it in versions 2 and 3.
+MINIMAL_AUDIT_POLICY = dict.fromkeys(CheckCounts.__struct_fields__, 2)
 
 
 def convert_audit_policy(policy: object, version: int) -> Message:
@@ -56,3 +78,8 @@ def convert_audit_policy(policy: object, version: int) -> Message:
         return msgspec.convert(policy, policy_type)
     except msgspec.ValidationError as error:
         raise ValueError(f"the audit policy is not one of format version {version}: {error}") from error
+
+
+def upgrade_audit_policy(policy: CheckCounts) -> AuditPolicy:
+    """Return the current policy with the counts of `policy`."""
+    return AuditPolicy(**{name: getattr(policy, name) for name in CheckCounts.__struct_fields__})

@@ -12,6 +12,8 @@ MAX_WIDTH = 8192
 MAX_DEPTH = 8
 MAX_LOCAL_STEPS = 10_000
 MAX_STEP_SIZE = 1 << 17
+WARMUP_STEPS = 16  # Of format version 3. The weights after one batch can show a frame (journal/audit-warmup.md).
+_WARMUP_DIVISOR = 8
 
 Activation = Literal["relu", "leaky_relu"]
 LossTerm = Literal["prediction", "reconstruction", "feature_change", "motion", "whitening"]
@@ -86,15 +88,20 @@ class ModelConfig(Message, frozen=True):
 
 
 class Recipe(Message, frozen=True):
-    """One round of local training. The step size falls linearly from `step_size` to 0."""
+    """One round of local training. After the warm-up, the step size falls linearly from `step_size` to 0."""
 
     local_steps: PositiveCount = 500
     step_size: PositiveCount = 8192  # Q24; layers with many inputs use a fraction of it.
     delta_encoding: DeltaEncoding | UnsetType = UNSET  # Absent in format version 1, where it is "exact".
+    warmup_steps: Count | UnsetType = UNSET  # Absent before format version 3, where it is 0.
 
     def __post_init__(self) -> None:
         _check_range("local_steps", self.local_steps, 1, MAX_LOCAL_STEPS)
         _check_range("step_size", self.step_size, 1, MAX_STEP_SIZE)
+
+    def count_warmup_steps(self) -> int:
+        """Return the number of first steps that only accumulate momentum. They are at most an eighth of the run."""
+        return min(self.warmup_steps or 0, self.local_steps // _WARMUP_DIVISOR)
 
     @property
     def has_compact_delta(self) -> bool:

@@ -98,7 +98,8 @@ def create_open_config(
         model = replace(model, architecture=model.architecture or Architecture())
     except ValueError as error:
         raise CoframeError(f"invalid model: {error}") from error
-    recipe = replace(recipe, delta_encoding=recipe.delta_encoding or "compact")
+    warmup_steps = get_round_format(format_version).audit.warmup_steps
+    recipe = replace(recipe, delta_encoding=recipe.delta_encoding or "compact", warmup_steps=warmup_steps)
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe, format_version)
     return PoolConfig(
         model,

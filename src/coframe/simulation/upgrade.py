@@ -12,6 +12,7 @@ from coframe.aggregation.version3.config import convert_assets
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import convert_pool, upgrade_round_policy
+from coframe.protocol.audit_policy import upgrade_audit_policy
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
@@ -39,13 +40,15 @@ def derive_upgrade(
 
 
 def _keep_model(config: PoolConfig, assets_bytes: bytes, weights: Weights) -> PoolDefinition:
-    """The gates keep their limits, which the administrator may have tuned."""
+    """The gates keep their limits and the audit its counts, which the administrator may have tuned."""
     assets = decode_assets(assets_bytes)
     if len((converted := convert_assets(config.model, assets)).probes) != len(assets.probes):
         assets_bytes = encode_assets(converted)
     upgraded = create_open_config(config.model, config.recipe, assets_bytes, FORMAT_VERSION)
     gates = get_round_format(FORMAT_VERSION).combining.convert_gates(config.model, config.gates)
-    return PoolDefinition(replace(upgraded, gates=gates), assets_bytes, weights)
+    return PoolDefinition(
+        replace(upgraded, gates=gates, audit=upgrade_audit_policy(config.audit)), assets_bytes, weights
+    )
 
 
 def _convert_model(config: PoolConfig, assets: PoolAssets, weights: Weights, progress: StageCallback) -> PoolDefinition:

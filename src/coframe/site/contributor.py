@@ -11,14 +11,18 @@ from numpy.typing import NDArray
 from coframe.aggregation.assets import PoolAssets
 from coframe.alignment.frames import fold_rotation
 from coframe.alignment.procrustes import IDENTITY
-from coframe.audit.commitment import TrainedDelta
+from coframe.audit.commitment import TrainedDelta, estimate_training_memory
+from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
+from coframe.concurrency.resources import get_available_memory
 from coframe.formats import get_round_format
 from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.encoding import Bytes, derive_bytes
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundRecord
+
+AVAILABLE_MEMORY_SHARE = 0.85  # The rest is for the site's other work, such as decoding logs.
 
 
 @dataclass(frozen=True)
@@ -51,12 +55,16 @@ class Contributor:
         self.frame = frame
         self.thread_count = thread_count
         self.train_and_commit: Callable[..., TrainedDelta] | None = None  # Replaces that of the round's format.
+        self.trace_memory_budget: int | None = None  # In bytes. None takes what is available when a round starts.
+        self._memory_traces: dict[Path, MemoryTrace | None] = {}  # Only that of the latest job.
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
+        self._memory_traces.clear()
         frame, start_weights = IDENTITY, job.base_weights
         if self.frame is not None:
             frame, start_weights = self.frame, fold_rotation(job.config.model, job.base_weights, self.frame)
         trained = self.train_delta(job, start_weights)
+        self._memory_traces[job.directory] = trained.memory_trace
         rules = get_round_format(job.config.version).combining
         payload = rules.build_payload(job.config, job.assets, frame, start_weights, trained.delta)
         return Contribution(payload, trained.trace_root)
@@ -78,7 +86,13 @@ class Contributor:
             job.context,
             job.directory,
             self.thread_count,
+            memory_budget=self.select_trace_memory_budget(config),
         )
 
+    def select_trace_memory_budget(self, config: PoolConfig) -> int:
+        if self.trace_memory_budget is not None:
+            return self.trace_memory_budget
+        return int(AVAILABLE_MEMORY_SHARE * get_available_memory()) - estimate_training_memory(config.model)
+
     def create_prover(self, directory: Path) -> AuditResponder:
-        return Prover(directory, self.thread_count)
+        return Prover(directory, self.thread_count, self._memory_traces.get(directory))

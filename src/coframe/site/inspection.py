@@ -11,7 +11,6 @@ import numpy as np
 from coframe.aggregation.payload import get_delta_offset
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
-from coframe.audit.sizes import get_answer_size_limit
 from coframe.formats import get_round_format
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
 from coframe.model.step_table import BATCH_SIZE
@@ -96,6 +95,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     probe_count = rules.get_probe_count(config.model)
     frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * probe_count * LATENT_WIDTH
     header_bytes = get_delta_offset(probe_count) - frame_bytes - embedding_bytes
+    answer_limits = get_round_format(config.version).get_answer_size_limits(config)
     answer_contents = (
         "Gradient histories of sampled weights, each summed over a batch, and digests.",
         "Sampled weight gradients, the bit length of the largest sampled accumulators, masked terms and digests.",
@@ -112,7 +112,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
             f"The change of {parameter_count:,} weights over {config.recipe.local_steps} steps on the site's logs.",
         ),
         *(
-            DisclosedItem(f"audit answer {index}", get_answer_size_limit(*audit_arguments, index), content)
+            DisclosedItem(f"audit answer {index}", answer_limits[index], content)
             for index, content in enumerate(answer_contents)
         ),
     ]

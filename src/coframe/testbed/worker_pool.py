@@ -11,7 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from coframe.audit.commitment import get_trace_size
+from coframe.audit.commitment import estimate_training_memory, get_trace_size
+from coframe.audit.memory_trace import estimate_complete_memory_trace_size, estimate_memory_trace_size
 from coframe.concurrency.processes import (
     build_module_command,
     describe_log_tail,
@@ -28,6 +29,8 @@ from coframe.testbed.workload import Workload
 
 UPLOAD_UNITS_PER_SITE = 16
 MEMORY_DIRECTORY = Path("/dev/shm")
+NODE_BYTES, WORKER_BYTES = 1500 << 20, 150 << 20
+SITE_BASE_BYTES, SITE_BYTES_PER_PARAMETER = 20 << 20, 2  # Episodes; the payload, and a responder's openings.
 
 
 class Stage(StrEnum):
@@ -56,17 +59,34 @@ class WorkerSpec(msgspec.Struct, frozen=True):
     site_directory: str
     barrier_url: str
     thread_count: int
+    trace_memory_budget: int  # For each site.
 
 
-def select_scratch_directory(workload: Workload, site_count: int, output_directory: Path) -> Path:
+def compute_spare_memory(workload: Workload, options: SimulationOptions, site_count: int, worker_count: int) -> int:
+    """Return the available bytes that the workers, the sites and any local nodes do not need."""
+    model = MODEL_PRESETS[workload.pool.preset]
+    node_count = workload.pool.node_count if options.credentials_directory is None else 0
+    site_bytes = SITE_BASE_BYTES + SITE_BYTES_PER_PARAMETER * get_parameter_count(model)
+    used_bytes = node_count * NODE_BYTES + worker_count * (WORKER_BYTES + estimate_training_memory(model))
+    return max(0, int(0.95 * get_available_memory()) - used_bytes - site_count * site_bytes)
+
+
+def compute_trace_memory_budget(workload: Workload, site_count: int, spare_bytes: int) -> int:
+    """Return the bytes of each site's trace in memory, or 0 if the sites must answer from their directories."""
+    model, recipe = MODEL_PRESETS[workload.pool.preset], Recipe(local_steps=workload.pool.local_steps)
+    budget = min(spare_bytes // max(1, site_count), estimate_complete_memory_trace_size(model, recipe))
+    return budget if budget >= estimate_memory_trace_size(model, recipe) else 0
+
+
+def select_scratch_directory(workload: Workload, site_count: int, spare_bytes: int, output_directory: Path) -> Path:
     """Prefer memory: real sites have their own disks, so their writes must not compete with the nodes' writes."""
     model = MODEL_PRESETS[workload.pool.preset]
     trace_bytes = get_trace_size(model, Recipe(local_steps=workload.pool.local_steps), AuditPolicy())
     required_bytes = site_count * (8 * get_parameter_count(model) + trace_bytes)  # Weights and an exact payload.
-    if os.access(MEMORY_DIRECTORY, os.W_OK):
-        available_bytes = min(shutil.disk_usage(MEMORY_DIRECTORY).free, 0.75 * get_available_memory())
-        if required_bytes <= available_bytes:
-            return MEMORY_DIRECTORY
+    if os.access(MEMORY_DIRECTORY, os.W_OK) and required_bytes <= min(
+        shutil.disk_usage(MEMORY_DIRECTORY).free, spare_bytes
+    ):
+        return MEMORY_DIRECTORY
     return output_directory
 
 
@@ -98,7 +118,12 @@ async def start_workers(
     output_directory = options.output_directory
     parts = [part for part in partition_sites(sites, core_count) if part]
     thread_count = 1 if workload.pool.preset == "small" else max(1, core_count // max(1, len(parts)))
-    scratch_directory = options.scratch_directory or select_scratch_directory(workload, len(sites), output_directory)
+    spare_bytes = compute_spare_memory(workload, options, len(sites), len(parts))
+    budget = compute_trace_memory_budget(workload, len(sites), spare_bytes)
+    spare_bytes -= budget * len(sites)
+    scratch_directory = options.scratch_directory or select_scratch_directory(
+        workload, len(sites), spare_bytes, output_directory
+    )
     scratch_directory.mkdir(parents=True, exist_ok=True)
     (output_directory / "logs").mkdir(parents=True, exist_ok=True)
     raise_open_file_limit()  # Each site holds sockets, a directory lock and mapped files.
@@ -108,7 +133,7 @@ async def start_workers(
             for index, part in enumerate(parts):
                 name = f"sites-{options.shard_index}-{index}"
                 spec = WorkerSpec(
-                    name, workload, part, str(credentials_directory), site_directory, barrier_url, thread_count
+                    name, workload, part, str(credentials_directory), site_directory, barrier_url, thread_count, budget
                 )
                 await _start_worker(pool, spec, output_directory / "logs" / f"{name}.log")
             yield pool

@@ -13,7 +13,7 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.aggregation.definition import PoolDefinition
 from coframe.node.runtime import open_metadata
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import Version2AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.gate_config import GateConfig
@@ -27,7 +27,9 @@ TIMEOUT_S = 90
 
 def build_untrained_definition() -> PoolDefinition:
     assets = describe_blob(BlobKind.RECORD, 0, b"assets")
-    config = PoolConfig(MODEL_PRESETS["small"], Recipe(), AuditPolicy(), GateConfig(), RoundPolicy(1), assets, 2)
+    config = PoolConfig(
+        MODEL_PRESETS["small"], Recipe(), Version2AuditPolicy(), GateConfig(), RoundPolicy(1), assets, 2
+    )
     return PoolDefinition(config, b"assets", np.zeros(16, np.int32))
 
 

@@ -40,30 +40,9 @@ void propagate_wires(const gate_t *gates, size_t gate_count, size_t input_count,
     }
 }
 
-static inline uint16_t encode_zigzag(int16_t value) { return (uint16_t)value << 1 ^ value >> 15; }
-
 static inline unsigned get_bit_length(uint32_t value) { return value ? 32 - __builtin_clz(value) : 0; }
 
 /* A row is one byte with the smallest sufficient bit width, then its zigzag codes, least significant bit first. */
-size_t pack_row(const int16_t *values, size_t count, uint8_t *output) {
-    uint16_t used_bits = 0;
-    for (size_t index = 0; index < count; index++) used_bits |= encode_zigzag(values[index]);
-    unsigned bit_width = get_bit_length(used_bits), pending_count = 0;
-    uint8_t *cursor = output;
-    uint64_t pending = 0;
-    *cursor++ = bit_width;
-    for (size_t index = 0; index < count; index++) {
-        pending |= (uint64_t)encode_zigzag(values[index]) << pending_count;
-        pending_count += bit_width;
-        if (pending_count >= 32) {
-            memcpy(cursor, &pending, 4);
-            cursor += 4, pending >>= 32, pending_count -= 32;
-        }
-    }
-    memcpy(cursor, &pending, (pending_count + 7) / 8);
-    return cursor - output + (pending_count + 7) / 8;
-}
-
 size_t unpack_row(const uint8_t *input, size_t input_size, int16_t *values, size_t count) {
     if (input_size == 0 || input[0] > 16) return 0;
     size_t bit_width = *input++, bit_count = count * bit_width, byte_count = (bit_count + 7) / 8;

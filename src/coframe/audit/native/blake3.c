@@ -95,8 +95,6 @@ ALWAYS_INLINE void copy_lanes(lanes_t *destination, const lanes_t *source, size_
         if (index < count) destination[index] = source[index];
 }
 
-#define ALIGNED __attribute__((aligned(sizeof(lanes_t))))
-
 ALWAYS_INLINE void hash_lanes_body(const uint32_t *key, const lanes_t *message, size_t word_count, lanes_t *output,
                                    size_t output_count) {
     /* Adjacent stack entries form the block of their parent node. */
@@ -214,18 +212,25 @@ static inline size_t get_part_size(size_t total, size_t offset) {
     return total - offset < LANE_COUNT ? total - offset : LANE_COUNT;
 }
 
+void load_lanes(const uint32_t *rows, size_t row_count, size_t word_count, lanes_t *lanes) {
+    for (size_t word = 0; word < word_count; word += LANE_COUNT)
+        transpose_words(rows + word, word_count, row_count, get_part_size(word_count, word), (uint32_t *)(lanes + word),
+                        LANE_COUNT);
+}
+
+void store_lanes(const lanes_t *lanes, size_t row_count, size_t word_count, uint32_t *rows) {
+    for (size_t word = 0; word < word_count; word += LANE_COUNT)
+        transpose_words((const uint32_t *)(lanes + word), LANE_COUNT, get_part_size(word_count, word), row_count,
+                        rows + word, word_count);
+}
+
 void hash_rows(const uint32_t *key, const uint32_t *rows, size_t row_count, size_t word_count, uint32_t *output,
                size_t output_count, lanes_t *scratch) {
     lanes_t *message = scratch, *result = scratch + word_count;
     if (row_count < LANE_COUNT) memset(message, 0, word_count * sizeof(lanes_t)); /* Surplus lanes are hashed too. */
     for (size_t row = 0; row < row_count; row += LANE_COUNT) {
-        size_t lane_count = get_part_size(row_count, row);
-        for (size_t word = 0; word < word_count; word += LANE_COUNT)
-            transpose_words(rows + row * word_count + word, word_count, lane_count, get_part_size(word_count, word),
-                            (uint32_t *)(message + word), LANE_COUNT);
+        load_lanes(rows + row * word_count, get_part_size(row_count, row), word_count, message);
         hash_lanes(key, message, word_count, result, output_count);
-        for (size_t word = 0; word < output_count; word += LANE_COUNT)
-            transpose_words((const uint32_t *)(result + word), LANE_COUNT, get_part_size(output_count, word),
-                            lane_count, output + row * output_count + word, output_count);
+        store_lanes(result, get_part_size(row_count, row), output_count, output + row * output_count);
     }
 }

@@ -55,7 +55,7 @@ size_t decode_rice_row(const uint8_t *input, size_t input_size, int32_t *values,
     return choose_rice_shift(sum, count) == shift ? size : 0;
 }
 
-#define FOR_EACH_LANE for (size_t lane = 0; lane < LANE_COUNT; lane++)
+#define FOR_EACH_UNIT for (size_t lane = 0; lane < LANE_COUNT; lane++)
 
 /* A tile is TILE_ROW_COUNT rows of LANE_COUNT units. Word [j][lane] holds the rows j, j + 16, j + 32 and j + 48. This
  * exchanges j with the bit index within each 16-bit field, so that word j becomes bit plane j, and back. */
@@ -68,7 +68,7 @@ ALWAYS_INLINE void transpose_tile(uint64_t words[16][LANE_COUNT]) {
             int distance = 1 << level;
             if (row & distance) continue;
 #pragma GCC unroll 1
-            FOR_EACH_LANE {
+            FOR_EACH_UNIT {
                 uint64_t difference = (words[row][lane] >> distance ^ words[row + distance][lane]) & MASKS[level];
                 words[row][lane] ^= difference << distance;
                 words[row + distance][lane] ^= difference;
@@ -85,18 +85,18 @@ ALWAYS_INLINE void pack_tensor_body(const tensor_t *tensor, uint8_t *output, siz
         for (size_t unit = 0; unit < width; unit += LANE_COUNT) {
             int16_t cells[TILE_ROW_COUNT][LANE_COUNT], minima[LANE_COUNT], maxima[LANE_COUNT];
             uint64_t words[16][LANE_COUNT];
-            FOR_EACH_LANE minima[lane] = INT16_MAX, maxima[lane] = INT16_MIN;
+            FOR_EACH_UNIT minima[lane] = INT16_MAX, maxima[lane] = INT16_MIN;
             for (size_t row = 0; row < TILE_ROW_COUNT; row++) {
                 memcpy(cells[row], (const int16_t *)tensor->data + (first_row + row) * width + unit, sizeof cells[0]);
 #pragma GCC unroll 1
-                FOR_EACH_LANE {
+                FOR_EACH_UNIT {
                     minima[lane] = cells[row][lane] < minima[lane] ? cells[row][lane] : minima[lane];
                     maxima[lane] = cells[row][lane] > maxima[lane] ? cells[row][lane] : maxima[lane];
                 }
             }
             for (size_t row = 0; row < 16; row++)
 #pragma GCC unroll 1
-                FOR_EACH_LANE {
+                FOR_EACH_UNIT {
                     uint64_t word = 0;
 #pragma GCC unroll 4
                     for (size_t part = 0; part < 4; part++)
@@ -107,7 +107,7 @@ ALWAYS_INLINE void pack_tensor_body(const tensor_t *tensor, uint8_t *output, siz
             memcpy(cursor, minima, sizeof minima);
             uint8_t *plane_counts = cursor + sizeof minima;
             cursor += TILE_HEADER_SIZE;
-            FOR_EACH_LANE {
+            FOR_EACH_UNIT {
                 size_t first_plane = words[0][lane] == 0;
                 size_t plane_count = 31 - __builtin_clz(2 * ((maxima[lane] - minima[lane]) >> first_plane) + 1);
                 plane_counts[lane] = 2 * plane_count + first_plane;
@@ -133,7 +133,7 @@ ALWAYS_INLINE void unpack_tensor_body(const uint8_t *input, size_t input_size, c
             memcpy(minima, input + offset, sizeof minima);
             const uint8_t *plane_counts = input + offset + sizeof minima;
             offset += TILE_HEADER_SIZE;
-            FOR_EACH_LANE {
+            FOR_EACH_UNIT {
                 size_t plane_count = plane_counts[lane] / 2, first_plane = plane_counts[lane] % 2;
                 if (first_plane + plane_count > 16 || offset + 8 * plane_count > input_size) return;
                 /* A loop over plane_count would mispredict its end for most units. */
@@ -147,7 +147,7 @@ ALWAYS_INLINE void unpack_tensor_body(const uint8_t *input, size_t input_size, c
             transpose_tile(words);
             for (size_t row = 0; row < TILE_ROW_COUNT; row++) {
 #pragma GCC unroll 1
-                FOR_EACH_LANE
+                FOR_EACH_UNIT
                     cells[lane] = ((int16_t)(words[row % 16][lane] >> row / 16 * 16) & value_masks[lane]) + minima[lane];
                 memcpy((int16_t *)tensor->data + (first_row + row) * width + unit, cells, sizeof cells);
             }

@@ -1,4 +1,4 @@
-/* The audit's kernels. They take plain pointers; module.c validates every size and index first. */
+/* The audit's kernels. They take plain pointers; the bindings validate every size and index first. */
 #ifndef COFRAME_AUDIT_KERNELS_H
 #define COFRAME_AUDIT_KERNELS_H
 
@@ -21,7 +21,12 @@ enum {
     BLINDING_ROW_COUNT = 2,
     MAX_ROW_COUNT = 128,
     PANEL_WIDTH = 64,
-    SHARE_COUNT = 16,
+    SHARE_BITS = 4,
+    SHARE_COUNT = 1 << SHARE_BITS,
+    COLUMN_WORDS = MAX_ROW_COUNT + BLINDING_ROW_COUNT,
+    PARITY_WORDS = 3,
+    PROGRESS_BITS = 8,
+    FREE_TREE = -1,
     MAX_MASK_WORDS = 144, /* A column with its blinding rows, rounded up to whole BLAKE3 blocks. */
     TILE_ROW_COUNT = 64,
     TILE_HEADER_SIZE = 3 * LANE_COUNT, /* In bytes. */
@@ -34,6 +39,10 @@ enum { SIMD_PORTABLE, SIMD_AVX2, SIMD_AVX512 };
 extern int audit_simd_level;
 
 #define ALWAYS_INLINE static inline __attribute__((always_inline))
+#define ALIGNED __attribute__((aligned(sizeof(lanes_t))))
+
+/* This loop vectorizes at any register width, whereas GCC 12 splits a vector wider than a register through the stack. */
+#define FOR_EACH_LANE _Pragma("GCC unroll 2") for (size_t lane = 0; lane < LANE_COUNT; lane++)
 
 /* GCC 12 turns this loop into one broadcast, but `vector + scalar` in an inlined function into 16 insertions. */
 ALWAYS_INLINE void fill_lanes(lanes_t *lanes, uint32_t word) {
@@ -64,8 +73,8 @@ typedef struct {
 
 /* One committed tensor. An accumulator also commits the strips that produced it; otherwise strip_index is -1. */
 typedef struct {
-    int32_t tensor_index, leaf_offset, salt_leaf_offset, blinding_leaf_offset;
-    int32_t strip_index, strip_leaf_offset, strip_word_count;
+    int32_t tensor_index, leaf_offset, salt_leaf_offset;
+    int32_t strip_index, strip_word_count, chunk_word_count; /* Each chunk of a strip has its own digest. */
     int32_t mixture_offset, operand_width, blinding_index;
     int32_t mask_stride; /* Unit u of step t uses mask (t * mask_stride + u) modulo the mask count. */
 } commit_job_t;
@@ -99,14 +108,55 @@ typedef struct {
     int32_t is_and, left, right;
 } gate_t;
 
+/* The Circuit of circuits.py, and the linear map that hashes its constraints. */
+typedef struct {
+    const gate_t *gates;
+    const int32_t *constraints; /* [(left, right, result), constraint] */
+    const int64_t *secret_inputs;
+    const uint32_t *addends, *bit_counts, *matrix;
+    size_t gate_count, constraint_count, secret_input_count, cell_count;
+    size_t secret_count; /* The secret inputs and the AND gates. */
+} circuit_t;
+
+typedef struct {
+    const uint32_t *seeds, *masked_cells, *padded_wires;
+    const int64_t *hidden_shares;
+    size_t count;
+} view_batch_t;
+
+typedef struct {
+    const uint32_t *seeds;
+    const int64_t *tensors; /* [tensor, (label, row count)] */
+    uint32_t *padded_masks, *corrections;
+    size_t count, mask_count;
+} setup_batch_t;
+
+/* Each array has one row for each tree. */
+typedef struct {
+    const uint32_t *seeds, *salts, *digests;
+    const int64_t *hidden_shares;
+} opened_trees_t;
+
+typedef struct {
+    int64_t row, word_offset, tree, label;
+} column_job_t;
+
+/* The cells from `start` to `end` of one strip. */
+typedef struct {
+    int64_t unit, start, end;
+} strip_range_t;
+
 /* blake3.c: keyed BLAKE3 with extended output, on messages of whole words. */
 void hash_lanes(const uint32_t *key, const lanes_t *message, size_t word_count, lanes_t *output, size_t output_count);
+/* Transpose at most LANE_COUNT `rows` of word_count words to `lanes`, and back. */
+void load_lanes(const uint32_t *rows, size_t row_count, size_t word_count, lanes_t *lanes);
+void store_lanes(const lanes_t *lanes, size_t row_count, size_t word_count, uint32_t *rows);
 /* `scratch` holds word_count + output_count lanes. */
 void hash_rows(const uint32_t *key, const uint32_t *rows, size_t row_count, size_t word_count, uint32_t *output,
                size_t output_count, lanes_t *scratch);
 
 /* trace.c. `scratch` holds get_commit_scratch_count lanes. A row of `masks` holds, for LANE_COUNT masks, the lanes of
- * the seed tree's digest and of the mask. `masks` is NULL in format version 1. */
+ * the seed tree's digest and of the mask. */
 size_t get_commit_scratch_count(const commit_job_t *job);
 void commit_tensor(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor,
                    const tensor_t *masks, const uint32_t *strips, lanes_t *scratch);
@@ -123,8 +173,6 @@ void gather_strips(const tensor_t *matrix, bool are_columns, const int64_t *unit
 /* masks.c. `seeds` is [mask, share, word]. Each output has word_count lanes for every LANE_COUNT masks. */
 void sum_shares(const uint32_t *key, const uint32_t *seeds, const uint32_t *labels, size_t mask_count, size_t word_count,
                 lanes_t *sums, lanes_t *weighted_sums);
-void compute_parities(const uint64_t *matrix, size_t parity_count, const uint64_t *rows, size_t row_count, size_t width,
-                      uint32_t *parities);
 
 /* codes.c. `output` holds 5 * count + 9 bytes. A decoder consumes 0 bytes if `input` is truncated or not canonical. */
 size_t encode_rice_row(const int32_t *values, size_t count, uint8_t *output);
@@ -133,11 +181,26 @@ size_t decode_rice_row(const uint8_t *input, size_t input_size, int32_t *values,
 void pack_tensor(const tensor_t *tensor, uint8_t *output, size_t *size);
 void unpack_tensor(const uint8_t *input, size_t input_size, const tensor_t *tensor, size_t *size);
 
+/* views.c. `scratch` holds get_view_scratch_count lanes. */
+size_t get_view_scratch_count(const circuit_t *circuit);
+void compute_messages(const uint32_t *key, const circuit_t *circuit, const view_batch_t *views, uint32_t *messages,
+                      lanes_t *scratch);
+void compute_setups(const uint32_t *key, const circuit_t *circuit, const setup_batch_t *setups, lanes_t *scratch);
+
+/* openings.c */
+void open_columns(const uint32_t *key, const opened_trees_t *trees, const uint32_t *words, const column_job_t *jobs,
+                  size_t count, size_t row_count, uint32_t *masked, uint32_t *tags, uint32_t *digests);
+void gather_ranges(const tensor_t *matrix, bool are_columns, int32_t factor, const strip_range_t *ranges, size_t count,
+                   int16_t *output);
+void restore_strip(const int32_t *residuals, const int16_t *final_cells, size_t count, int32_t progress,
+                   int16_t *restrict cells, int64_t *distances);
+void reserve_trees(const int64_t *trees, const int64_t *owners, size_t check_count, size_t attempt_count, size_t tree_count,
+                   int64_t *tree_owners, int64_t *attempts);
+
 /* bits.c */
 void transpose_bits(const uint32_t *cells, uint64_t *planes);
 void propagate_wires(const gate_t *gates, size_t gate_count, size_t input_count, uint64_t one, bool is_evaluating,
                      uint64_t *free_wires, uint64_t *left, uint64_t *right, uint64_t *wires);
-size_t pack_row(const int16_t *values, size_t count, uint8_t *output);
 /* Return the number of bytes consumed, or 0 if `input` is truncated or not canonical. */
 size_t unpack_row(const uint8_t *input, size_t input_size, int16_t *values, size_t count);
 

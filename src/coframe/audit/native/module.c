@@ -1,82 +1,17 @@
-/* Python bindings of the kernels; _native.pyi documents them. Each validates its buffers and releases the GIL. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
-#include "kernels.h"
+/* The module, and the bindings of the commitment, the codes and the masks. */
+#include "binding.h"
 #include "model/native/arithmetic.h"
 
 int audit_simd_level;
 static int supported_simd_level;
 
-enum { MAX_BUFFER_COUNT = 320, ANY = -1 };
-
-/* The buffers and the scratch memory of one call. */
-typedef struct {
-    Py_buffer views[MAX_BUFFER_COUNT];
-    int view_count;
-    void *scratch;
-} call_t;
-
-static PyObject *finish_call(call_t *call, PyObject *result) {
-    while (call->view_count > 0) PyBuffer_Release(&call->views[--call->view_count]);
-    free(call->scratch);
-    return result;
-}
-
-#define BEGIN_CALL(format, ...)                                         \
-    if (!PyArg_ParseTuple(arguments, format, __VA_ARGS__)) return NULL; \
-    call_t call;                                                        \
-    call.view_count = 0, call.scratch = NULL;
-#define REQUIRE(condition)                                                                             \
-    if (!(condition)) {                                                                                \
-        if (!PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, "invalid argument, expected " #condition); \
-        return finish_call(&call, NULL);                                                               \
-    }
-#define ALLOCATE_SCRATCH(size)                                       \
-    if (!(call.scratch = aligned_alloc(64, ((size) / 64 + 1) * 64))) \
-        return finish_call(&call, PyErr_NoMemory());
-
-/* Return the C-contiguous buffer of `object`, or NULL with an exception set. Does nothing after an earlier error. */
-static Py_buffer *acquire_buffer(call_t *call, PyObject *object, const char *name, int flags, Py_ssize_t item_size,
-                                 Py_ssize_t row_count, Py_ssize_t width) {
-    if (PyErr_Occurred()) return NULL;
-    if (call->view_count == MAX_BUFFER_COUNT) {
-        PyErr_Format(PyExc_ValueError, "%s exceeds the limit of %d buffers", name, MAX_BUFFER_COUNT);
-        return NULL;
-    }
-    Py_buffer *view = &call->views[call->view_count];
-    if (PyObject_GetBuffer(object, view, PyBUF_C_CONTIGUOUS | flags) < 0) return NULL;
-    call->view_count++;
-    Py_ssize_t actual_row_count = view->ndim ? view->shape[0] : 1, actual_width = 1;
-    for (int axis = 1; axis < view->ndim; axis++) actual_width *= view->shape[axis];
-    if (view->ndim == 0 || (item_size != ANY && view->itemsize != item_size) ||
-        (row_count != ANY && actual_row_count != row_count) || (width != ANY && actual_width != width)) {
-        PyErr_Format(PyExc_ValueError, "%s has %zd x %zd items of %zd bytes, expected %zd x %zd of %zd (-1 is any)",
-                     name, actual_row_count, actual_width, view->itemsize, row_count, width, item_size);
-        return NULL;
-    }
-    return view;
-}
-
-#define READ(name, ...) Py_buffer *name = acquire_buffer(&call, name##_object, #name, 0, __VA_ARGS__); REQUIRE(name)
-#define WRITE(name, ...) \
-    Py_buffer *name = acquire_buffer(&call, name##_object, #name, PyBUF_WRITABLE, __VA_ARGS__); REQUIRE(name)
-#define READ_KEY(name) READ(name, 1, 4 * KEY_WORDS, 1)
-#define READ_TABLE(name, type) READ(name, 4, ANY, sizeof(type) / 4)
-
-/* Acquire a tuple of matrices. Return their count, or -1 with an exception set. */
-static Py_ssize_t acquire_tensors(call_t *call, PyObject *tuple, Py_ssize_t item_size, tensor_t *tensors) {
-    for (Py_ssize_t index = 0; index < PyTuple_GET_SIZE(tuple); index++) {
-        Py_buffer *view = acquire_buffer(call, PyTuple_GET_ITEM(tuple, index), "tensor", 0, item_size, ANY, ANY);
-        if (!view) return -1;
-        size_t row_count = view->shape[0], width = row_count ? view->len / view->itemsize / row_count : 0;
-        tensors[index] = (tensor_t){view->buf, row_count, width, view->itemsize};
-    }
-    return PyTuple_GET_SIZE(tuple);
-}
-
-static bool is_within(int64_t offset, int64_t count, int64_t limit) {
-    return offset >= 0 && count >= 0 && offset + count <= limit;
+const vector_kernels_t *get_vector_kernels(void) {
+#if defined(__x86_64__)
+    if (audit_simd_level == SIMD_AVX512 && __builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512dq"))
+        return &avx512_vnni_kernels;
+    if (audit_simd_level >= SIMD_AVX2) return &avx2_kernels;
+#endif
+    return &portable_kernels;
 }
 
 static PyObject *bind_hash_rows(PyObject *module, PyObject *arguments) {
@@ -110,7 +45,7 @@ static PyObject *bind_commit_step(PyObject *module, PyObject *arguments) {
     Py_ssize_t strip_count = acquire_tensors(&call, strip_tuple, 2, strips);
     Py_ssize_t mask_count = acquire_tensors(&call, mask_tuple, 4, masks);
     REQUIRE(tensor_count >= 0 && strip_count >= 0 && thread_index < thread_count)
-    REQUIRE(mask_count == 0 || mask_count == tensor_count)
+    REQUIRE(mask_count == tensor_count)
 
     const commit_job_t *first_job = jobs->buf, *end_job = first_job + jobs->shape[0];
     size_t scratch_count = 0;
@@ -121,9 +56,10 @@ static PyObject *bind_commit_step(PyObject *module, PyObject *arguments) {
         REQUIRE(tensor->item_size == 2 || tensor->item_size == 4)
         REQUIRE(is_within(job->leaf_offset, tensor->width, Py_MIN(positions->shape[0], blinding->shape[0])))
         size_t mask_width = (DIGEST_WORDS + tensor->row_count + BLINDING_ROW_COUNT) * LANE_COUNT;
-        REQUIRE(mask_count == 0 || masks[job->tensor_index].width == mask_width)
+        REQUIRE(masks[job->tensor_index].width == mask_width)
+        scratch_count = Py_MAX(scratch_count, get_commit_scratch_count(&(commit_job_t){.strip_index = -1}));
         if (job->strip_index < 0) continue;
-        REQUIRE(job->strip_index < strip_count && is_within(job->strip_leaf_offset, tensor->width, positions->shape[0]))
+        REQUIRE(job->strip_index < strip_count && job->chunk_word_count > 0)
         REQUIRE(strips[job->strip_index].row_count * PANEL_WIDTH == tensor->width)
         REQUIRE(strips[job->strip_index].width == (size_t)job->strip_word_count * PANEL_WIDTH * 2)
         REQUIRE(is_within(job->mixture_offset, job->operand_width, operand_leaves->shape[0]))
@@ -137,8 +73,7 @@ static PyObject *bind_commit_step(PyObject *module, PyObject *arguments) {
     Py_BEGIN_ALLOW_THREADS
     for (const commit_job_t *job = first_job; job < end_job; job++) {
         const uint32_t *strip_data = job->strip_index < 0 ? NULL : strips[job->strip_index].data;
-        const tensor_t *job_masks = mask_count ? masks + job->tensor_index : NULL;
-        commit_tensor(&state, job, tensors + job->tensor_index, job_masks, strip_data, call.scratch);
+        commit_tensor(&state, job, tensors + job->tensor_index, masks + job->tensor_index, strip_data, call.scratch);
     }
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
@@ -285,21 +220,6 @@ static PyObject *bind_propagate_wires(PyObject *module, PyObject *arguments) {
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
-static PyObject *bind_pack_rows(PyObject *module, PyObject *arguments) {
-    PyObject *rows_object;
-    BEGIN_CALL("O", &rows_object)
-    READ(rows, 2, ANY, ANY)
-    REQUIRE(rows->ndim == 2)
-    ALLOCATE_SCRATCH(rows->len + rows->shape[0])
-    uint8_t *output = call.scratch;
-    size_t size = 0;
-    Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t row = 0; row < rows->shape[0]; row++)
-        size += pack_row((const int16_t *)rows->buf + row * rows->shape[1], rows->shape[1], output + size);
-    Py_END_ALLOW_THREADS
-    return finish_call(&call, PyBytes_FromStringAndSize(call.scratch, size));
-}
-
 static PyObject *bind_unpack_rows(PyObject *module, PyObject *arguments) {
     PyObject *data_object, *rows_object;
     BEGIN_CALL("OO", &data_object, &rows_object)
@@ -338,18 +258,6 @@ static PyObject *bind_sum_shares(PyObject *module, PyObject *arguments) {
     WRITE(weighted_sums, 4, sums->shape[0], sums->shape[1] * LANE_COUNT)
     Py_BEGIN_ALLOW_THREADS
     sum_shares(key->buf, seeds->buf, labels->buf, seeds->shape[0], sums->shape[1], sums->buf, weighted_sums->buf);
-    Py_END_ALLOW_THREADS
-    return finish_call(&call, Py_NewRef(Py_None));
-}
-
-static PyObject *bind_compute_parities(PyObject *module, PyObject *arguments) {
-    PyObject *matrix_object, *rows_object, *parities_object;
-    BEGIN_CALL("OOO", &matrix_object, &rows_object, &parities_object)
-    READ(rows, 8, ANY, ANY) WRITE(parities, 4, rows->shape[0], ANY)
-    REQUIRE(rows->ndim == 2 && parities->ndim == 2)
-    READ(matrix, 8, 32 * parities->shape[1], rows->shape[1])
-    Py_BEGIN_ALLOW_THREADS
-    compute_parities(matrix->buf, matrix->shape[0], rows->buf, rows->shape[0], rows->shape[1], parities->buf);
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
 }
@@ -429,12 +337,12 @@ static PyObject *bind_limit_simd_level(PyObject *module, PyObject *arguments) {
     return PyLong_FromLong(audit_simd_level);
 }
 
-#define METHOD(name) {#name, bind_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
-    METHOD(hash_rows),       METHOD(commit_step), METHOD(build_tree),  METHOD(summarize_step),   METHOD(transpose_bits),
-    METHOD(propagate_wires), METHOD(pack_rows),   METHOD(unpack_rows), METHOD(limit_simd_level), METHOD(gather_strips),
-    METHOD(copy_items),      METHOD(sum_shares),  METHOD(pack_tensor), METHOD(compute_parities), METHOD(unpack_tensor),
-    METHOD(advance_momenta), METHOD(encode_rice_rows), METHOD(decode_rice_rows), METHOD(multiply_strips), {NULL},
+    METHOD(hash_rows),      METHOD(commit_step),     METHOD(build_tree),       METHOD(summarize_step),
+    METHOD(transpose_bits), METHOD(propagate_wires), METHOD(unpack_rows),      METHOD(limit_simd_level),
+    METHOD(gather_strips),  METHOD(copy_items),      METHOD(sum_shares),       METHOD(pack_tensor),
+    METHOD(unpack_tensor),  METHOD(advance_momenta), METHOD(encode_rice_rows), METHOD(decode_rice_rows),
+    METHOD(multiply_strips), {NULL},
 };
 static PyModuleDef module_definition = {PyModuleDef_HEAD_INIT, "coframe.audit._native", NULL, -1, methods};
 
@@ -444,5 +352,9 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl")) supported_simd_level = SIMD_AVX512;
 #endif
     audit_simd_level = supported_simd_level;
-    return PyModule_Create(&module_definition);
+    PyObject *module = PyModule_Create(&module_definition);
+    if (module && (PyModule_AddFunctions(module, trace_methods) < 0 || PyModule_AddFunctions(module, field_methods) < 0 ||
+                   PyModule_AddFunctions(module, opening_methods) < 0))
+        Py_CLEAR(module);
+    return module;
 }

@@ -4,12 +4,8 @@
 #include "kernels.h"
 #include "model/native/arithmetic.h"
 
-/* This loop vectorizes at any register width, whereas GCC 12 splits a vector wider than a register through the stack. */
-#define FOR_EACH_LANE _Pragma("GCC unroll 2") for (size_t lane = 0; lane < LANE_COUNT; lane++)
-
-/* A leaf's secrets are the seed of share A (format version 1 only), the salt, and the blinding rows. */
+/* A leaf's secrets are four unused words, the salt, and the blinding rows. */
 enum { SALT_OFFSET = SEED_WORDS, BLINDING_OFFSET = 2 * SEED_WORDS, SECRET_WORDS = 16 };
-enum { MAX_COLUMN_WORDS = MAX_ROW_COUNT + BLINDING_ROW_COUNT };
 
 static const lanes_t LANE_INDICES = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
@@ -27,35 +23,37 @@ ALWAYS_INLINE void store_leaves(const commit_state_t *state, size_t first_leaf, 
             state->leaves[(size_t)state->positions[first_leaf + lane] * DIGEST_WORDS + word] = digests[word][lane];
 }
 
-/* Hash LANE_COUNT strips, and set `product` to each strip's dot product with the operand's blinding row. */
+/* Hash each chunk of LANE_COUNT strips, and set `product` to each strip's dot product with the operand's blinding row. */
 ALWAYS_INLINE void hash_strips(const commit_state_t *state, const commit_job_t *job, const uint32_t *strips, size_t unit,
-                               const uint32_t *operand_blinding, lanes_t *message, lanes_t *product, lanes_t *digests,
-                               bool has_salt) {
-    lanes_t secrets[SECRET_WORDS];
+                               const uint32_t *operand_blinding, lanes_t *message, lanes_t *product, lanes_t *digests) {
     uint32_t sums[LANE_COUNT] = {0};
-    size_t salt_word_count = has_salt ? SEED_WORDS : 0;
-    if (has_salt) derive_secrets(state, job->strip_leaf_offset + unit, secrets);
-    for (size_t word = 0; word < salt_word_count; word++) message[word] = secrets[SALT_OFFSET + word];
     const uint32_t *pairs = strips + unit / PANEL_WIDTH * job->strip_word_count * PANEL_WIDTH + unit % PANEL_WIDTH;
-    for (int32_t word = 0; word < job->strip_word_count; word++) {
-        const uint32_t *restrict source = pairs + (size_t)word * PANEL_WIDTH;
-        uint32_t *restrict target = (uint32_t *)(message + salt_word_count + word);
-        uint32_t low = operand_blinding[2 * word], high = operand_blinding[2 * word + 1];
-        FOR_EACH_LANE {
-            uint32_t pair = target[lane] = source[lane];
-            sums[lane] += (uint32_t)((int32_t)(pair << 16) >> 16) * low + (uint32_t)((int32_t)pair >> 16) * high;
+    for (int32_t first = 0; first < job->strip_word_count; first += job->chunk_word_count, digests += DIGEST_WORDS) {
+        int32_t count = job->strip_word_count - first;
+        count = count < job->chunk_word_count ? count : job->chunk_word_count;
+        for (int32_t word = first; word < first + count; word++) {
+            const uint32_t *restrict source = pairs + (size_t)word * PANEL_WIDTH;
+            uint32_t *restrict target = (uint32_t *)(message + word - first);
+            uint32_t low = operand_blinding[2 * word], high = operand_blinding[2 * word + 1];
+            FOR_EACH_LANE {
+                uint32_t pair = target[lane] = source[lane];
+                sums[lane] += (uint32_t)((int32_t)(pair << 16) >> 16) * low + (uint32_t)((int32_t)pair >> 16) * high;
+            }
         }
+        hash_lanes(state->context, message, count, digests, 16);
     }
     memcpy(product, sums, sizeof sums);
-    hash_lanes(state->context, message, salt_word_count + job->strip_word_count, digests, 16);
 }
 
-/* Set `message` to the salts and to the columns minus `mask`. `first_blinding`, if not NULL, replaces the first
- * blinding row. */
-ALWAYS_INLINE void mask_columns(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor, size_t unit,
-                                const lanes_t *first_blinding, lanes_t *secrets, const lanes_t *mask, lanes_t *message) {
-    lanes_t *masked = message + SEED_WORDS;
-    size_t row_count = tensor->row_count;
+/* Hash LANE_COUNT columns minus their masks. `first_blinding`, if not NULL, replaces the first blinding row. */
+ALWAYS_INLINE void hash_columns(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor,
+                                const tensor_t *masks, size_t unit, const lanes_t *first_blinding, lanes_t *digests) {
+    lanes_t secrets[SECRET_WORDS], message[SEED_WORDS + COLUMN_WORDS + DIGEST_WORDS] ALIGNED, *masked = message + SEED_WORDS;
+    size_t row_count = tensor->row_count, word_count = row_count + BLINDING_ROW_COUNT;
+    size_t mask_row = ((size_t)state->step * job->mask_stride + unit) / LANE_COUNT % masks->row_count;
+    const lanes_t *tree_digests = (const lanes_t *)masks->data + mask_row * (DIGEST_WORDS + word_count);
+    const lanes_t *mask = tree_digests + DIGEST_WORDS;
+    derive_secrets(state, job->salt_leaf_offset + unit, secrets);
     for (size_t word = 0; word < SEED_WORDS; word++) message[word] = secrets[SALT_OFFSET + word];
     for (size_t row = 0, cell = unit; row < row_count; row++, cell += tensor->width) {
         const uint32_t *restrict first = (const uint32_t *)(mask + row);
@@ -66,38 +64,24 @@ ALWAYS_INLINE void mask_columns(const commit_state_t *state, const commit_job_t 
             FOR_EACH_LANE second[lane] = (uint32_t)((const int16_t *)tensor->data)[cell + lane] - first[lane];
         }
     }
-    if (job->blinding_leaf_offset != job->salt_leaf_offset)
-        derive_secrets(state, job->blinding_leaf_offset + unit, secrets);
+    if (job->leaf_offset != job->salt_leaf_offset) derive_secrets(state, job->leaf_offset + unit, secrets);
     if (first_blinding) secrets[BLINDING_OFFSET] = *first_blinding;
     *(lanes_t *)(state->blinding + job->leaf_offset + unit) = secrets[BLINDING_OFFSET];
     for (size_t index = 0; index < BLINDING_ROW_COUNT; index++)
         masked[row_count + index] = secrets[BLINDING_OFFSET + index] - mask[row_count + index];
+    for (size_t word = 0; word < DIGEST_WORDS; word++) masked[word_count + word] = tree_digests[word];
+    hash_lanes(state->context, message, SEED_WORDS + word_count + DIGEST_WORDS, digests, 16);
 }
 
-/* Hash LANE_COUNT columns. */
-ALWAYS_INLINE void hash_columns(const commit_state_t *state, const commit_job_t *job, const tensor_t *tensor,
-                                const tensor_t *masks, size_t unit, const lanes_t *first_blinding, lanes_t *digests) {
-    lanes_t secrets[SECRET_WORDS], message[SEED_WORDS + MAX_COLUMN_WORDS + DIGEST_WORDS] __attribute__((aligned(64)));
-    size_t word_count = tensor->row_count + BLINDING_ROW_COUNT;
-    derive_secrets(state, job->salt_leaf_offset + unit, secrets);
-    if (masks) {
-        size_t row = ((size_t)state->step * job->mask_stride + unit) / LANE_COUNT % masks->row_count;
-        const lanes_t *tree_digests = (const lanes_t *)masks->data + row * (DIGEST_WORDS + word_count);
-        mask_columns(state, job, tensor, unit, first_blinding, secrets, tree_digests + DIGEST_WORDS, message);
-        for (size_t word = 0; word < DIGEST_WORDS; word++) message[SEED_WORDS + word_count + word] = tree_digests[word];
-        hash_lanes(state->context, message, SEED_WORDS + word_count + DIGEST_WORDS, digests, 16);
-        return;
-    }
-    lanes_t expansion[DIGEST_WORDS + MAX_COLUMN_WORDS + 16] __attribute__((aligned(64)));
-    hash_lanes(state->context, secrets, SEED_WORDS, expansion, (DIGEST_WORDS + word_count + 15) / 16 * 16);
-    mask_columns(state, job, tensor, unit, first_blinding, secrets, expansion + DIGEST_WORDS, message);
-    /* The digest of share B overwrites share A, next to the digest of share A. */
-    hash_lanes(state->context, message, SEED_WORDS + word_count, expansion + DIGEST_WORDS, 16);
-    hash_lanes(state->context, expansion, 2 * DIGEST_WORDS, digests, 16);
+static size_t count_leaf_words(const commit_job_t *job) {
+    if (job->strip_index < 0) return DIGEST_WORDS;
+    return DIGEST_WORDS * (1 + ((size_t)job->strip_word_count + job->chunk_word_count - 1) / job->chunk_word_count);
 }
 
+/* The leaf's digests with room for one block of output, one chunk, and the operand's blinding row. */
 size_t get_commit_scratch_count(const commit_job_t *job) {
-    return job->strip_index < 0 ? 0 : SEED_WORDS + job->strip_word_count + 2 * job->strip_word_count / LANE_COUNT + 1;
+    size_t word_count = job->strip_index < 0 ? 0 : job->strip_word_count;
+    return count_leaf_words(job) + 16 + word_count + 2 * word_count / LANE_COUNT + 1;
 }
 
 ALWAYS_INLINE void derive_operand_blinding(const commit_state_t *state, const commit_job_t *job, uint32_t *blinding) {
@@ -121,23 +105,19 @@ ALWAYS_INLINE void commit_tensor_body(const commit_state_t *state, const commit_
     size_t block_count = tensor->width / LANE_COUNT;
     size_t first_block = block_count * state->thread_index / state->thread_count;
     size_t end_block = block_count * (state->thread_index + 1) / state->thread_count;
+    size_t leaf_word_count = count_leaf_words(job);
+    lanes_t *leaf = scratch, *message = leaf + leaf_word_count + 16;
     uint32_t *operand_blinding = NULL;
     for (size_t unit = first_block * LANE_COUNT; unit < end_block * LANE_COUNT; unit += LANE_COUNT) {
-        bool are_columns_needed = is_any_leaf_needed(state, job->leaf_offset + unit);
-        lanes_t product, strip_digests[16], digests[16];
-        if (strips && (are_columns_needed || is_any_leaf_needed(state, job->strip_leaf_offset + unit))) {
-            if (!operand_blinding) {
-                operand_blinding = (uint32_t *)(scratch + SEED_WORDS + job->strip_word_count);
-                derive_operand_blinding(state, job, operand_blinding);
-            }
-            hash_strips(state, job, strips, unit, operand_blinding, scratch, &product, strip_digests, !masks);
-            if (!masks) store_leaves(state, job->strip_leaf_offset + unit, strip_digests);
-        }
-        if (!are_columns_needed) continue;
+        if (!is_any_leaf_needed(state, job->leaf_offset + unit)) continue;
+        lanes_t product, digests[16];
+        if (strips && !operand_blinding)
+            derive_operand_blinding(state, job, operand_blinding = (uint32_t *)(message + job->strip_word_count));
+        if (strips) hash_strips(state, job, strips, unit, operand_blinding, message, &product, leaf + DIGEST_WORDS);
         hash_columns(state, job, tensor, masks, unit, strips ? &product : NULL, digests);
-        if (strips && masks) { /* An accumulator column and its strip share one leaf, which the column's salt hides. */
-            for (size_t word = 0; word < DIGEST_WORDS; word++) digests[DIGEST_WORDS + word] = strip_digests[word];
-            hash_lanes(state->context, digests, 2 * DIGEST_WORDS, digests, 16);
+        if (strips) { /* An accumulator column and its strip share one leaf, which the column's salt hides. */
+            memcpy(leaf, digests, DIGEST_WORDS * sizeof(lanes_t));
+            hash_lanes(state->context, leaf, leaf_word_count, digests, 16);
         }
         store_leaves(state, job->leaf_offset + unit, digests);
     }

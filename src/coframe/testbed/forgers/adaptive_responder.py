@@ -1,39 +1,47 @@
 """A prover for a forged trace. Each of its claims is the one that the verifier's later checks expect.
 
 The honest code already does the rest as well as a forger can. Its terms fit a false claim if the hidden share is 0, and
-so does its false circuit proof. A false setup of that proof would be found more often than a false execution.
+so does its false circuit proof. A false setup of that proof, or a false mixture proof, would be found more often.
 """
+
+from typing import Any
 
 import numpy as np
 
+from coframe.audit.base_responder import BaseResponder
 from coframe.audit.hashing import Words
+from coframe.audit.prover import ResponderTypes
 from coframe.audit.responder import Responder
 from coframe.audit.summaries import StepSummaries
+from coframe.audit.version2 import responder as version2
 from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
 from coframe.model.trainer import Trainer
 from coframe.testbed.forgers.trainer import ForgingTrainer
 
 
-class AdaptiveResponder(Responder):
-    def summarize_step(self, summaries: StepSummaries, trainer: Trainer) -> None:
+class _ForgedSummaries(StepSummaries):
+    def add_step(self, trainer: Trainer) -> None:
         """Claim the gradients that the forger applied, and mixtures that fit its false matmuls."""
         if not isinstance(trainer, ForgingTrainer):
             raise TypeError(f"trainer is a {type(trainer).__name__}, expected a ForgingTrainer")
-        super().summarize_step(summaries, trainer)
+        super().add_step(trainer)
         if (step := trainer.step) == 0:
-            self._indices, self._gradients = (
-                self.challenge.cells.get_parameter_indices(trainer.model),
-                summaries.gradients,
-            )
-        summaries.gradients[step] = trainer.gradients[self._indices]
+            self._indices = self.cells.get_parameter_indices(trainer.model)
+        self.gradients[step] = trainer.gradients[self._indices]
         for name, (positions, cells) in trainer.operand_corrections.items():
-            errors = cells @ self.challenge.coefficients[step, : cells.shape[1]]
-            summaries.mixtures[step, self.layout.matmuls[name].mixture_offset + positions] += errors
+            errors = cells @ self.coefficients[step, : cells.shape[1]]
+            self.mixtures[step, self.layout.matmuls[name].mixture_offset + positions] += errors
+
+
+class _AdaptiveClaims(BaseResponder[Any, Any]):
+    def create_summaries(self) -> StepSummaries:
+        self._summaries = _ForgedSummaries(self.layout, self.challenge.cells, self.challenge.coefficients)
+        return self._summaries
 
     def claim_products(self, products: Words) -> Words:
         """Claim the applied gradients, and move each moment into the interval that rounds to its strip entry."""
         plan, count = self.plan, len(self.plan.history_cells)
-        products[:count] = self._gradients[plan.history_steps, plan.history_cells]
+        products[:count] = self._summaries.gradients[plan.history_steps, plan.history_cells]
         if matmul := self.layout.moment_matmul:
             keys, positions = plan.moment_keys, plan.moment_positions
             entries = self.openings.strips[matmul.name][
@@ -43,3 +51,14 @@ class AdaptiveResponder(Responder):
             radius = 1 << MOMENT_SHIFT - 1
             products[count:] = np.clip(products[count:].view(np.int32), centers - radius, centers + radius - 1)
         return products
+
+
+class AdaptiveResponder(_AdaptiveClaims, Responder):
+    pass
+
+
+class _Version2AdaptiveResponder(_AdaptiveClaims, version2.Responder):
+    pass
+
+
+ADAPTIVE_RESPONDER_TYPES: ResponderTypes = {2: _Version2AdaptiveResponder, 3: AdaptiveResponder}

@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import partial
 from pathlib import Path
+from typing import Any
 
 from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
 from coframe.protocol.errors import CoframeError
-from coframe.testbed.forgers.adaptive_responder import AdaptiveResponder
+from coframe.testbed.forgers.adaptive_responder import ADAPTIVE_RESPONDER_TYPES
 from coframe.testbed.forgers.delta_forgeries import RandomGradient, SteeredDelta
 from coframe.testbed.forgers.operation_forgeries import CopiedSteps, LossTensorJump
 from coframe.testbed.forgers.patterns import WeightPattern
@@ -34,15 +34,13 @@ FORGERIES_BY_BEHAVIOR: dict[str, tuple[float, Callable[[float], Forgery]]] = {
 class Forger:
     forgery: Forgery
 
-    @property
-    def train_and_commit(self) -> Callable[..., TrainedDelta]:
-        # Step records omit the strips and accumulators, which only an honest trace lets a prover recompute.
-        return partial(train_and_commit, create_trainer=self.forgery.create_trainer, has_step_records=False)
+    def train_and_commit(self, *arguments: Any, memory_budget: int = 0) -> TrainedDelta:
+        """Stored steps omit the strips and accumulators, which only an honest trace lets a prover recompute."""
+        return train_and_commit(*arguments, create_trainer=self.forgery.create_trainer, has_step_records=False)
 
     def create_prover(self, directory: Path, thread_count: int = 1) -> Prover:
-        return Prover(
-            directory, thread_count, create_trainer=self.forgery.create_trainer, create_responder=AdaptiveResponder
-        )
+        create_trainer = self.forgery.create_trainer
+        return Prover(directory, thread_count, create_trainer=create_trainer, responder_types=ADAPTIVE_RESPONDER_TYPES)
 
 
 def create_forger(behavior: str, strength: float | None, seed: int) -> Forger:

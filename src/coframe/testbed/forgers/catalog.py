@@ -158,7 +158,8 @@ def list_single_step_forgeries(model: ModelConfig, step_count: int) -> list[Cata
     one_step = ScaledTensor(name="gradient2", step_fraction=0, single_step=step_count // 10)
     names = [name for name in build_step_table(model).tensors if name not in STEM_NAMES]
     return [
-        CatalogEntry("latent gradient replaced by noise", "step 0", LossTensorJump()),
+        CatalogEntry("latent gradient replaced by noise", "after the warm-up", LossTensorJump()),
+        CatalogEntry("latent gradient replaced by noise", "step 0", LossTensorJump(single_step=0)),
         *(CatalogEntry("tensor x 16", name, replace(one_step, name=name, scale=16)) for name in names),
         *(CatalogEntry(f"tensor x {scale}", "gradient2", replace(one_step, scale=scale)) for scale in (8, 4, -1)),
         CatalogEntry("tensor + 2^-10", "gradient2", replace(one_step, scale=1, offset=1)),

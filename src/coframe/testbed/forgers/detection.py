@@ -15,7 +15,7 @@ from coframe.audit.merkle import compute_trace_root
 from coframe.audit.openings import Openings
 from coframe.audit.step_commitment import StepCommitter
 from coframe.audit.tasks import TaskRunner
-from coframe.audit.trace import create_committer
+from coframe.audit.trace import ReplayedTrace, create_committer
 from coframe.audit.trace_directory import TraceManifest
 from coframe.audit.transcript import AuditError
 from coframe.audit.verifier import verify_transcript
@@ -47,7 +47,7 @@ class DetectionResult:
         return self.failed_checks.total()
 
 
-class _SharedTrace:
+class _SharedTrace(ReplayedTrace):
     """Runs one audit at a time, each in its own thread, and trains once all of them have asked to read the trace."""
 
     def __init__(self, run_training: Callable[[Observer], object], committer: StepCommitter, audit_count: int) -> None:
@@ -128,7 +128,8 @@ def measure_detection(
     label = repr(forgery).encode()
     seeds = [derive_audit_seeds(label, index) for index in range(challenge_count)]
     secret, context = (derive_bytes(f"detection {name}", label) for name in ("secret", "context"))
-    committer = create_committer(TraceManifest(model, recipe, policy, secret.hex(), context.hex(), False), TaskRunner())
+    manifest = TraceManifest(model, recipe, policy, secret.hex(), context.hex(), False, (), policy.version)
+    committer = create_committer(manifest, TaskRunner())
     step_roots = np.empty((recipe.local_steps, DIGEST_WORDS), np.uint32)
     predictor, trainer = (
         VerdictPredictor(model, recipe, policy, seeds),
@@ -142,8 +143,9 @@ def measure_detection(
         predictor.observe_step(trainer)
 
     delta = trainer.run(transitions, commit_step) - start_weights
-    run = CommittedRun(model, recipe, policy, secret, context, start_weights, step_roots)
-    statement = run.start_layers, round_delta(model, recipe, delta), compute_trace_root(context, step_roots), context
+    submitted = round_delta(model, recipe, delta)
+    run = CommittedRun(model, recipe, policy, secret, context, start_weights, step_roots, submitted)
+    statement = run.start_layers, submitted, compute_trace_root(context, step_roots), context
 
     def run_training(observer: Observer) -> None:
         forgery.create_trainer(model, recipe, start_weights).run(transitions, observer)

@@ -57,7 +57,11 @@ class LossTensorJump(Forgery):
 
     magnitude: int = 8000
     step_fraction: float = 0.0
-    single_step: int | None = 0
+
+    def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
+        """The default is the first step that moves the weights."""
+        if self.single_step is None and len(trainer.forged_steps) == 1:
+            trainer.forged_steps = {trainer.recipe.count_warmup_steps()}
 
     def modify_output(self, trainer: ForgingTrainer, operation: Operation) -> None:
         limit, name = min(self.magnitude, INT16_LIMIT), f"gradient{list_layers(trainer.model, 'encoder')[-1].index}"

@@ -8,10 +8,12 @@ from itertools import product
 
 import numpy as np
 
-from coframe.audit.challenge import Challenge, StepSample
+from coframe.audit.base_plan import OpeningChoice
+from coframe.audit.challenge import Challenge
 from coframe.audit.hashing import BoolArray
 from coframe.audit.layout import build_trace_layout
-from coframe.audit.plan import CheckPlan, OpeningChoice
+from coframe.audit.plan import CheckPlan
+from coframe.audit.step_sample import StepSample
 from coframe.model.formats import Int64Array
 from coframe.model.layout import list_layers
 from coframe.protocol.audit_policy import AuditPolicy

@@ -8,13 +8,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from coframe.audit.challenge import Challenge, StepSample
+from coframe.audit.base_plan import OpeningChoice
+from coframe.audit.challenge import Challenge
 from coframe.audit.delta_claim import DeltaClaim
 from coframe.audit.gate_builder import ACCUMULATOR_BITS
 from coframe.audit.hashing import BoolArray, Words
 from coframe.audit.histories import HISTORY_SHIFT, WeightCells, reduce_gradients
-from coframe.audit.layout import MatmulLayout, get_steps
-from coframe.audit.plan import BIAS_KEY, CheckPlan, OpeningChoice
+from coframe.audit.layout import BIAS_KEY, MatmulLayout, get_steps
+from coframe.audit.plan import CheckPlan
+from coframe.audit.step_sample import StepSample
+from coframe.audit.strip_chunks import OpenedStrips
 from coframe.audit.transcript import AuditError
 from coframe.model.formats import STEM_LIMIT, Int16Array, Int64Array
 from coframe.model.kernels import PANEL_WIDTH, multiply_matrices
@@ -46,9 +49,9 @@ def list_detecting_units(plan: CheckPlan, choice: OpeningChoice, group: str) -> 
 
 def _locate_in_strips(matmul: MatmulLayout, cells: WeightCells) -> tuple[Int64Array, Int64Array]:
     """Return each cell's strip, or -1 if `matmul` lacks the cell, and its index in the packed strips."""
-    units, positions = (cells.columns, cells.rows) if matmul.has_bias else (cells.rows, cells.columns)
+    units, positions = matmul.locate_cells(cells)
     pairs = (units // PANEL_WIDTH * matmul.strip_word_count + positions // 2) * PANEL_WIDTH + units % PANEL_WIDTH
-    return np.where((cells.layers == matmul.layer) & (units < matmul.width), units, -1), 2 * pairs + positions % 2
+    return units, 2 * pairs + positions % 2
 
 
 class VerdictPredictor:
@@ -128,17 +131,20 @@ class VerdictPredictor:
             is_false[list_detecting_units(plan, choice, name)].any() for name, is_false in self._false_units.items()
         ):
             return "circuit"
-        if self._has_false_strip(index, choice, cell_weights):
+        if self._has_false_strip(index, plan, choice, cell_weights):
             return "weight"
         errors = self._gradient_errors[plan.history_steps, index, plan.history_cells].view(np.uint32)
         is_gradient_false = (errors * get_product_shares(plan, choice)).any()
         return self._find_false_mixture(plan, choice) or ("gradient" if is_gradient_false else None)
 
-    def _has_false_strip(self, index: int, choice: OpeningChoice, cell_weights: Int16Array) -> bool:
+    def _has_false_strip(self, index: int, plan: CheckPlan, choice: OpeningChoice, cell_weights: Int16Array) -> bool:
         for name, matmul in self._layout.matmuls.items():
-            keys, (units, _) = choice.strip_keys[name], _locate_in_strips(matmul, self._challenges[index].cells)
+            keys, (units, positions) = choice.strip_keys[name], matmul.locate_cells(plan.challenge.cells)
             rows, cells = np.nonzero(matmul.get_units(keys)[:, None] == units)
-            steps = get_steps(keys)[rows]
+            is_opened = OpenedStrips(matmul, plan, choice).is_chunk_opened[
+                rows, positions[cells] // matmul.chunk_length
+            ]
+            steps, cells = get_steps(keys)[rows[is_opened]], cells[is_opened]
             if (self._strip_cells[int(matmul.has_bias), steps, index, cells] != cell_weights[cells, steps]).any():
                 return True
         return False

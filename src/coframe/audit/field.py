@@ -1,0 +1,63 @@
+"""Arithmetic modulo PRIME on arrays of elements, which are uint64 values below PRIME."""
+
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coframe.audit import _native
+from coframe.model.formats import Int64Array
+from coframe.protocol.encoding import derive_bytes
+
+PRIME = 2**64 - 2**32 + 1
+BATCH_SIZE = 8  # FIELD_BATCH_SIZE of `native/vector_kernels.h`.
+_GENERATOR = 7
+
+Elements = NDArray[np.uint64]
+
+
+@cache
+def list_roots(order: int) -> Elements:
+    """Return the powers of a root of unity. `order` is a power of two."""
+    root = pow(_GENERATOR, (PRIME - 1) // order, PRIME)
+    return np.array([pow(root, exponent, PRIME) for exponent in range(order)], np.uint64)
+
+
+def derive_elements(domain: str, count: int, *parts: bytes) -> Elements:
+    return np.frombuffer(derive_bytes(domain, *parts, length=8 * count), np.uint64) % np.uint64(PRIME)
+
+
+def convert_integers(values: Int64Array) -> Elements:
+    elements: Int64Array = values + (values >> 63 & PRIME - 2**64)
+    return elements.view(np.uint64)
+
+
+def add_elements(left: Elements, right: Elements) -> Elements:
+    negated = np.uint64(PRIME) - right
+    sums: Elements = left - negated + (left < negated) * np.uint64(PRIME)
+    return sums
+
+
+def multiply_rows(left: Elements, right: Elements) -> Elements:
+    """Return the dot products along the last axis. `right` has the shape of `left`, or is [1, width]."""
+    products, width = np.empty(left.shape[:-1], np.uint64), left.shape[-1]
+    matrices = [np.ascontiguousarray(item).reshape(-1, width) for item in (left, right)]
+    if width % BATCH_SIZE:
+        matrices = [np.hstack([item, np.zeros((len(item), -width % BATCH_SIZE), np.uint64)]) for item in matrices]
+    _native.multiply_field_rows(matrices[0], matrices[1], products.reshape(-1))
+    return products
+
+
+def evaluate_polynomials(coefficients: Elements, roots: Elements) -> Elements:
+    """Return [root, polynomial] from [coefficient, polynomial]. The polynomials are a multiple of BATCH_SIZE."""
+    values = np.empty((len(roots), coefficients.shape[1]), np.uint64)
+    _native.evaluate_polynomials(np.ascontiguousarray(coefficients), roots, values)
+    return values
+
+
+def interpolate_polynomial(values: Elements) -> Elements:
+    """Return the coefficients of the polynomial with `values` at `list_roots(len(values))`."""
+    count, batch = len(values), np.zeros((len(values), BATCH_SIZE), np.uint64)
+    batch[:, 0] = values
+    sums = evaluate_polynomials(batch, list_roots(count))[-np.arange(count)]
+    return multiply_rows(sums, np.full((1, BATCH_SIZE), pow(count, -1, PRIME), np.uint64))

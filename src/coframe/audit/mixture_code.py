@@ -1,0 +1,134 @@
+"""Ligero's linear test (Ames, Hazay, Ishai and Venkitasubramaniam, 2017) on the blinded mixtures of one step.
+
+The mixtures, as int32, are the coefficients of polynomials m[r] of degree below k. The commitment is a Merkle tree over
+their values at EXPANSION_FACTOR * k points. A query a is divided into rows too, each reversed, so that <a, m> is
+coefficient k - 1 of the *product* sum(a[r] * m[r]). The *combination* is a random sum of the m[r], and tests proximity.
+docs/formats/audit.md has the argument for its soundness.
+"""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from coframe.audit import _native
+from coframe.audit.field import (
+    BATCH_SIZE,
+    PRIME,
+    Elements,
+    add_elements,
+    convert_integers,
+    derive_elements,
+    evaluate_polynomials,
+    interpolate_polynomial,
+    list_roots,
+    multiply_rows,
+)
+from coframe.audit.hashing import BoolArray, Words, hash_rows
+from coframe.audit.layout import build_trace_layout
+from coframe.audit.merkle import allocate_tree
+from coframe.model.formats import Int16Array, Int64Array
+from coframe.protocol.model_config import ModelConfig
+
+EXPANSION_FACTOR = 16
+QUERY_COUNT = 2  # A false product passes with probability below (2 / EXPANSION_FACTOR) ** QUERY_COUNT.
+
+
+class Queries(NamedTuple):
+    """What some draws ask about the mixtures of their steps. A check that was dropped has zeros, or the entry -1."""
+
+    seeds: list[bytes]  # Each is specific to its draw.
+    strips: Int16Array  # [draw, mixture entry]: one strip of each matmul, without its bias. Zeros pad the last row.
+    entries: Int64Array  # [draw, operand]: the mixture entry of each input check.
+
+
+class MixtureCode:
+    """A proof is the claims as int64, then k coefficients of the combination, then 2 * k of the product."""
+
+    def __init__(self, model: ModelConfig) -> None:
+        layout = build_trace_layout(model)
+        length, matmuls = layout.mixture_length, layout.matmuls.values()
+        # The k of the shortest proof and opening.
+        self.row_length = min((1 << bits for bits in range(4, 12)), key=lambda k: 3 * k + QUERY_COUNT * length // k)
+        self.row_count = -(-length // (BATCH_SIZE * self.row_length)) * BATCH_SIZE
+        self.padded_length, self.point_count = self.row_count * self.row_length, EXPANSION_FACTOR * self.row_length
+        self.claim_count = sum(1 + len(matmul.operands) for matmul in matmuls)
+        self.proof_length = self.claim_count + 3 * self.row_length
+        self._offsets = np.array([matmul.mixture_offset for matmul in matmuls])
+        self._owners = self._offsets.searchsorted(np.arange(0, self.padded_length, BATCH_SIZE), side="right") - 1
+        self._roots = list_roots(self.point_count)
+
+    def _pad_mixture(self, mixture: Words) -> Int64Array:
+        values = np.zeros(self.padded_length, np.int64)
+        values[: len(mixture)] = mixture.view(np.int32)
+        return values
+
+    def _build_rows(self, mixture: Words) -> Elements:
+        return convert_integers(self._pad_mixture(mixture)).reshape(self.row_count, self.row_length)
+
+    def _list_powers(self, points: Int64Array, count: int) -> Elements:
+        powers: Elements = self._roots[points[..., None] * np.arange(count) & self.point_count - 1]
+        return powers
+
+    def build_tree(self, context: bytes, mixture: Words) -> Words:
+        nodes, rows = allocate_tree(self.point_count), self._build_rows(mixture)
+        nodes[: self.point_count] = hash_rows(context, evaluate_polynomials(rows.T, self._roots))
+        _native.build_tree(context, nodes, self.point_count)
+        return nodes
+
+    def open_columns(self, mixture: Words, points: Int64Array) -> Elements:
+        """Return [point, row]: the leaves of the tree at `points`."""
+        rows = self._build_rows(mixture)
+        return np.stack([multiply_rows(rows, powers[None]) for powers in self._list_powers(points, self.row_length)])
+
+    def compute_claims(self, mixture: Words, queries: Queries, index: int) -> Int64Array:
+        """Return the exact product of the mixture with each strip of draw `index`, and then the queried entries."""
+        values, entries = self._pad_mixture(mixture), queries.entries[index]
+        products = np.add.reduceat(values * queries.strips[index], self._offsets)
+        return np.concatenate([products, values[entries] * (entries >= 0)])
+
+    def combine_queries(self, queries: Queries, index: int, claims: Int64Array) -> tuple[Elements, Elements]:
+        """Return one query [row, k] for all claims of a draw, and their factors, which keep errors from cancelling."""
+        factors = derive_elements("audit claim factors", len(claims), queries.seeds[index], claims.tobytes())
+        query, is_queried = np.empty(self.padded_length, np.uint64), queries.entries[index] >= 0
+        _native.scale_cells(queries.strips[index], factors, self._owners, query)
+        entries = queries.entries[index][is_queried]
+        query[entries] = add_elements(query[entries], factors[len(self._offsets) :][is_queried])
+        return query.reshape(self.row_count, self.row_length), factors
+
+    def _derive_row_factors(self, seed: bytes) -> Elements:
+        return derive_elements("audit row factors", self.row_count, seed)
+
+    def prove_claims(self, mixture: Words, queries: Queries, index: int, claims: Int64Array) -> Elements:
+        rows, roots = self._build_rows(mixture).T.copy(), list_roots(2 * self.row_length)
+        query, _ = self.combine_queries(queries, index, claims)
+        values = multiply_rows(evaluate_polynomials(rows, roots), evaluate_polynomials(query.T[::-1], roots))
+        combination = multiply_rows(rows, self._derive_row_factors(queries.seeds[index])[None])
+        return np.concatenate([claims.view(np.uint64), combination, interpolate_polynomial(values)])
+
+    def verify_proofs(self, queries: Queries, proofs: Elements, points: Int64Array, columns: Elements) -> BoolArray:
+        """Return for each draw whether its proof agrees with `columns` [draw, point, row], the leaves at `points`."""
+        length, claims = self.row_length, proofs[:, : self.claim_count].view(np.int64)
+        combinations, products = np.hsplit(proofs[:, self.claim_count :], [length])
+        # int32 mixtures bound each claim, so a claim is the only such integer in its residue class.
+        norms = np.add.reduceat(np.abs(queries.strips).view(np.uint16), self._offsets, axis=1, dtype=np.uint32)
+        limits = np.hstack([norms.astype(np.int64), queries.entries >= 0]) << 31
+        is_valid: BoolArray = ((-limits <= claims) & (claims <= limits)).all(axis=1)
+        is_valid &= (proofs[:, self.claim_count :].max(axis=1) < PRIME) & (columns.max(axis=(1, 2)) < PRIME)
+
+        powers, point_count = self._list_powers(points, 2 * length), points.shape[1]
+        reversed_powers = powers[:, :, None, length - 1 :: -1].copy()
+        query_values, row_factors = np.empty_like(columns), np.empty_like(columns)
+        factors = np.empty(claims.shape, np.uint64)
+        for index, seed in enumerate(queries.seeds):
+            query, factors[index] = self.combine_queries(queries, index, claims[index])
+            query_values[index] = [multiply_rows(query, row) for row in reversed_powers[index]]
+            row_factors[index] = self._derive_row_factors(seed)
+        is_valid &= multiply_rows(factors, convert_integers(claims)) == products[:, length - 1]
+        for polynomials, coefficients in ((combinations, row_factors), (products, query_values)):
+            values = multiply_rows(polynomials[:, None].repeat(point_count, 1), powers[:, :, : polynomials.shape[1]])
+            is_valid &= (multiply_rows(columns, coefficients) == values).all(axis=1)
+        return is_valid
+
+
+get_mixture_code = lru_cache(maxsize=16)(MixtureCode)

@@ -1,0 +1,86 @@
+/* Arithmetic modulo FIELD_PRIME = 2^64 - 2^32 + 1, in which 2^64 = 2^32 - 1 and 2^96 = -1. Operands and results are
+ * below FIELD_PRIME. Each kernel_*.c includes this file. */
+
+#define LOW_WORD 0xFFFFFFFFull
+enum { ELEMENT_COUNT = VECTOR_SIZE / 8 };
+
+/* `right` may also equal FIELD_PRIME, and `left` may be any 64-bit value, in which case the result may be too. */
+ALWAYS_INLINE uint64s_t subtract_elements(uint64s_t left, uint64s_t right) {
+    return left - right + ((uint64s_t)(left < right) & FIELD_PRIME);
+}
+
+ALWAYS_INLINE uint64s_t add_elements(uint64s_t left, uint64s_t right) { return subtract_elements(left, FIELD_PRIME - right); }
+
+ALWAYS_INLINE uint64s_t reduce_elements(uint64s_t low, uint64s_t high) {
+    low -= (uint64s_t)(low >= FIELD_PRIME) & FIELD_PRIME;
+    return add_elements(subtract_elements(low, high >> 32), (high << 32) - (high & LOW_WORD));
+}
+
+ALWAYS_INLINE uint64s_t multiply_elements(uint64s_t left, uint64s_t right) {
+    uint64s_t lowest = multiply_low_words(left, right), first = multiply_low_words(left >> 32, right) + (lowest >> 32);
+    uint64s_t second = multiply_low_words(left, right >> 32) + (first & LOW_WORD);
+    uint64s_t high = multiply_low_words(left >> 32, right >> 32) + (first >> 32) + (second >> 32);
+    return reduce_elements(second << 32 | (lowest & LOW_WORD), high);
+}
+
+/* One number-theoretic transform for each coset of the roots, so that its values stay in the L1 cache. */
+static void evaluate_polynomials(const uint64_t *coefficients, size_t coefficient_count, size_t polynomial_count,
+                                 const uint64_t *roots, size_t point_count, uint64_t *values, lanes_t *scratch) {
+    uint64s_t *work = (uint64s_t *)scratch;
+    size_t coset_count = point_count / coefficient_count;
+    for (size_t coset = 0; coset < coset_count; coset++)
+        for (size_t first = 0; first < polynomial_count; first += ELEMENT_COUNT) {
+            for (size_t index = 0, reversed = 0; index < coefficient_count; index++) {
+                work[reversed] = *(const uint64s_t *)(coefficients + index * polynomial_count + first);
+                for (size_t bit = coefficient_count / 2; bit && !((reversed ^= bit) & bit);) bit /= 2;
+            }
+            for (size_t half = 1, stride = coefficient_count / 2; stride; half *= 2, stride /= 2)
+                for (size_t index = 0; index < half; index++) {
+                    uint64s_t root = (uint64s_t){0} + roots[(index * coset_count + coset) * stride];
+                    for (uint64s_t *even = work + index; even < work + coefficient_count; even += 2 * half) {
+                        uint64s_t odd = multiply_elements(even[half], root);
+                        even[half] = subtract_elements(*even, odd), *even = add_elements(*even, odd);
+                    }
+                }
+            for (size_t index = 0; index < coefficient_count; index++)
+                *(uint64s_t *)(values + (index * coset_count + coset) * polynomial_count + first) = work[index];
+        }
+}
+
+/* The 32-bit parts of the products are summed apart, and reduced once. `width` is below 2^28. */
+static void multiply_field_rows(const uint64_t *left, const uint64_t *right, size_t right_stride, size_t row_count,
+                                size_t width, uint64_t *products) {
+    for (size_t row = 0; row < row_count; row++, left += width, right += right_stride) {
+        uint64s_t sums[4] = {0};
+        for (size_t index = 0; index < width; index += ELEMENT_COUNT) {
+            uint64s_t first = *(const uint64s_t *)(left + index), second = *(const uint64s_t *)(right + index);
+            uint64s_t lowest = multiply_low_words(first, second), highest = multiply_low_words(first >> 32, second >> 32);
+            uint64s_t middle = multiply_low_words(first >> 32, second) + (lowest >> 32);
+            uint64s_t other = multiply_low_words(first, second >> 32) + (middle & LOW_WORD);
+            highest += (middle >> 32) + (other >> 32);
+            sums[0] += lowest & LOW_WORD, sums[1] += other & LOW_WORD;
+            sums[2] += highest & LOW_WORD, sums[3] += highest >> 32;
+        }
+        /* The sum is lower + upper * 2^32. */
+        int64_t lower = 0;
+        uint64_t upper = 0;
+        for (int lane = 0; lane < ELEMENT_COUNT; lane++)
+            lower += sums[0][lane] - sums[2][lane] - sums[3][lane], upper += sums[1][lane] + sums[2][lane];
+        unsigned __int128 total = ((unsigned __int128)upper << 32) + FIELD_PRIME + lower;
+        total = (uint64_t)total + (unsigned __int128)(uint64_t)(total >> 64) * LOW_WORD;
+        products[row] = total >= FIELD_PRIME ? total - FIELD_PRIME : total;
+    }
+}
+
+static void scale_cells(const int16_t *cells, size_t count, const uint64_t *factors, const int64_t *factor_indices,
+                        uint64_t *products) {
+    typedef int16_t cells_t __attribute__((vector_size(2 * ELEMENT_COUNT), aligned(2), may_alias));
+    typedef int32_t words_t __attribute__((vector_size(4 * ELEMENT_COUNT)));
+    for (size_t index = 0; index < count; index += ELEMENT_COUNT) {
+        words_t words = __builtin_convertvector(*(const cells_t *)(cells + index), words_t);
+        int64s_t values = __builtin_convertvector(words, int64s_t);
+        uint64s_t elements = (uint64s_t)values + ((uint64s_t)(values < 0) & FIELD_PRIME);
+        uint64s_t factor = (uint64s_t){0} + factors[factor_indices[index / FIELD_BATCH_SIZE]];
+        *(uint64s_t *)(products + index) = multiply_elements(elements, factor);
+    }
+}

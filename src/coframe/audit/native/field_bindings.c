@@ -1,0 +1,50 @@
+/* The bindings of field.h. */
+#include "binding.h"
+
+enum { MAX_FIELD_ROW_LENGTH = 1 << 24 };
+
+static bool is_power_of_two(Py_ssize_t count) { return count > 0 && !(count & (count - 1)); }
+
+static PyObject *bind_evaluate_polynomials(PyObject *module, PyObject *arguments) {
+    PyObject *coefficients_object, *roots_object, *values_object;
+    BEGIN_CALL("OOO", &coefficients_object, &roots_object, &values_object)
+    READ(coefficients, 8, ANY, ANY) READ(roots, 8, ANY, 1)
+    REQUIRE(coefficients->ndim == 2 && coefficients->shape[1] % FIELD_BATCH_SIZE == 0)
+    Py_ssize_t length = coefficients->shape[0], count = coefficients->shape[1], point_count = roots->shape[0];
+    REQUIRE(is_power_of_two(length) && is_power_of_two(point_count) && length <= point_count)
+    WRITE(values, 8, point_count, count)
+    ALLOCATE_SCRATCH(length * sizeof(lanes_t))
+    Py_BEGIN_ALLOW_THREADS
+    get_vector_kernels()->evaluate_polynomials(coefficients->buf, length, count, roots->buf, point_count, values->buf,
+                                               call.scratch);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_multiply_field_rows(PyObject *module, PyObject *arguments) {
+    PyObject *left_object, *right_object, *products_object;
+    BEGIN_CALL("OOO", &left_object, &right_object, &products_object)
+    READ(left, 8, ANY, ANY)
+    REQUIRE(left->ndim == 2 && left->shape[1] % FIELD_BATCH_SIZE == 0 && left->shape[1] <= MAX_FIELD_ROW_LENGTH)
+    READ(right, 8, ANY, left->shape[1]) WRITE(products, 8, left->shape[0], 1)
+    REQUIRE(right->shape[0] == 1 || right->shape[0] == left->shape[0])
+    Py_BEGIN_ALLOW_THREADS
+    get_vector_kernels()->multiply_field_rows(left->buf, right->buf, right->shape[0] == 1 ? 0 : left->shape[1],
+                                              left->shape[0], left->shape[1], products->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_scale_cells(PyObject *module, PyObject *arguments) {
+    PyObject *cells_object, *factors_object, *factor_indices_object, *products_object;
+    BEGIN_CALL("OOOO", &cells_object, &factors_object, &factor_indices_object, &products_object)
+    READ(factors, 8, ANY, 1) READ(factor_indices, 8, ANY, 1)
+    READ(cells, 2, factor_indices->shape[0] * FIELD_BATCH_SIZE, 1) WRITE(products, 8, cells->shape[0], 1)
+    REQUIRE_INDICES(factor_indices->buf, factor_indices->shape[0], 1, factors->shape[0])
+    Py_BEGIN_ALLOW_THREADS
+    get_vector_kernels()->scale_cells(cells->buf, cells->shape[0], factors->buf, factor_indices->buf, products->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+PyMethodDef field_methods[] = {METHOD(evaluate_polynomials), METHOD(multiply_field_rows), METHOD(scale_cells), {NULL}};

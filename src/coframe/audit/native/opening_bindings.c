@@ -1,0 +1,154 @@
+/* The bindings of views.c and openings.c. */
+#include "binding.h"
+
+/* Count the AND gates into secret_count. Return whether each gate reads earlier wires, and each index is a wire. */
+static bool validate_circuit(circuit_t *circuit) {
+    int64_t wire_count = 2 + 2 * circuit->cell_count;
+    bool is_valid = circuit->cell_count % 64 == 0;
+    for (size_t cell = 0; cell < circuit->cell_count; cell++) is_valid &= circuit->bit_counts[cell] < 32;
+    for (size_t index = 0; index < circuit->secret_input_count; index++)
+        is_valid &= is_within(circuit->secret_inputs[index], 1, wire_count - 2);
+    circuit->secret_count = circuit->secret_input_count;
+    for (const gate_t *gate = circuit->gates; gate < circuit->gates + circuit->gate_count; gate++, wire_count++) {
+        is_valid &= is_within(gate->left, 1, wire_count) && is_within(gate->right, 1, wire_count);
+        circuit->secret_count += gate->is_and != 0;
+    }
+    for (size_t index = 0; index < 3 * circuit->constraint_count; index++)
+        is_valid &= is_within(circuit->constraints[index], 1, wire_count);
+    return is_valid;
+}
+
+#define CIRCUIT_OBJECTS(prefix)                                                                               \
+    prefix gates_object, prefix constraints_object, prefix secret_inputs_object, prefix addends_object,       \
+        prefix bit_counts_object, prefix matrix_object
+#define READ_CIRCUIT()                                                                                        \
+    READ_TABLE(gates, gate_t) READ(constraints, 4, 3, ANY) READ(secret_inputs, 8, ANY, 1) READ(addends, 4, ANY, 1) \
+    READ(bit_counts, 4, addends->shape[0], 1) READ(matrix, 8, 32 * PARITY_WORDS, constraints->len / 12)       \
+    circuit_t circuit = {gates->buf,      constraints->buf,      secret_inputs->buf,      addends->buf,       \
+                         bit_counts->buf, matrix->buf,           gates->shape[0],         matrix->len / (8 * 32 * PARITY_WORDS), \
+                         secret_inputs->shape[0], addends->shape[0]};                                         \
+    REQUIRE(validate_circuit(&circuit))                                                                       \
+    ALLOCATE_SCRATCH(get_view_scratch_count(&circuit) * sizeof(lanes_t))
+
+static PyObject *bind_compute_messages(PyObject *module, PyObject *arguments) {
+    PyObject *key_object, CIRCUIT_OBJECTS(*), *seeds_object, *hidden_shares_object, *masked_cells_object;
+    PyObject *padded_wires_object, *messages_object;
+    BEGIN_CALL("O(OOOOO)OOOOOO", &key_object, CIRCUIT_OBJECTS(&), &seeds_object, &hidden_shares_object,
+               &masked_cells_object, &padded_wires_object, &messages_object)
+    READ_KEY(key) READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS)
+    Py_ssize_t count = seeds->shape[0];
+    READ(hidden_shares, 8, count, 1) READ(masked_cells, 4, count, circuit.cell_count)
+    READ(padded_wires, 8, count, circuit.secret_count) WRITE(messages, 4, count, (SHARE_BITS + 1) * PARITY_WORDS)
+    view_batch_t views = {seeds->buf, masked_cells->buf, padded_wires->buf, hidden_shares->buf, count};
+    Py_BEGIN_ALLOW_THREADS
+    compute_messages(key->buf, &circuit, &views, messages->buf, call.scratch);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_compute_setups(PyObject *module, PyObject *arguments) {
+    PyObject *key_object, CIRCUIT_OBJECTS(*), *seeds_object, *tensors_object, *padded_masks_object, *corrections_object;
+    BEGIN_CALL("O(OOOOO)OOOOO", &key_object, CIRCUIT_OBJECTS(&), &seeds_object, &tensors_object, &padded_masks_object,
+               &corrections_object)
+    READ_KEY(key) READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(tensors, 8, ANY, 2)
+    WRITE(padded_masks, 8, seeds->shape[0], ANY) WRITE(corrections, 4, seeds->shape[0], PARITY_WORDS)
+    REQUIRE(padded_masks->ndim == 2 && (size_t)padded_masks->shape[1] <= circuit.secret_input_count)
+    size_t cell_count = 0;
+    for (const int64_t *tensor = tensors->buf; tensor < (const int64_t *)tensors->buf + 2 * tensors->shape[0]; tensor += 2) {
+        REQUIRE(is_within(0, tensor[1], MAX_ROW_COUNT))
+        cell_count += tensor[1];
+    }
+    REQUIRE(cell_count == circuit.cell_count)
+    setup_batch_t setups = {seeds->buf, tensors->buf, padded_masks->buf, corrections->buf, seeds->shape[0], padded_masks->shape[1]};
+    Py_BEGIN_ALLOW_THREADS
+    compute_setups(key->buf, &circuit, &setups, call.scratch);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_open_columns(PyObject *module, PyObject *arguments) {
+    PyObject *key_object, *seeds_object, *salts_object, *tree_digests_object, *hidden_shares_object, *words_object;
+    PyObject *jobs_object, *masked_object, *tags_object, *digests_object;
+    Py_ssize_t row_count;
+    BEGIN_CALL("OOOOOOOnOOO", &key_object, &seeds_object, &salts_object, &tree_digests_object, &hidden_shares_object,
+               &words_object, &jobs_object, &row_count, &masked_object, &tags_object, &digests_object)
+    READ_KEY(key) READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(salts, 4, seeds->shape[0], SEED_WORDS)
+    READ(tree_digests, 4, seeds->shape[0], DIGEST_WORDS) READ(hidden_shares, 8, seeds->shape[0], 1)
+    READ(words, 4, ANY, 1) READ(jobs, 8, ANY, sizeof(column_job_t) / 8) WRITE(masked, 4, ANY, COLUMN_WORDS)
+    WRITE(tags, 4, masked->shape[0], COLUMN_WORDS) WRITE(digests, 4, masked->shape[0], DIGEST_WORDS)
+    REQUIRE(is_within(0, row_count, MAX_ROW_COUNT))
+    const column_job_t *first_job = jobs->buf;
+    for (const column_job_t *job = first_job; job < first_job + jobs->shape[0]; job++) {
+        REQUIRE(is_within(job->row, 1, masked->shape[0]) && is_within(job->tree, 1, seeds->shape[0]))
+        REQUIRE(is_within(job->word_offset, row_count + BLINDING_ROW_COUNT, words->shape[0]))
+    }
+    opened_trees_t trees = {seeds->buf, salts->buf, tree_digests->buf, hidden_shares->buf};
+    Py_BEGIN_ALLOW_THREADS
+    open_columns(key->buf, &trees, words->buf, first_job, jobs->shape[0], row_count, masked->buf, tags->buf, digests->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+#define READ_RANGES(unit_count, length)                                                                   \
+    READ(ranges, 8, ANY, sizeof(strip_range_t) / 8)                                                       \
+    const strip_range_t *range_list = ranges->buf;                                                        \
+    for (const strip_range_t *range = range_list; range < range_list + ranges->shape[0]; range++) {       \
+        REQUIRE(is_within(range->unit, 1, unit_count))                                                    \
+        REQUIRE(range->start >= 0 && range->start < range->end && range->end <= (length))                 \
+    }
+
+static PyObject *bind_gather_ranges(PyObject *module, PyObject *arguments) {
+    PyObject *matrix_object, *ranges_object, *output_object;
+    int are_columns, factor;
+    BEGIN_CALL("OpiOO", &matrix_object, &are_columns, &factor, &ranges_object, &output_object)
+    READ(matrix, ANY, ANY, ANY)
+    REQUIRE(matrix->ndim == 2 && (matrix->itemsize == 1 || matrix->itemsize == 4))
+    READ_RANGES(matrix->shape[are_columns], matrix->shape[!are_columns])
+    WRITE(output, 2, ranges->shape[0], matrix->shape[!are_columns])
+    tensor_t tensor = {matrix->buf, matrix->shape[0], matrix->shape[1], matrix->itemsize};
+    Py_BEGIN_ALLOW_THREADS
+    gather_ranges(&tensor, are_columns, factor, range_list, ranges->shape[0], output->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_restore_strips(PyObject *module, PyObject *arguments) {
+    PyObject *data_object, *ranges_object, *final_cells_object, *progress_object, *cells_object, *distances_object;
+    BEGIN_CALL("OOOOOO", &data_object, &ranges_object, &final_cells_object, &progress_object, &cells_object,
+               &distances_object)
+    READ(data, 1, ANY, 1) WRITE(cells, 2, ANY, ANY)
+    REQUIRE(cells->ndim == 2)
+    Py_ssize_t count = cells->shape[0], length = cells->shape[1], size = 0;
+    READ_RANGES(INT64_MAX, length)
+    READ(final_cells, 2, count, length) READ(progress, 8, count, 1) WRITE(distances, 8, count, 2)
+    REQUIRE(ranges->shape[0] == count)
+    ALLOCATE_SCRATCH(length * sizeof(int32_t))
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t row = 0; row < count && size >= 0; row++) {
+        size_t offset = row * length + range_list[row].start, cell_count = range_list[row].end - range_list[row].start;
+        size_t row_size = decode_rice_row((const uint8_t *)data->buf + size, data->len - size, call.scratch, cell_count);
+        if (row_size)
+            restore_strip(call.scratch, (const int16_t *)final_cells->buf + offset, cell_count,
+                          ((const int64_t *)progress->buf)[row], (int16_t *)cells->buf + offset,
+                          (int64_t *)distances->buf + 2 * row);
+        size = row_size ? size + (Py_ssize_t)row_size : -1;
+    }
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, PyLong_FromSsize_t(size));
+}
+
+static PyObject *bind_reserve_trees(PyObject *module, PyObject *arguments) {
+    PyObject *trees_object, *owners_object, *tree_owners_object, *attempts_object;
+    BEGIN_CALL("OOOO", &trees_object, &owners_object, &tree_owners_object, &attempts_object)
+    READ(trees, 8, ANY, ANY)
+    REQUIRE(trees->ndim == 3)
+    READ(owners, 8, trees->shape[0], trees->shape[1]) WRITE(tree_owners, 8, ANY, 1) WRITE(attempts, 8, trees->shape[0], 1)
+    REQUIRE_INDICES(trees->buf, trees->len / 8, 1, tree_owners->shape[0])
+    reserve_trees(trees->buf, owners->buf, trees->shape[0], trees->shape[1], trees->shape[2], tree_owners->buf, attempts->buf);
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+PyMethodDef opening_methods[] = {
+    METHOD(compute_messages), METHOD(compute_setups), METHOD(open_columns), METHOD(gather_ranges),
+    METHOD(restore_strips),   METHOD(reserve_trees),  {NULL},
+};

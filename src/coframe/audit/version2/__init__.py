@@ -1,0 +1,1 @@
+"""What the audit of format version 2 does differently."""
