@@ -59,6 +59,8 @@ def _measure_frame_change(embeddings: NDArray[np.int16], reference: NDArray[np.i
 class ResultCheck:
     """The check of one round's result. Thread-safe. It does not retain the weights in ``references``."""
 
+    records_regression = True
+
     def __init__(
         self, config: PoolConfig, assets: PoolAssets, record: RoundRecord, seed: bytes, references: References
     ) -> None:
@@ -91,7 +93,7 @@ class ResultCheck:
             latent_rms=math.isqrt((squared_latents << 2 * (16 - ACTIVATION_BITS)) // embeddings.size),
             to_base=_measure_frame_change(embeddings, self._base_embeddings),
             to_genesis=_measure_frame_change(embeddings, self._assets.genesis_embeddings),
-            regression=UNSET if self._record.version == 1 else max(increases),
+            regression=max(increases) if self.records_regression else UNSET,
         )
         skip = self._check_regression(increases)
         return FinishedRevision(weights, metrics, skip, skip is None and metrics.improves_on_best)

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import TypeVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobRef
@@ -34,6 +35,7 @@ class RecordRules:
     update_standings: Callable[[Mapping[str, Standing], int, Iterable[Submission]], dict[str, Standing]]
     index_type: type[ReportIndex] | type[EntryIndex]
     proof_type: type[ReportProof] | type[EntryProof]
+    has_review: bool  # Whether a report has the review and the refused attempts.
     has_summary: bool  # Whether a result has the roots and counts that a proof needs.
     hides_sites: bool  # Whether the record holds no name, and the roster and the report are salted and padded.
 
@@ -51,6 +53,8 @@ class RecordRules:
 
     def complete_report(self, report: RoundReport, penalties: dict[str, int]) -> RoundReport:
         """Return the report to store. ``penalties`` are those that applied in its round."""
+        if not self.has_review:
+            return replace(report, refused_attempts=UNSET, review=UNSET)
         if not self.hides_sites:
             return report
         report = replace(report, penalties=penalties)
@@ -74,6 +78,7 @@ VERSION_2_RECORDS = RecordRules(
     update_standings=update_standings,
     index_type=ReportIndex,
     proof_type=ReportProof,
+    has_review=True,
     has_summary=True,
     hides_sites=False,
 )
@@ -81,6 +86,7 @@ VERSION_3_RECORDS = RecordRules(
     update_standings=partial(update_standings, forgery_reasons=(Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH)),
     index_type=EntryIndex,
     proof_type=EntryProof,
+    has_review=True,
     has_summary=True,
     hides_sites=True,
 )

@@ -5,6 +5,7 @@ from functools import partial
 
 from msgspec import UNSET
 
+from coframe.aggregation.result_check import ResultCheck
 from coframe.aggregation.rules import VERSION_2_COMBINING
 from coframe.audit.scheme import AuditScheme
 from coframe.formats.config_checks import check_added_settings
@@ -17,6 +18,10 @@ from coframe.protocol.record_rules import VERSION_2_RECORDS
 from coframe.protocol.standings import EXCUSAL_INTERVAL_ROUNDS, update_standings
 
 
+class _ResultCheck(ResultCheck):
+    records_regression = False
+
+
 def excuse_two_abandonments(standing: Standing, elapsed_rounds: int) -> tuple[bool, int]:
     abandoned_count = standing.abandoned_count if elapsed_rounds <= EXCUSAL_INTERVAL_ROUNDS else 0
     return abandoned_count < 2, abandoned_count
@@ -27,10 +32,11 @@ VERSION_1: RoundFormat = replace(
     version=1,
     check_config=partial(check_added_settings, known_names=()),
     audit=AuditScheme(verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, prover=None),
-    combining=replace(VERSION_2_COMBINING, review_deltas=lambda *_: UNSET),
+    combining=replace(VERSION_2_COMBINING, result_check_type=_ResultCheck, review_deltas=lambda *_: UNSET),
     records=replace(
         VERSION_2_RECORDS,
         update_standings=partial(update_standings, excuse_abandonment=excuse_two_abandonments),
+        has_review=False,
         has_summary=False,
     ),
 )

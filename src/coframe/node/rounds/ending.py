@@ -43,6 +43,7 @@ async def commit_report(
     """End the sealed round. Return the new state, or None if another attempt won."""
     record, revision = state.require_record(), combination.revision
     rules = get_round_format(record.version).records
+    saved = {(item.participant, record.round_number) for item in submissions}
     report = RoundReport(
         record,
         state.secret or "",
@@ -53,11 +54,9 @@ async def commit_report(
         revision.number if revision is not None and combination.is_new_best else record.best_revision,
         rules.update_standings(await records.get_standings(state), record.round_number, submissions),
         record.version,
+        tuple(item for item in attempts if (item.participant, item.round_number) not in saved),
+        review,
     )
-    if record.version >= 2:
-        saved = {(item.participant, record.round_number) for item in submissions}
-        unsaved = tuple(item for item in attempts if (item.participant, item.round_number) not in saved)
-        report = replace(report, refused_attempts=unsaved, review=review)
     report = rules.complete_report(report, (await records.get_private_record(state)).get_history().penalties)
     # The revision's blobs and the report are durable before the transaction that names them.
     report_blob = await records.store_message(report, record.round_number)

@@ -170,10 +170,10 @@ class Opener:
             deadline_ms=compute_round_budget(config).deadline_ms,
             secret_hash=hash_round_secret(secret),
             version=config.version,
+            node_urls=self._runtime.identity.node_urls,
+            history=history,
         )
-        if config.version >= 2:
-            record = rules.redact_record(replace(record, node_urls=self._runtime.identity.node_urls, history=history))
-            record = await self._converter.convert_record(record, config, base, best)
+        record = await self._converter.convert_record(rules.redact_record(record), config, base, best)
         if not (is_revert := settings.revert_to is not None):
             previous_update = get_round_format(config.version).combining.select_previous_update(report, record)
             record = replace(record, previous_update=previous_update)

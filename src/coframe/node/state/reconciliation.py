@@ -267,7 +267,7 @@ class Reconciliation:
         standings = previous.standings if previous else {}
         skip = Refusal(Reason.ROUND_LOST, message)
         report = RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
-        if previous is None or previous.version == 1:
+        if previous is None:
             return report
         report = replace(report, version=previous.version, review=RoundReview({}, previous.get_next_history()))
         return get_round_format(previous.version).records.complete_report(report, {})
