@@ -15,6 +15,7 @@ MEMBER_STATUS_PATH = "/v1/status/members"
 MIN_REGRESSION = 0.002  # Of the mean of both errors. Smaller changes are within the noise of an honest pool.
 
 MemberState = Literal["active", "invited", "suspended", "revoked"]
+ENROLLED_STATES = ("active", "suspended")
 
 
 class MaintenanceStatus(Message, frozen=True):
@@ -182,4 +183,4 @@ class PoolStatus(Struct, frozen=True):
     skipped_round_count: int  # Since the head revision.
     pending_attempts: list[RefusedAttempt]  # Refused before a receipt, and in no report yet.
     format_version: int | None = None  # Of the next round.
-    site_releases: dict[str, str] = {}  # By name, for the sites that are not revoked and have reported one.
+    release_counts: dict[str, int] = {}  # Of the enrolled sites.

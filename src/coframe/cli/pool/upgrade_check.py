@@ -9,7 +9,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 from coframe.protocol.releases import RELEASE, describe_mismatch, get_release_order
 from coframe.protocol.rounds import RoundReport
-from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.site.transport import PoolClient
 
 RECENT_ROUND_COUNT = 96  # A day of the default schedule.
@@ -55,7 +55,7 @@ async def find_outdated_programs(client: PoolClient) -> OutdatedPrograms:
         member.name: member.release
         for member in await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus])
         if member.role == Role.SITE
-        and member.state in ("active", "suspended")
+        and member.state in ENROLLED_STATES
         and (member.format_version or 0) < FORMAT_VERSION
     }
     idle_names = await _select_idle_sites(client, status, set(sites))

@@ -83,12 +83,7 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     yield _build_gauge("round_interval_seconds", "The configured time between openings.", status.interval_s)
     site_counts = {state: status.site_counts.get(state, 0) for state in get_args(MemberState)}
     yield _build_gauges("sites", "Enrolled sites.", "state", site_counts)
-    releases = GaugeMetricFamily(
-        "coframe_site_release", "1 for the release that a site runs.", labels=["site", "release"]
-    )
-    for labels in status.site_releases.items():
-        releases.add_metric(labels, 1)
-    yield releases
+    yield _build_gauges("sites_by_release", "Sites that have joined.", "release", status.release_counts)
     yield _build_gauge("format_version", "The format version of the next round.", status.format_version or 0)
     if status.round is not None:
         yield from _list_live_round_metrics(status.round)

@@ -21,11 +21,14 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.releases import (
+    RELEASE,
+    UNREPORTED_RELEASES,
     get_release_order,
 )
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
 from coframe.protocol.standings import is_suspended
 from coframe.protocol.status import (
+    ENROLLED_STATES,
     LiveRound,
     MemberState,
     MemberStatus,
@@ -61,9 +64,10 @@ async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeSt
     replies = await asyncio.gather(*(fetch_health_and_release(control, index) for index in range(settings.node_count)))
     slow_nodes = (await fetch_routing(control, settings.node_index)).slow_nodes
     # Nodes of release 0.1.0 and later ones cannot see each other's work. Whichever are a majority run the rounds.
-    is_split = any(release and health is None for health, release in replies)
+    is_split = any(release == UNREPORTED_RELEASES[1] for _, release in replies)
     for index, (health, release) in enumerate(replies):
         url, is_slow = settings.get_api_url(index), index in slow_nodes
+        release = RELEASE if index == settings.node_index else release  # Its core worker may not answer yet.
         if is_split and release and not (health and health.is_available):
             nodes.append(NodeStatus(index, url, "upgrading", health, is_slow, release))
         elif health is None or not health.is_available:
@@ -79,12 +83,12 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     context.view.require_contact()
     state, settings = await context.view.refresh(), await context.ledger.get_settings()
     config = await context.records.get_config(settings.config)
-    policy, members = config.rounds, await read_members(context)
+    policy, sites = config.rounds, [member for member in await read_members(context) if member.role == Role.SITE]
     report = await context.records.get_latest_report(state)
     attempts = await context.ledger.list_attempts()
     ended_contributions = _list_ended_contributions(report, attempts) if report else []
     summary = summarize_round(report, ended_contributions) if report else None
-    site_counts = Counter(member.state for member in members if member.role == Role.SITE)
+    site_counts = Counter(member.state for member in sites)
     is_paused = settings.last_round is not None and state.round_number >= settings.last_round
     notices = _list_notices(settings, policy.quorum, site_counts["active"], nodes)
     if not (round_format := get_round_format(config.version)).is_trainable:
@@ -119,7 +123,7 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,
         format_version=config.version,
-        site_releases={item.name: item.release for item in members if item.release and item.state != "revoked"},
+        release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
     )
 
 
