@@ -126,3 +126,15 @@ def test_gain_counts_only_if_its_median_stands_out_from_its_spread(offset, expec
         for site, verdict in create_verdicts(draw_deltas(21)).items()
     }
     assert RULES.review_deltas(LIMITS, GateHistory(), verdicts).history.typical_gain == expected
+
+
+@pytest.mark.parametrize(("gain", "expected"), [(25, []), (60, list(range(14, 20)))])
+def test_similar_deltas_with_an_unusual_gain_share_one_weight(gain, expected):
+    view, *noise = draw_deltas(21)
+    verdicts = create_verdicts(
+        [mix_deltas((0.5 * (index >= 14), view), (0.5, entry)) for index, entry in enumerate(noise)]
+    )
+    for index in (0, *range(14, 20)):
+        verdict = verdicts[f"site-{index}"]
+        verdicts[f"site-{index}"] = replace(verdict, measurements=replace(verdict.measurements, gain=gain))
+    assert list_penalized(RULES.review_deltas(LIMITS, GateHistory(), verdicts)) == expected

@@ -1,7 +1,8 @@
 """The review of a sealed round of format version 3. No minority controls a value that applies to another site.
 
-Every median is over all accepted deltas, whatever their penalties. A site's penalty needs a property of its own delta
-that others cannot cause: it opposes the majority, or it is nearer to another delta than independent training gets.
+Every median is over all accepted deltas, whatever their penalties. Similarity alone is no offense, because others can
+imitate a site. A penalty also needs a property of the site's own delta: it opposes the majority, its gain is far above
+the others', or it is nearer to another delta than independent training gets.
 """
 
 import statistics
@@ -54,9 +55,10 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
         np.array([_remove_reputation(measured) for measured in measurements]),
         coalitions.variance_limit,
     )
+    compared = _compare_sketches(limits.review, rows, _rate_gains([measured.gain or 0 for measured in measurements]))
     comparisons = {
         site: replace(comparison, filtered_share=share)
-        for site, comparison, share in zip(accepted, _compare_sketches(limits.review, rows), shares, strict=True)
+        for site, comparison, share in zip(accepted, compared, shares, strict=True)
     }
     history = _update_medians(limits.review, history, measurements)
     penalties = _update_penalties(limits.review, coalitions, history.penalties, comparisons)
@@ -82,8 +84,19 @@ def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Se
     medians = (max(0, statistics.median_low(value or 0 for value in column)) for column in zip(*values, strict=True))
     history = replace(review.update_medians(policy, history, measurements), medians=GateMedians(*medians))
     # A median that is small beside the spread would take the weight of half of the honest sites, in random rounds.
-    spread = statistics.median_low(abs((measured.gain or 0) - history.typical_gain) for measured in measurements)
+    spread = _compute_spread([measured.gain or 0 for measured in measurements], history.typical_gain)
     return history if 2 * history.typical_gain >= spread else replace(history, typical_gain=0)
+
+
+def _compute_spread(values: Sequence[int], center: int) -> int:
+    return statistics.median_low(abs(value - center) for value in values)
+
+
+def _rate_gains(gains: Sequence[int]) -> list[int]:
+    """Return how unusual each gain is, from 0 to 1 in Q16. A coalition hides its harm behind a large gain."""
+    median = statistics.median_high(gains)
+    margin = max(abs(median), 3 * _compute_spread(gains, median), 2)
+    return [_compute_ramp(gain - median, (margin, margin * 3 // 2)) for gain in gains]
 
 
 def _compute_ramp(value: int, bounds: tuple[int, int]) -> int:
@@ -101,16 +114,17 @@ def _count_similar(cosines: NDArray[np.int32], medians: NDArray[np.int32], bound
     return counts
 
 
-def _compare_sketches(policy: ReviewPolicy, rows: NDArray[np.float32]) -> list[Comparison]:
-    comparisons = []
+def _compare_sketches(policy: ReviewPolicy, rows: NDArray[np.float32], gain_ratings: Sequence[int]) -> list[Comparison]:
+    comparisons: list[Comparison] = []
     for start in range(0, len(rows), _ROWS_PER_BLOCK):
         cosines = compute_cosines(rows[start : start + _ROWS_PER_BLOCK], rows)
         medians = np.partition(cosines, len(rows) // 2, axis=1)[:, len(rows) // 2]
         duplicate_counts = _count_similar(cosines, medians, DUPLICATE_SIMILARITIES)
         similar_counts = _count_similar(cosines, medians, (policy.min_similarity, policy.full_similarity))
         for agreement, duplicates, similar in zip(medians.tolist(), duplicate_counts, similar_counts, strict=True):
-            opposing = Q16_ONE + ((similar - Q16_ONE) * _compute_ramp(-agreement, OPPOSITIONS) >> 16)
-            comparisons.append(Comparison(max(Q16_ONE, duplicates, opposing), agreement))
+            suspicion = max(_compute_ramp(-agreement, OPPOSITIONS), gain_ratings[len(comparisons)])
+            multiplicity = max(Q16_ONE, duplicates, Q16_ONE + ((similar - Q16_ONE) * suspicion >> 16))
+            comparisons.append(Comparison(multiplicity, agreement))
     return comparisons
 
 

@@ -1,5 +1,6 @@
 """``coframe pool configure``."""
 
+import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -7,18 +8,34 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
+from coframe.aggregation.assets import decode_assets
+from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
+from coframe.formats import get_round_format
 from coframe.formats.budget import describe_shortening
 from coframe.protocol.api import PoolSettings
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.config_files import read_toml
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import apply_changes, describe_config, format_config, list_changes
+from coframe.simulation.genesis import build_withheld_blob
+from coframe.site.logs import LogOptions, open_logs, read_validation_episodes
 from coframe.site.transport import PoolClient
 
 
-def configure_pool(path: Path | None, credentials: Path, assignments: Sequence[str], as_json: bool) -> None:
+def configure_pool(
+    path: Path | None,
+    credentials: Path,
+    assignments: Sequence[str],
+    validation_logs: Path | None,
+    as_json: bool,
+    **log_arguments: Any,
+) -> None:
+    log_options = build_log_options(log_arguments)
+    if validation_logs is None and log_options != LogOptions():
+        raise CoframeError("log options are given, but --validation-logs is not")
     sources = [(read_toml(path), str(path))] if path else []
     sources += [(_parse_assignment(assignment), f"--set {assignment}") for assignment in assignments]
     attempts: list[tuple[PoolConfig, PoolConfig]] = []
@@ -27,6 +44,8 @@ def configure_pool(path: Path | None, credentials: Path, assignments: Sequence[s
         before = after = await client.download_message(settings.config, PoolConfig)
         for tables, source in sources:
             after = apply_changes(after, tables, source)
+        if validation_logs is not None:
+            after = replace(after, withheld=await _upload_withheld(client, after, validation_logs, log_options))
         attempts.append((before, after))
         return settings if after == before else replace(settings, config=await client.put_config(after))
 
@@ -36,12 +55,25 @@ def configure_pool(path: Path | None, credentials: Path, assignments: Sequence[s
         click.echo(shortening, err=True)
     if as_json:
         print_json(describe_config(after))
-    elif not sources:
+    elif not sources and validation_logs is None:
         click.echo(format_config(after))
-    elif changes := list_changes(before, after):
+    elif changes := list_changes(before, after) + ["the withheld episodes"] * (before.withheld != after.withheld):
         click.echo("\n  ".join(["Changed for the next round:", *changes]))
     else:
         click.echo("The pool already has these values.")
+
+
+async def _upload_withheld(client: PoolClient, config: PoolConfig, path: Path, options: LogOptions) -> BlobRef:
+    if not get_round_format(config.version).combining.withholds_episodes:
+        raise CoframeError(
+            f"--validation-logs: this pool of format version {config.version} has no withheld episodes; "
+            "run `coframe pool upgrade` first"
+        )
+    stem = decode_assets(await client.download_blob(config.assets)).stem
+    episodes = await asyncio.to_thread(
+        lambda: read_validation_episodes(open_logs(path, options, allow_any_camera=True), stem)
+    )
+    return await client.put_assets(build_withheld_blob(config.model, episodes))
 
 
 def _parse_assignment(assignment: str) -> dict[str, Any]:

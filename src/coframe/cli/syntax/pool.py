@@ -11,6 +11,7 @@ from coframe.cli.syntax.parameters import (
     FILE,
     JSON_OPTION,
     LOG_OPTIONS,
+    LOG_SELECTION_OPTIONS,
     PATH,
     POSITIVE_COUNT,
     DurationRange,
@@ -240,6 +241,8 @@ _ROUND_COMMANDS = (
         Option(
             ["--set", "assignments"], metavar="TABLE.KEY=VALUE", multiple=True, help="Change one key; may be repeated."
         ),
+        create_single_option("--validation-logs", PATH, "Replace the withheld logs that choose the best revision."),
+        *LOG_SELECTION_OPTIONS,
         JSON_OPTION,
     ),
     LazyCommand(
