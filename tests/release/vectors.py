@@ -11,6 +11,7 @@ from coframe.node.node_directory import NodeSecrets, PoolRecord
 from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.ledger import RoundState, Slot
 from coframe.node.state.reconciliation import RestoreState
+from coframe.node.state.site_releases import SiteRelease
 from coframe.protocol.api import KeyRotation, PoolSettings
 from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -41,6 +42,7 @@ from coframe.protocol.rounds import (
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import BundleManifest
 from coframe.replay.pool_history import PoolHistory
+from coframe.simulation.genesis import create_open_config
 from coframe.site.disclosure_policy import PinnedLimits
 from coframe.site.invitations import Invitation
 
@@ -127,6 +129,8 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("messages", "RoundResult"): KEY.sign_message(RESULT_3),
     ("messages", "RoundReport"): REPORT_3,
     ("messages", "Roster"): ROSTER_3,
+    ("messages", "PoolConfig"): create_open_config(ModelConfig(64, 16, 64), Recipe(), b"assets", 3),
+    ("messages", "releases/north"): SiteRelease("0.3.0", 3),
     ("messages", "KeyRotation"): KEY.sign_message(KeyRotation(KEY.public_key, "north", KEY.public_key)),
     ("messages", "round"): RoundState("ended", GENESIS),
     ("messages", "slots/0000000000000001/north"): Slot(KEY.sign_message(COMMITMENT), 2),
@@ -163,3 +167,12 @@ def read_block(page: str, name: str) -> bytes:
     text = (FORMATS_DIRECTORY / f"{page}.md").read_text()
     (content,) = re.findall(rf"^```\w+ {re.escape(name)}\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
     return content.encode()
+
+
+def write_vectors() -> None:
+    """Replace each vector of ``MESSAGES`` on its page, except on the pages of earlier versions."""
+    for (page, name), message in MESSAGES.items():
+        if not page.startswith("version-"):
+            path = FORMATS_DIRECTORY / f"{page}.md"
+            before, heading, after = path.read_text().rpartition(f"\n{name}\n")
+            path.write_text(before + heading + encode_message(message).decode() + after[after.index("\n") :])

@@ -1,14 +1,12 @@
-"""Write the stored state that every later release must open. Run it once for each new format version:
+"""Write the stored state and the message vectors of the newest format version, until a release has shipped it:
 
-    python -m tests.release.write_fixture tests/release/v2.tar.xz
+    python -m tests.release.write_fixture
 
 The archive holds a stopped single-node pool, a site directory and a bundle. Round 1 is published. Round 2 is open, with
-the site's delta saved and its first challenge answered. The keys in it protect nothing. Add the printed
-hashes to ``stored_pool.REVISION_HASHES``.
+the site's delta saved and its first challenge answered. The keys in it protect nothing.
 """
 
 import asyncio
-import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -19,7 +17,7 @@ from coframe.alignment import generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.model.stem import Stem
 from coframe.node.settings import NodeOptions
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.encoding import FORMAT_VERSION, hash_message
 from coframe.protocol.members import Member
 from coframe.protocol.model_config import Architecture, ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
@@ -32,6 +30,7 @@ from coframe.site.client import SiteClient
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.transport import PoolClient
+from tests.release.vectors import write_vectors
 
 MODEL = ModelConfig(64, 16, 64, Architecture())
 
@@ -43,7 +42,9 @@ def create_contributor(stem: Stem | None = None) -> Contributor:
 async def write_state(directory: Path) -> None:
     stem = create_stem(MODEL)
     public, policy = PublicData(stem, generate_episodes(stem, 1, 256, 1)), RoundPolicy(quorum=1, interval_ms=0)
-    definition = create_pool_definition(MODEL, Recipe(local_steps=8), policy, 1, public, require_improvement=False)
+    definition = create_pool_definition(
+        MODEL, Recipe(local_steps=8), policy, 1, public, require_improvement=False, format_version=FORMAT_VERSION
+    )
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1)
     administrator = create_pool(directory / "pool", definition, 1, tls=False, options=options, last_round=2)
     credentials = Credentials(administrator.identity, "site", SigningKey.generate())
@@ -83,7 +84,9 @@ def write_archive(directory: Path, path: Path) -> None:
 
 
 if __name__ == "__main__":
+    write_vectors()
     with tempfile.TemporaryDirectory() as scratch:
         asyncio.run(write_state(Path(scratch)))
-        write_archive(Path(scratch), Path(sys.argv[1]))
-        print(asyncio.run(finish_open_round(Path(scratch))))
+        write_archive(Path(scratch), Path(__file__).with_name(f"v{FORMAT_VERSION}.tar.xz"))
+        hashes = asyncio.run(finish_open_round(Path(scratch)))
+    Path(__file__).with_name(f"v{FORMAT_VERSION}-revisions.txt").write_text("\n".join(hashes) + "\n")
