@@ -35,14 +35,14 @@ class Mutation(NamedTuple):
 
 REVERTED_FIXES = {
     "overwritten_verdict": Mutation(
-        "write-once verdict", 6, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
+        "write-once verdict", 270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
     ),
     "recycled_sum": Mutation(
-        "partial sum", 5, [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})]
+        "partial sum", 117, [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})]
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        4,
+        204,
         [
             Edit(
                 RoundTimer,

@@ -44,6 +44,7 @@ class Profile:
     triggers: tuple[str, ...] = (*STEP_TRIGGERS, "adjust_requested")
     extra_behaviors: tuple[Behavior, ...] = ()
     majority_probability: float = 0.15
+    loses_sum: bool = False  # Whether a node restarts just after it has recorded a verdict.
 
 
 PROFILES = {
@@ -53,9 +54,11 @@ PROFILES = {
     "metadata": Profile(("slow_metadata", "fail_metadata", "abort_round")),
     "writes": Profile(("slow_writes", "fail_disk", "kill_node"), ("slow_writes",), majority_probability=0.5),
     "sums": Profile(
-        ("kill_worker", "cut_power", "cut_link", "abort_round"),
-        ("slow_reads", "slow_jobs"),
-        ("slot_decided", "state_closed", "adjust_requested"),
+        ("cut_power", "isolate_node", "abort_round"),
+        ("slow_reads",),
+        ("adjust_requested",),
+        majority_probability=0.3,
+        loses_sum=True,
     ),
     "evaluation": Profile(
         ("fail_evaluations", "slow_jobs"),
@@ -104,6 +107,8 @@ def _draw_faults(generator: random.Random, profile: Profile, node_count: int) ->
         for name in profile.initial_faults
         if generator.random() < 0.8
     ]
+    if profile.loses_sum:
+        faults.append(Fault("kill_node", "slot_decided", generator.randrange(3), 0.0, generator.random(), 0, False))
     for index in range(generator.randint(1, max(2, 4 - len(faults)))):
         trigger = generator.choice(profile.triggers)
         skipped_count = generator.randrange(3) if trigger.startswith(("slot", "delta", "stripe")) else 0

@@ -1,13 +1,12 @@
 """A partial sum that the next round reuses receives nothing from its previous round."""
 
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import pytest
 
 from coframe.aggregation.partial_sum import Stripe
-from coframe.node.rounds.accumulator import Accumulator
+from coframe.node.rounds.accumulator import Accumulator, SumThreads
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Submission, Verdict
@@ -23,7 +22,7 @@ class Stages:
         self.may_read, self.may_add = asyncio.Event(), Event()
         self.is_reading, self.is_adding, self.added_count = asyncio.Event(), Event(), 0
         self.evaluate_submission = None
-        self.accumulator = Accumulator(self, self, self, ThreadPoolExecutor(1), 1)
+        self.accumulator = Accumulator(self, self, self, SumThreads(1, 1))
 
     async def get(self, _blob):
         self.is_reading.set()

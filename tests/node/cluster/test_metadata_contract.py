@@ -79,7 +79,7 @@ async def test_one_transaction_compares_puts_and_deletes(stores, prefix):
 async def test_ranges_are_half_open_sorted_and_longer_than_a_page(stores, prefix):
     keys = [f"{prefix}{index:05d}" for index in range(MAX_OPERATION_COUNT)]
     await create_records(stores[0], dict.fromkeys(reversed(keys), b"value"))
-    assert list(await stores[1].get_prefix(prefix)) == keys
+    assert list(await stores[1].get_prefix(prefix)) == await stores[1].list_keys(prefix) == keys
     assert list(await stores[1].get_range(keys[5], keys[2500])) == keys[5:2500]
     assert await stores[1].get_range(keys[5], keys[5]) == await stores[1].get_range(keys[5], "") == {}
 

@@ -23,31 +23,33 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.scheduling import await_all
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
-PREFETCH_BYTES = 64 << 20  # Payloads that a rebuild fetches while its threads are busy.
+PREFETCH_BYTES = 96 << 20  # Payloads that a rebuild fetches while its threads are busy.
 MAX_PREFETCH_COUNT = 16
 
 Sign = Literal[1, -1]
 T = TypeVar("T")
 
 
+class SumThreads:
+    """A node's threads for evaluations, and separate ones that add and export, so that a rebuild overlaps them."""
+
+    def __init__(self, evaluator_count: int, core_count: int) -> None:
+        # An evaluation can use several cores, but an addition uses one.
+        self.adder_count = max(evaluator_count, min(2 * evaluator_count, core_count))
+        self.evaluators = ThreadPoolExecutor(evaluator_count, "evaluator")
+        self.adders = ThreadPoolExecutor(self.adder_count, "adder")
+
+
 class Accumulator:
-    def __init__(
-        self,
-        context: RoundContext,
-        partial_sum: PartialSum,
-        blobs: BlobStore,
-        executor: ThreadPoolExecutor,
-        thread_count: int,
-    ) -> None:
+    def __init__(self, context: RoundContext, partial_sum: PartialSum, blobs: BlobStore, threads: SumThreads) -> None:
         self.context = context
         self.partial_sum = partial_sum
         self._blobs = blobs
-        self._executor = executor
+        self._threads = threads
         self._contributions: dict[str, tuple[Commitment, Measurements]] = {}
         self._running: list[str | None] = []  # The participant of each job that a thread has or awaits.
         self._changes = Notifier()
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
-        self._thread_count = thread_count
         self._is_sealed = False
         self._is_released = False
         self._evaluate_submission: Callable[..., Verdict] = context.evaluate_submission
@@ -71,13 +73,17 @@ class Accumulator:
         return self.partial_sum if self.is_idle else None
 
     async def _run_in_thread(
-        self, function: Callable[[], T], on_success: Callable[[T], None] | None = None, participant: str | None = None
+        self,
+        executor: ThreadPoolExecutor,
+        function: Callable[[], T],
+        on_success: Callable[[T], None] | None = None,
+        participant: str | None = None,
     ) -> T:
         """A thread cannot be cancelled, so ``on_success`` runs even if the caller is."""
 
         async def run_function() -> T:
             try:
-                result = await asyncio.get_running_loop().run_in_executor(self._executor, function)
+                result = await asyncio.get_running_loop().run_in_executor(executor, function)
                 if on_success is not None:
                     on_success(result)
                 return result
@@ -104,7 +110,9 @@ class Accumulator:
                 reach_crash_point(CrashPoint.AFTER_DELTA_ACCUMULATED)
 
         evaluate = partial(self._evaluate_submission, commitment, payload, answers, self.partial_sum, thread_count)
-        return await self._run_in_thread(evaluate, record_contribution, commitment.participant)
+        return await self._run_in_thread(
+            self._threads.evaluators, evaluate, record_contribution, commitment.participant
+        )
 
     async def list_contributors(self) -> list[str]:
         async with self._lock:
@@ -121,12 +129,14 @@ class Accumulator:
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
             await self._adjust_sum(share, set(self._contributions))
-            return await self._run_in_thread(partial(self.partial_sum.export_stripe, stripe))
+            return await self._run_in_thread(self._threads.adders, partial(self.partial_sum.export_stripe, stripe))
 
     async def clear_sum(self) -> None:
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
-            await self._run_in_thread(self.partial_sum.clear, lambda _: self._contributions.clear())
+            await self._run_in_thread(
+                self._threads.adders, self.partial_sum.clear, lambda _: self._contributions.clear()
+            )
 
     async def _adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
         await self._changes.wait_until(lambda: scope.isdisjoint(self._running))
@@ -141,7 +151,7 @@ class Accumulator:
             (*entry, -1) for name, entry in self._contributions.items() if name in scope and name not in expected
         ]
         payload_size = max((commitment.payload_size for commitment, _, _ in changes), default=1)
-        buffers = asyncio.Semaphore(self._thread_count + min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size))
+        buffers = asyncio.Semaphore(self._threads.adder_count + min(MAX_PREFETCH_COUNT, PREFETCH_BYTES // payload_size))
 
         async def apply_change(change: tuple[Commitment, Measurements, Sign]) -> None:
             async with buffers:
@@ -159,4 +169,4 @@ class Accumulator:
 
         payload = await self._blobs.get(commitment.payload)
         add = partial(self.context.add_delta, commitment, payload, measurements, self.partial_sum, sign=sign)
-        await self._run_in_thread(add, record_change, commitment.participant)
+        await self._run_in_thread(self._threads.adders, add, record_change, commitment.participant)

@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import structlog
@@ -13,7 +12,7 @@ from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
-from coframe.node.rounds.accumulator import Accumulator
+from coframe.node.rounds.accumulator import Accumulator, SumThreads
 from coframe.node.rounds.audit_processes import AuditProcesses
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.evaluator import Evaluator
@@ -63,7 +62,7 @@ class RoundFollower:
         self._notify = notify
         self._thread_count = runtime.settings.evaluator_thread_count
         self._core_count = count_node_cores(runtime.settings, count_available_cores())
-        self._executor = ThreadPoolExecutor(self._thread_count, "evaluator")
+        self._threads = SumThreads(self._thread_count, self._core_count)
         self._audit_processes = AuditProcesses(self._thread_count)
         self._loader = ContextLoader(runtime.blobs.get, asyncio.to_thread)
         self._spare_sum: PartialSum | None = None
@@ -155,7 +154,7 @@ class RoundFollower:
             lambda slot: timer.record_slot(slot, clock.get_time()),
             self._notify,
         )
-        accumulator = Accumulator(context, partial_sum, self._blobs, self._executor, self._thread_count)
+        accumulator = Accumulator(context, partial_sum, self._blobs, self._threads)
         if self._thread_count > 1 and len(roster.public_keys) >= MIN_SITES_FOR_AUDIT_PROCESSES:
             await accumulator.use_audit_processes(self._audit_processes)
         return ActiveRound(record, context.config, clock, timer, table, accumulator)

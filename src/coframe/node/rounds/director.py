@@ -77,7 +77,7 @@ class ReductionDirector:
         tasks = {index: start_task(self._call_node(index, path, reply_type, plan)) for index in node_indices}
         replies: dict[int, T] = {}
         try:
-            await self._peers.detect_lag(tasks, estimate_rebuild_time(active, plan))
+            await self._peers.detect_lag(tasks, estimate_rebuild_time(active, len(node_indices)))
             for index, task in tasks.items():
                 if task.done() and task.exception() is None:
                     replies[index] = task.result()

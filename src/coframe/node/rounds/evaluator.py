@@ -23,7 +23,7 @@ from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 MAX_THREADS_PER_DELTA = 8
-ADOPTION_SCAN_LENGTH = 64  # An idle thread looks at this many deltas of each other node.
+ADOPTION_SCAN_LENGTH = 64  # An idle thread looks at this many deltas of each working node.
 HEDGING_FACTOR = 4  # A delta is evaluated again elsewhere after this many times the usual duration.
 MAX_FAILURE_COUNT = 3  # On one node, for one delta.
 RETRY_DELAY_S = 2 * HEARTBEAT_INTERVAL_S
@@ -77,26 +77,35 @@ class Evaluator:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._refuse_failed_slots())
             for _ in range(concurrency):
-                tasks.create_task(self._evaluate_slots(tasks, concurrency))
+                tasks.create_task(self._evaluate_slots(tasks, concurrency, only_orphans=False))
+                # An orphan's blobs come from other nodes, and no thread should idle meanwhile.
+                tasks.create_task(self._evaluate_slots(tasks, concurrency, only_orphans=True))
 
     def list_failed_participants(self) -> tuple[str, ...]:
         return tuple(participant for participant in self._failures if participant in self._table.pending)
 
-    def _select_participant(self, concurrency: int) -> str | None:
-        """Return this node's oldest waiting delta or, failing that, the newest that it may adopt."""
+    def _select_participant(self, concurrency: int, only_orphans: bool) -> str | None:
+        """Return this node's oldest waiting delta or, failing that, the newest that it may adopt.
+
+        An orphan is a delta that a lost or slow node received.
+        """
         if not any(self._table.queues.values()):
             return None
         working, node_index = list(self._peers.get_working_nodes()), self._peers.node_index
         if node_index not in working:
             return None
-        for participant in self._table.queues[node_index]:
+        for participant in () if only_orphans else self._table.queues[node_index]:
             if participant not in self._claimed:
                 return participant
         now, turn_s = time.monotonic(), max(FAILURE_TIMEOUT_S, HEDGING_FACTOR * self._duration_s)
         for owner, queue in self._table.queues.items():
+            if owner == node_index or (only_orphans and owner in working):
+                continue
             others = [index for index in working if index != owner]
-            for depth, participant in enumerate(islice(reversed(queue), ADOPTION_SCAN_LENGTH)):
-                if owner == node_index or participant in self._claimed:
+            # The newest orphans may all be the share of a node that is busy.
+            scan_length = ADOPTION_SCAN_LENGTH if owner in working else None
+            for depth, participant in enumerate(islice(reversed(queue), scan_length)):
+                if participant in self._claimed:
                     continue
                 waited_s = now - queue[participant]
                 # While the queue stands still, the right to adopt passes on, so no stuck node holds a delta for ever.
@@ -116,10 +125,11 @@ class Evaluator:
         final_share = math.ceil(self._core_count * len(self._peers.get_working_nodes()) / max(1, undecided_count))
         return min(max(1, self._core_count // concurrency, final_share), self._core_count, MAX_THREADS_PER_DELTA)
 
-    async def _evaluate_slots(self, tasks: asyncio.TaskGroup, concurrency: int) -> None:
+    async def _evaluate_slots(self, tasks: asyncio.TaskGroup, concurrency: int, only_orphans: bool) -> None:
+        changes = self._peers.changes if only_orphans else self._table.changes
         while True:
-            if (participant := self._select_participant(concurrency)) is None:
-                await self._table.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+            if (participant := self._select_participant(concurrency, only_orphans)) is None:
+                await changes.wait_for_change(HEARTBEAT_INTERVAL_S)
                 await self._table.changes.wait_until(lambda: any(self._table.queues.values()))
                 continue
             self._claimed.add(participant)

@@ -55,9 +55,9 @@ class Plan(Message, frozen=True):
         return {participant for share in self.participants for participant in share}
 
 
-def estimate_rebuild_time(active: ActiveRound, plan: Plan) -> float:
+def estimate_rebuild_time(active: ActiveRound, node_count: int) -> float:
     """Return the seconds that leaving out one node would cost. Waiting that long first at most doubles the loss."""
-    delta_count = max(map(len, plan.participants), default=0) / max(1, len(plan.node_indices) - 1)
+    delta_count = active.table.accepted_count / max(1, node_count * (node_count - 1))
     return delta_count * active.accumulator.partial_sum.parameter_count / REBUILT_WEIGHTS_PER_S
 
 
@@ -123,7 +123,7 @@ class Reducer:
         # Each node starts with a different source, and its own stripe is last, so all links are busy at once.
         sources = sorted(plan.node_indices, key=lambda index: (index <= self._node_index, index))
         tasks = {index: start_task(collect_stripe(index)) for index in sources}
-        detector = start_task(self._peers.detect_lag(tasks, estimate_rebuild_time(active, plan)))
+        detector = start_task(self._peers.detect_lag(tasks, estimate_rebuild_time(active, len(tasks))))
         try:
             return await asyncio.gather(*(tasks[index] for index in plan.node_indices))
         finally:

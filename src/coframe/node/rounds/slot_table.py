@@ -1,5 +1,6 @@
 """One node's copy of the slots of one round."""
 
+import asyncio
 import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -9,6 +10,8 @@ from coframe.node.state.ledger import Ledger, Slot, list_submissions
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.rounds import Submission
+
+MAX_SINGLE_READ_COUNT = 64  # For more slots, one read of all is faster.
 
 
 class SlotTable:
@@ -26,7 +29,7 @@ class SlotTable:
         self._roster_size = roster_size
         self._on_advance = on_advance
         self._notify_idle = notify_idle
-        self._sealed: tuple[Submission, ...] | None = None
+        self._is_sealed = False
         self.slots: dict[str, Slot] = {}
         self.pending: set[str] = set()  # Saved, with no verdict.
         # By the node that received the payload: when each delta with no verdict was fully answered, oldest first.
@@ -40,6 +43,10 @@ class SlotTable:
     def is_complete(self) -> bool:
         """Whether every site on the roster has a verdict, so that no slot can change."""
         return 0 < self._roster_size == self.decided_count
+
+    @property
+    def is_fully_saved(self) -> bool:
+        return self._roster_size == self.decided_count + len(self.pending)
 
     async def run(self) -> None:
         async for _, slots in self._ledger.watch_slots(self._round_number):
@@ -71,8 +78,7 @@ class SlotTable:
 
     async def read_submissions(self, participants: Sequence[str]) -> tuple[Submission, ...]:
         """Return the submissions of ``participants``, whose verdicts have been recorded."""
-        if any(name not in self.slots or self.slots[name].verdict is None for name in participants):
-            self.adopt_slots(await self._ledger.list_slots(self._round_number))
+        await self._read_undecided_slots(participants)
         submissions = list_submissions(self.slots[name] for name in participants if name in self.slots)
         if len(submissions) != len(participants):
             raise UnavailableError(f"{len(submissions)} of {len(participants)} expected verdicts exist")
@@ -80,15 +86,21 @@ class SlotTable:
 
     async def read_sealed_submissions(self) -> tuple[Submission, ...]:
         """Return the round's final submissions. The caller must know that the round has closed."""
-        if self._sealed is None and self.is_complete:
-            self._sealed = list_submissions(self.slots.values())
-        if self._sealed is None:
-            slots = await self._ledger.list_slots(self._round_number)
-            # Read the state second: the slots are complete only if the round had not ended.
+        if not self._is_sealed and not self.is_complete:
+            await self._read_undecided_slots(await self._ledger.list_participants(self._round_number))
+            # Read the state last: the slots are complete only if the round had not ended.
             if (await self._ledger.get_state()).ended_round_number >= self._round_number:
                 raise UnavailableError(f"round {self._round_number} has already ended")
-            self.adopt_slots(slots)
-            if pending_count := sum(slot.is_pending for slot in slots):
-                raise UnavailableError(f"round {self._round_number} still has {pending_count} deltas with no verdict")
-            self._sealed = list_submissions(slots)
-        return self._sealed
+            if self.pending:
+                raise UnavailableError(f"round {self._round_number} has {len(self.pending)} deltas with no verdict")
+        self._is_sealed = True
+        return list_submissions(self.slots.values())
+
+    async def _read_undecided_slots(self, participants: Sequence[str]) -> None:
+        """The watch may lag, but a slot that has a verdict is final."""
+        names = [name for name in participants if name not in self.slots or self.slots[name].verdict is None]
+        if len(names) > MAX_SINGLE_READ_COUNT:
+            self.adopt_slots(await self._ledger.list_slots(self._round_number))
+        elif names:
+            slots = await asyncio.gather(*(self._ledger.get_slot(self._round_number, name) for name in names))
+            self.adopt_slots(filter(None, slots))

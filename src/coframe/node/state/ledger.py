@@ -266,6 +266,11 @@ class Ledger:
         values = await self._metadata.get_prefix(_format_slot_key(round_number, ""))
         return [decode_message(value, Slot) for value in values.values()]
 
+    async def list_participants(self, round_number: int) -> list[str]:
+        """Return the sites that have a slot."""
+        prefix = _format_slot_key(round_number, "")
+        return [key.removeprefix(prefix) for key in await self._metadata.list_keys(prefix)]
+
     def watch_slots(self, round_number: int) -> AsyncIterator[tuple[bool, list[Slot]]]:
         return self._watch_messages(_format_slot_key(round_number, ""), Slot)
 

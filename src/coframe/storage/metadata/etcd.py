@@ -93,8 +93,12 @@ class EtcdStore(MetadataStore):
     async def _read_range(self, key_range: KeyRange) -> dict[str, bytes]:
         return (await self._read_snapshot(key_range)).records
 
-    async def _read_snapshot(self, key_range: KeyRange) -> _Snapshot:
-        request, snapshot = _build_range(key_range) | {"limit": FIRST_PAGE_RECORD_COUNT}, None
+    async def list_keys(self, prefix: str) -> list[str]:
+        return list((await self._read_snapshot(compute_prefix_range(prefix), keys_only=True)).records)
+
+    async def _read_snapshot(self, key_range: KeyRange, keys_only: bool = False) -> _Snapshot:
+        limit = MAX_PAGE_RECORD_COUNT if keys_only else FIRST_PAGE_RECORD_COUNT
+        request, snapshot = _build_range(key_range) | {"limit": limit, "keys_only": keys_only}, None
         while True:
             try:
                 reply = await self._gateway.call("kv/range", request)

@@ -68,6 +68,10 @@ class MetadataStore(ABC):
         """Return one snapshot of the records whose keys start with ``prefix``, sorted by key."""
         return await self._read_range(compute_prefix_range(prefix))
 
+    async def list_keys(self, prefix: str) -> list[str]:
+        """Return the keys of ``get_prefix``."""
+        return list(await self.get_prefix(prefix))
+
     async def get_range(self, start_key: str, end_key: str) -> dict[str, bytes]:
         """Return one snapshot of the records with ``start_key <= key < end_key``, sorted by key."""
         return await self._read_range((start_key.encode(), end_key.encode())) if start_key < end_key else {}

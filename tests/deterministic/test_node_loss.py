@@ -1,0 +1,18 @@
+"""Losing 3 of 7 nodes after the last receipt. The times are virtual, so they do not depend on the machine."""
+
+import pytest
+
+from coframe.node.timing import FAILURE_TIMEOUT_S
+from tests.deterministic.node_loss import measure_stages, run_node_loss
+
+SITE_COUNT = 150
+
+
+@pytest.mark.parametrize(("fault_name", "detection_s"), [("kill_node", 0), ("freeze_node", FAILURE_TIMEOUT_S)])
+def test_the_survivors_rebuild_the_sums_at_once_and_repeat_few_audits(fault_name, detection_s):
+    run = run_node_loss(0, fault_name, SITE_COUNT)
+    assert run.violation is None
+    first_times = {event.name: event.time_s for event in reversed(run.trace)}
+    assert first_times["adjust_requested"] - first_times["fault_started"] < detection_s + 1
+    assert measure_stages(run)["state_ended"] < detection_s + 4
+    assert sum(event.name == "delta_evaluated" for event in run.trace) < 1.2 * SITE_COUNT
