@@ -3,13 +3,17 @@
 import pytest
 
 from coframe.node.timing import FAILURE_TIMEOUT_S
+from tests.deterministic.metadata import MAX_ELECTION_S
 from tests.deterministic.node_loss import measure_stages, run_node_loss
 
 SITE_COUNT = 150
 
 
-@pytest.mark.parametrize(("fault_name", "detection_s"), [("kill_node", 0), ("freeze_node", FAILURE_TIMEOUT_S)])
+@pytest.mark.parametrize(
+    ("fault_name", "detection_s"), [("kill_node", MAX_ELECTION_S), ("freeze_node", FAILURE_TIMEOUT_S)]
+)
 def test_the_survivors_rebuild_the_sums_at_once_and_repeat_few_audits(fault_name, detection_s):
+    """A node sees the last receipt only once etcd has a new leader."""
     run = run_node_loss(0, fault_name, SITE_COUNT)
     assert run.violation is None
     first_times = {event.name: event.time_s for event in reversed(run.trace)}

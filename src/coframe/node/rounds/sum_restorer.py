@@ -26,12 +26,18 @@ class SumRestorer:
             active, node_indices = self._follower.active, self._peers.select_connected_nodes()
             accepted_count = 0 if active is None else active.table.accepted_count
             # Without a new loss, wait until the heartbeats include all of these deltas.
-            if await self._peers.changes.wait_until(self._has_urgent_loss, REPORT_LIFETIME_S):
+            if await self._wait_for_urgent_loss(REPORT_LIFETIME_S):
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)  # Nodes that failed together are then all lost.
                 self._handled_losses = dict(self._peers.lost_at)
                 await self._restore_sums(self._peers.select_connected_nodes())
             elif self._are_deltas_missing(node_indices, accepted_count) and active is self._follower.active:
                 await self._restore_sums(node_indices)
+
+    async def _wait_for_urgent_loss(self, timeout_s: float) -> bool:
+        deadline = time.monotonic() + timeout_s
+        while not (is_urgent := self._has_urgent_loss()) and time.monotonic() < deadline:
+            await self._peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
+        return is_urgent
 
     def _has_urgent_loss(self) -> bool:
         """Return whether a node has just been lost in a round that could end before the node is given up."""
