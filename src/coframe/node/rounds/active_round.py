@@ -65,6 +65,7 @@ class RoundFollower:
         self._threads = SumThreads(self._thread_count, self._core_count)
         self._audit_processes = AuditProcesses(self._thread_count)
         self._loader = ContextLoader(runtime.blobs.get, asyncio.to_thread)
+        self._initial_round_number = view.state.round_number
         self._spare_sum: PartialSum | None = None
         self._changes = Notifier()
         self.active: ActiveRound | None = None
@@ -143,10 +144,11 @@ class RoundFollower:
         checkpoint_s = await self._ledger.get_round_time(round_number) / 1000
         timer = RoundTimer(context.config.rounds, compute_round_budget(context.config))
         seen_s = time.monotonic() - self._view.round_seen_at
-        if checkpoint_s > seen_s:  # This process started during the round, perhaps after all nodes were down.
-            timer.record_disturbance(checkpoint_s)
         # A longer preparation may have been an outage.
         clock = RoundClock(round_number, max(checkpoint_s, min(seen_s, FAILURE_TIMEOUT_S)), timer, self._peers)
+        if round_number == self._initial_round_number or checkpoint_s > seen_s:
+            # This process joins the round late, perhaps after an outage, and has seen no node fail.
+            timer.record_disturbance(clock.get_time())
         table = SlotTable(
             self._ledger,
             round_number,
