@@ -8,12 +8,14 @@ from typing import NamedTuple
 
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.rounds.accumulator import Accumulator
+from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
+from coframe.node.transfers import UploadQueues
 from coframe.node.workers.core_worker import CoreWorker
 from tests.deterministic.evaluation import SimulatedContext
 from tests.deterministic.injection import replace_attributes
@@ -29,7 +31,7 @@ class Edit(NamedTuple):
 
 class Mutation(NamedTuple):
     violation_kind: str
-    seed: int  # It finds the violation. After a change to the round logic, a later seed of its profile does.
+    seed: int  # It finds the violation. After a change to the round logic, one of its variants does.
     edits: list[Edit]
 
 
@@ -60,14 +62,20 @@ REVERTED_FIXES = {
         ],
     ),
     "exit_without_quorum": Mutation("crash", 948, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]),
+    "silent_api_worker": Mutation(
+        "honest penalty", 159, [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})]
+    ),
+    "restart_after_outage": Mutation(
+        "honest penalty", 576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
+    ),
 }
 PLANTED_DEFECTS = {
-    "save_after_close": Mutation("promise 1", 3, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]),
+    "save_after_close": Mutation("promise 1", 43, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]),
     "revision_on_one_node": Mutation(
-        "promise 1", 0, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
+        "promise 1", 272, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
-        "promise 2", 3, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
+        "promise 2", 11, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
     ),
     "incomplete_header": Mutation(
         "promise 3",
@@ -75,11 +83,11 @@ PLANTED_DEFECTS = {
         [Edit(Reducer, "_combine_round", {"(active.record, accepted,": "(active.record, accepted[1:],"})],
     ),
     "unverified_answers": Mutation(
-        "promise 4", 0, [Edit(SimulatedContext, "evaluate_submission", {"enumerate(answers)": "()"})]
+        "promise 4", 16, [Edit(SimulatedContext, "evaluate_submission", {"enumerate(answers)": "()"})]
     ),
-    "lower_quorum": Mutation("promise 5", 0, [Edit(Publisher, "end_round", {"< record.quorum": "< 1"})]),
+    "lower_quorum": Mutation("promise 5", 704, [Edit(Publisher, "end_round", {"< record.quorum": "< 1"})]),
     "no_adoption": Mutation(
-        "progress", 7, [Edit(Evaluator, "_select_participant", {"self._table.queues.items()": "()"})]
+        "progress", 23, [Edit(Evaluator, "_select_participant", {"self._table.queues.items()": "()"})]
     ),
 }
 MUTATIONS = REVERTED_FIXES | PLANTED_DEFECTS

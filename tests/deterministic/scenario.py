@@ -7,6 +7,8 @@ from enum import StrEnum
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.pool_config import RoundPolicy
 
+SCENARIO_COUNT = 10**9  # Seeds that differ by a multiple of this have the same scenario, with other delays.
+
 
 class Behavior(StrEnum):
     HONEST = "honest"
@@ -97,7 +99,7 @@ class Scenario:
 
 
 def get_profile(seed: int) -> str:
-    return list(PROFILES)[seed % len(PROFILES)]
+    return list(PROFILES)[seed % SCENARIO_COUNT % len(PROFILES)]
 
 
 def _draw_faults(generator: random.Random, profile: Profile, node_count: int) -> tuple[Fault, ...]:
@@ -129,7 +131,7 @@ def _draw_faults(generator: random.Random, profile: Profile, node_count: int) ->
 
 
 def draw_scenario(seed: int) -> Scenario:
-    generator, profile = random.Random(f"scenario {seed}"), get_profile(seed)
+    generator, profile = random.Random(f"scenario {seed % SCENARIO_COUNT}"), get_profile(seed)
     node_count = generator.choices([3, 5], [3, 1])[0]
     behaviors = [Behavior.HONEST, generator.choice([Behavior.HONEST, Behavior.DUPLICATOR])]
     behaviors += generator.choices(list(Behavior), [6, 2, 1, 2, 2, 2, 1, 1], k=generator.randint(1, 2))
@@ -146,3 +148,8 @@ def draw_scenario(seed: int) -> Scenario:
         behaviors=tuple(behaviors),
         faults=_draw_faults(generator, PROFILES[profile], node_count),
     )
+
+
+def list_variants(seed: int, count: int) -> range:
+    """Return ``count`` seeds with the scenario of ``seed``, which is the first."""
+    return range(seed, seed + count * SCENARIO_COUNT, SCENARIO_COUNT)

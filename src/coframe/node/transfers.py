@@ -1,13 +1,19 @@
 """What the API workers report to the controllers of all nodes about the sites that they serve."""
 
+import asyncio
 import statistics
-from collections.abc import Collection
+import time
+from collections.abc import Collection, Iterable
 
-from coframe.node.timing import FAILURE_TIMEOUT_S
-from coframe.protocol.encoding import Count, Message
+from coframe.concurrency.tasks import start_task
+from coframe.node.control import ControlClient
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S
+from coframe.protocol.encoding import MAX_INTEGER, Count, Message
+from coframe.protocol.errors import UnavailableError
 
 TRANSFER_PATH = "/transfers"
 MIN_EXCESS_COUNT = 4
+CORE_WORKER_INDEX = MAX_INTEGER
 
 
 class TransferReport(Message, frozen=True):
@@ -19,14 +25,50 @@ class TransferReport(Message, frozen=True):
     is_stalled: bool = False  # As in a heartbeat, which the node does not send while its core worker is down.
 
 
+class ReportSender:
+    def __init__(self, control: ControlClient) -> None:
+        self._control = control
+        self._receiving_nodes: set[int] = set()
+
+    def send_report(self, report: TransferReport, node_indices: Iterable[int]) -> None:
+        """The delays are totals, so a node that is still receiving a report can skip this one."""
+        for node_index in set(node_indices) - self._receiving_nodes:
+            self._receiving_nodes.add(node_index)
+            start_task(self._send_to_node(node_index, report))
+
+    async def _send_to_node(self, node_index: int, report: TransferReport) -> None:
+        try:
+            async with asyncio.timeout(REPORT_LIFETIME_S), self._control.open_reply(node_index, TRANSFER_PATH, report):
+                pass
+        except (UnavailableError, TimeoutError):
+            pass
+        finally:
+            self._receiving_nodes.discard(node_index)
+
+
 class UploadQueues:
-    """The core worker's copy of how many sites wait for each node."""
+    """The core worker's copy of each API worker's newest report: its time, and how many sites wait."""
 
     def __init__(self) -> None:
         self._counts: dict[tuple[int, int], tuple[float, int]] = {}  # By node and worker, with the report's time.
 
     def record_report(self, report: TransferReport, now: float) -> None:
-        self._counts[report.node_index, report.worker_index] = now, report.waiter_count
+        if report.worker_index != CORE_WORKER_INDEX:
+            self._counts[report.node_index, report.worker_index] = now, report.waiter_count
+
+    async def report_silent_workers(self, sender: ReportSender, node_index: int, node_count: int) -> None:
+        """Report a stall while an API worker of this node is silent, for at most ``SLOW_NODE_EXPIRY_S``.
+
+        Its sites wait for it, although the node sends heartbeats and its other workers pass the sites' probes.
+        """
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            now = time.monotonic()
+            if any(
+                index == node_index and REPORT_LIFETIME_S < now - reported_at < SLOW_NODE_EXPIRY_S
+                for (index, _), (reported_at, _) in self._counts.items()
+            ):
+                sender.send_report(TransferReport(node_index, CORE_WORKER_INDEX, {}, 0, False, True), range(node_count))
 
     def is_backlogged(self, node_index: int, working_nodes: Collection[int], now: float) -> bool:
         totals = dict.fromkeys((node_index, *working_nodes), 0)

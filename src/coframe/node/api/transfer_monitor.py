@@ -8,15 +8,15 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
-from coframe.concurrency.tasks import Notifier, start_task
+from coframe.concurrency.tasks import Notifier
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.interim_replies import InterimReplies
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
-from coframe.node.transfers import TRANSFER_PATH, TransferReport
-from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from coframe.node.transfers import ReportSender, TransferReport
+from coframe.protocol.errors import Reason, RefusalError
 
 
 @dataclass(eq=False)
@@ -49,14 +49,13 @@ class TransferMonitor:
     """Runs in each API worker, and reports to the controllers of all nodes."""
 
     def __init__(self, control: ControlClient, settings: NodeSettings, worker_index: int) -> None:
-        self._control = control
+        self._sender = ReportSender(control)
         self._settings = settings
         self._worker_index = worker_index
         self._has_failed = False
         self._lag_s = 0.0  # By which this process's timers were late, because it was saturated or paused.
         self._sites: dict[str, _SiteDelay] = {}
         self._active_sites: dict[str, _SiteDelay] = {}  # Those with a request or a backoff in progress.
-        self._receiving_nodes: set[int] = set()
         self._changes = Notifier()
 
     @contextmanager
@@ -95,7 +94,12 @@ class TransferMonitor:
 
     async def run(self, view: RoundView, count_waiters: Callable[[], int]) -> None:
         while True:
-            await self._changes.wait_until(lambda: self._active_sites or self._has_failed)
+            while not await self._changes.wait_until(
+                lambda: self._active_sites or self._has_failed, HEARTBEAT_INTERVAL_S
+            ):
+                # The node's core worker takes silence for a stall.
+                idle_report = TransferReport(self._settings.node_index, self._worker_index, {}, 0, False)
+                self._sender.send_report(idle_report, [self._settings.node_index])
             started_at = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             self._lag_s += max(0.0, time.monotonic() - started_at - HEARTBEAT_INTERVAL_S)
@@ -112,10 +116,7 @@ class TransferMonitor:
                 for transfer in site.transfers:
                     if transfer.body is None or transfer.body.idle_s == 0:
                         transfer.interim_replies.send_if_due(time.monotonic())
-            # The delays are totals, so a node that is still receiving a report can skip this one.
-            for node_index in set(range(self._settings.node_count)) - self._receiving_nodes:
-                self._receiving_nodes.add(node_index)
-                start_task(self._send_report(node_index, report))
+            self._sender.send_report(report, range(self._settings.node_count))
 
     def _measure_delay(self, transfer: _Transfer, now: float) -> float:
         sender_s = transfer.body.get_wait_time(now) if transfer.body else 0.0
@@ -134,15 +135,6 @@ class TransferMonitor:
             if not site.transfers and site.failed_at is None:
                 del self._active_sites[participant]
         return delays_ms
-
-    async def _send_report(self, node_index: int, report: TransferReport) -> None:
-        try:
-            async with asyncio.timeout(REPORT_LIFETIME_S), self._control.open_reply(node_index, TRANSFER_PATH, report):
-                pass
-        except (UnavailableError, TimeoutError):
-            pass
-        finally:
-            self._receiving_nodes.discard(node_index)
 
 
 def _is_node_failure(error: RefusalError | OSError) -> bool:

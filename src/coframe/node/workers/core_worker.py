@@ -29,7 +29,7 @@ from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.timing import HEARTBEAT_INTERVAL_S
-from coframe.node.transfers import TRANSFER_PATH, TransferReport, UploadQueues
+from coframe.node.transfers import TRANSFER_PATH, ReportSender, TransferReport, UploadQueues
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import UnavailableError
@@ -53,7 +53,7 @@ class CoreWorker:
         publisher = Publisher(ledger, records, reduction)
         self._controller = Controller(ledger, view, self.peers, self._follower, self._opener, publisher, wakeups)
         self._restorer = SumRestorer(self.peers, self._follower, reduction)
-        self._queues = UploadQueues()
+        self._queues, self._report_sender = UploadQueues(), ReportSender(control)
         self.routes = Reducer(self.peers, runtime.blobs, control, self._follower).get_routes() | {
             HEARTBEAT_PATH: self._handle_heartbeat,
             TRANSFER_PATH: self._handle_transfers,
@@ -74,6 +74,7 @@ class CoreWorker:
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def run(self) -> None:
+        settings = self._runtime.settings
         await run_until_first(
             self._view.run(self._runtime.blobs.peers.ping_majority),
             self.peers.run(),
@@ -82,6 +83,7 @@ class CoreWorker:
             self._opener.run(),
             self._controller.run(),
             self._restorer.run(),
+            self._queues.report_silent_workers(self._report_sender, settings.node_index, settings.node_count),
         )
 
     async def _handle_heartbeat(self, _: web.Request) -> web.Response:
