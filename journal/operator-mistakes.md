@@ -1,0 +1,40 @@
+# One wrong value or volume
+
+## The problem
+
+In 0.2.0, two nodes that started once on each other's disks lost acknowledged deltas: a shard's checksum depends on the node's index, so the scrubber quarantined
+intact shards on two nodes of three. A host with an empty label ended every supervisor. We then read every setting for what one wrong value could do to the other nodes.
+
+## Whose disk is it
+
+| Option | Outcome |
+|---|---|
+| Serve the shards under the index that they have | Rejected. Placement, repair and the peer protocol all take the index from the address, and another pool's disk would still be collected as orphans. |
+| An owner file in `data/` | Not enough. `data/blobs` and `data/etcd` can be volumes of their own, and earlier releases wrote no file. |
+| **An owner file in each of the three, and inference without it** | Chosen. The pool comes from the key in the stored round records, found by a byte search, because SQLite and etcd change a database when they open it. The index comes from a sample of shards, quarantined ones included, or else from the etcd member's name. |
+
+The shards outrank the name: after 0.2.0 has run on the wrong disk, the member has the wrong node's name, and the operator must be able to swap back. Our first version looked for the
+pool's key only in reports, and its test failed, because only a majority stores each. The genesis is now the fallback, although pools with the same seed share it.
+So a disk of an earlier release is accepted if it has no record of any round, or predates a restore of the same pool.
+
+## Other faults of this kind
+
+| Mistake on one node | Effect in 0.2.0 | Now |
+|---|---|---|
+| A peer's `etcd_peer_port` or host | At its rejoin it removed that peer's member as obsolete, and the pool lost its quorum. | Before any address has changed, an unknown member stops the rejoin. |
+| `[[nodes]]` cut to one entry | It converted its log to SQLite, and became a pool of its own. | Refused. |
+| `retention_round_count = 1` | It deleted the only copies of old deltas from the archive. | The longest setting among the nodes applies. |
+| A clone of a running node | It replaced the real node's member. A single node's clone shared its API port. | A node asks its own address who answers. |
+| Zeros in a closed log segment | Read as a torn tail, so the node was chosen as the founder and failed for ever. | Segments must continue each other's CRC, as in etcd's `ReadAll`. Its `isTornEntry` also holds only for the last file. |
+
+We did not require all nodes to have equal `[[nodes]]` lists. It would name more typing errors, but needs a field that 0.2.0 refuses, and the sweep shows that the other ports cost only that node's work.
+Damage inside etcd's database file is still not detected before etcd reads it.
+
+## Evidence
+
+`python -m benchmarks.operator_mistakes` starts node 0 of a running pool of three with one of 45 wrong values or volumes: ports, hosts, storage settings, and another node's,
+another pool's or an empty `data/`, `data/blobs`, `data/etcd` and `keys/`. We ran it in three parts on a busy machine, with etcd 3.4.23. In all 45 cases a round published within 4.1 s,
+and the corrected node was ready again. In 18 the node exited. All three chains replayed.
+
+Pools of three nodes that the real 0.1.0 and 0.2.0 had written were refused with swapped disks. We then let 0.2.0 run on the swapped disks until it had quarantined 12 shards, swapped them
+back and started this release: the quarantine was empty after 10 s, and the chain replayed.
