@@ -159,3 +159,14 @@ after a machine with 45% steal was suspected 16 times in one round; each suspici
 
 The same machine finished its own queue of uploads after 131 s, and the other four theirs after 68 to 84 s. That led to shedding
 (`shedding.py`).
+
+## The store alone, as of 0.2.0
+
+`benchmarks/blob_store.py` times the store alone: receive, hash, replicate, fsync and read back. These figures are for 80 MB
+uploads on 8-core AMD EPYC virtual machines.
+
+| Figure | Value | Command |
+|---|---|---|
+| Core-seconds an upload, over 3 nodes | 0.32 to 0.36; with TLS 0.64 to 0.70 | `run DIRECTORY --upload-count 36 --worker-count 2 [--tls]` |
+| Intake of 3 separate machines, TLS | 491 MB/s; plain TCP moves the same bytes at 459 | `serve`, `load` and `measure-links` |
+| Intake of 7 separate machines, TLS | 766 MB/s; plain TCP, 733 | The same |
