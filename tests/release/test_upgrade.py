@@ -5,13 +5,16 @@ import json
 from contextlib import AsyncExitStack
 from functools import partial
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.formats.version1.extension import extend_model
 from coframe.node.settings import read_settings, save_settings
 from coframe.protocol.api import RoundStatus
+from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member
@@ -20,6 +23,7 @@ from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import Bundle
+from coframe.simulation.genesis import create_open_config
 from coframe.site.client import SiteClient
 from coframe.site.credentials import Credentials, load_credentials, save_node_urls
 from coframe.site.evidence import load_evidence
@@ -299,3 +303,19 @@ async def test_status_during_the_restart_from_the_first_release_reports_no_outag
             await run_command("upgrade")
     finally:
         await cluster.stop()
+
+
+async def test_node_stores_no_mixed_configuration(pool):
+    client = pool.administrator
+    async with LocalCluster(pool.directory / "pool"):
+        old = await client.download_message((await client.get_settings()).config, PoolConfig)
+        new = replace(create_open_config(extend_model(old.model), old.recipe, format_version=3), assets=old.assets)
+        for config, changes, expected in (
+            (old, {"audit": AuditPolicy()}, "the audit policy is not one of format version 1"),
+            (old, {"delta_access": "open"}, "format version 1 has no such setting"),
+            (new, {"audit": old.audit}, "the audit policy is not one of format version 3"),
+            (new, {"model": replace(new.model, hidden_width=256)}, "an upgrade of this pool requires"),
+            (new, {}, "the assets have probes of shape"),
+        ):
+            with expect_refusal(Reason.MALFORMED_REQUEST, expected):
+                await client.request("PUT", "/v1/admin/config", object, msgspec.to_builtins(config) | changes)

@@ -4,10 +4,12 @@ from typing import NamedTuple
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.rules import Weights
+from coframe.formats import get_round_format
 from coframe.formats.version1.conversion import convert_weights, split_validation
 from coframe.formats.version1.extension import extend_episodes, extend_model, extend_stem
 from coframe.model.data import Episodes
 from coframe.model.stem import Stem
+from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import ModelConfig
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 
@@ -37,3 +39,17 @@ def upgrade_round_policy(config: PoolConfig) -> RoundPolicy:
     if (policy.interval_ms, policy.deadline_ms, policy.extension_ms) in _OLD_DEFAULT_SCHEDULES_MS:
         return RoundPolicy(policy.quorum, challenge_timeout_ms=policy.challenge_timeout_ms)
     return policy
+
+
+def check_upgrade(current: PoolConfig, upgraded: PoolConfig, assets: PoolAssets) -> None:
+    """Raise ``ConfigError`` unless rounds of ``upgraded`` with ``assets`` can continue the chain of ``current``."""
+    expected_model = current.model if get_round_format(current.version).is_trainable else extend_model(current.model)
+    if upgraded.model != expected_model:
+        raise ConfigError(f"model is {upgraded.model}, but an upgrade of this pool requires {expected_model}")
+    probe_count = get_round_format(upgraded.version).combining.get_probe_count(expected_model)
+    expected_shape = probe_count, expected_model.feature_width
+    if assets.probes.shape != expected_shape:
+        raise ConfigError(
+            f"the assets have probes of shape {assets.probes.shape}, but format version {upgraded.version} requires "
+            f"{expected_shape}"
+        )

@@ -2,9 +2,10 @@
 
 import asyncio
 
-from coframe.aggregation.assets import check_assets_or_episodes, decode_withheld_episodes
+from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, decode_withheld_episodes
 from coframe.aggregation.version3.config import check_withheld_episodes
 from coframe.formats import get_round_format
+from coframe.formats.upgrade import check_upgrade
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
@@ -112,14 +113,17 @@ async def put_assets(call: Call, _: Member) -> BlobRef:
 
 async def _validate_config(call: Call, config: PoolConfig) -> None:
     """The model and the assets change only in an upgrade, which cannot be undone."""
+    current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
     try:
         get_round_format(config.version).check_config(config)
         if config.withheld:  # Every round would fail to load a missing or unfit blob.
             episodes = decode_withheld_episodes(await call.context.runtime.blobs.get(config.withheld))
             check_withheld_episodes(config.model, episodes)
+        if config.version > current.version:
+            assets = await asyncio.to_thread(decode_assets, await call.context.runtime.blobs.get(config.assets))
+            check_upgrade(current, config, assets)
     except (ConfigError, IntegrityError) as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, str(error)) from error
-    current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
     if config.version > current.version:
         return
     for name in ("version", "model", "assets"):
