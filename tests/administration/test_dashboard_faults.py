@@ -77,7 +77,7 @@ def test_round_below_the_quorum_names_absent_late_and_stale_sites(tmp_path: Path
         assert list_texts(browser, "#tiles .value")[0] == "skipped"
         assert list_texts(browser, "#tiles section")[1].endswith("2 refused, 1 missing")
         open_page(pool, browser, "/sites")
-        assert list_texts(browser, "#sites tr")[1:3] == ["late active 1 0 0 1", "stale active 1 0 0 1"]
+        assert list_texts(browser, "#sites tr")[1:3] == ["late active 1 0 0 1 -", "stale active 1 0 0 1 -"]
         browser.find_element(By.LINK_TEXT, "Site").click()
         assert list_texts(browser, "#sites .name") == ["absent", "late", "present", "stale"]
 

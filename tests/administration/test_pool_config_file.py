@@ -39,7 +39,7 @@ def test_printed_file_restores_the_configuration(residual: int, clip: int, incre
 def test_values_are_in_seconds_and_real_units() -> None:
     changed = apply_changes(CONFIG, {"rounds": {"deadline_s": "1.5"}, "gates": {"residual_limit": 1}}, "file")
     assert (changed.rounds.deadline_ms, changed.gates.residual_limit) == (1500, 65536)
-    assert list_changes(CONFIG, changed) == ["rounds.deadline_s from 600 to 1.5", "gates.residual_limit from inf to 1"]
+    assert list_changes(CONFIG, changed) == ["rounds.deadline_s from 780 to 1.5", "gates.residual_limit from inf to 1"]
 
 
 @pytest.mark.parametrize(

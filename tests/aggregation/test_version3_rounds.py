@@ -15,6 +15,7 @@ from coframe.alignment import IDENTITY
 from coframe.formats import get_round_format
 from coframe.formats.loading import ContextLoader, create_round_context
 from coframe.model.data import Episodes, EpisodeSource
+from coframe.protocol.audit_policy import Version2AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
@@ -192,4 +193,4 @@ def test_each_version_refuses_the_settings_of_the_other(definition):
     with pytest.raises(ConfigError, match="momentum is absent"):
         get_round_format(3).check_config(replace(config, gates=replace(config.gates, momentum=UNSET)))
     with pytest.raises(ConfigError, match="format version 2 has no such setting"):
-        get_round_format(2).check_config(config)
+        get_round_format(2).check_config(replace(config, version=2, audit=Version2AuditPolicy()))
