@@ -5,6 +5,7 @@ import socket
 from coframe.admin import node_changes
 from coframe.admin.local_cluster import LocalCluster
 from coframe.node.dashboard.durability import assess_durability
+from coframe.node.etcd.rejoin import fetch_local_voter_urls
 from coframe.node.settings import read_node_set
 from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.status import STATUS_PATH, MaintenanceStatus, NodeHealth, NodeStatus, PoolStatus
@@ -45,6 +46,12 @@ async def test_a_new_node_that_cannot_start_does_not_block_a_restart_of_all_node
             status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
             return status.durability.tolerated_failure_count == 1
 
+        async def has_fourth_voter() -> bool:
+            return len(await fetch_local_voter_urls(cluster.get_node_directory(0))) == 4
+
+        async def has_returned_to_three_nodes() -> bool:
+            return len(read_node_set(pool_path / "node-0").nodes) == 3
+
         await pool.enroll_sites("a")
         address = (await node_changes.add_nodes(pool.administrator, pool_path)).target[4]
         with socket.create_server((address.host, address.etcd_peer_port)):
@@ -58,6 +65,10 @@ async def test_a_new_node_that_cannot_start_does_not_block_a_restart_of_all_node
         for index in range(4):
             cluster.start_node(index)
         await cluster.wait_until_ready(range(3), RECOVERY_TIMEOUT_S)
+        await wait_until(has_fourth_voter)
+        await wait_until(survives_one_failure)
+        cluster.kill_node(3)
+        await wait_until(has_returned_to_three_nodes)
         await wait_until(survives_one_failure)
         cluster.kill_node(1)
         await resizing.run_round()
