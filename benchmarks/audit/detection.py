@@ -7,9 +7,9 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from benchmarks.audit.inputs import get_honest_delta, get_start_weights, get_transitions
+from benchmarks.audit.inputs import create_recipe, get_honest_delta, get_start_weights, get_transitions
 from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.testbed.forgers import catalog
 from coframe.testbed.forgers.detection import measure_detection
 
@@ -70,6 +70,7 @@ def list_tasks(name: str) -> list[Task]:
     sections = {
         "weights": catalog.list_weight_forgeries(),
         "one step": catalog.list_single_step_forgeries(model, setting.step_count),
+        "decoy": catalog.list_decoy_forgeries(model, setting.step_count),
         "delta": catalog.list_delta_forgeries(),
         "narrow": catalog.list_narrow_forgeries(model),
         "25%": catalog.list_operation_forgeries(model, 0.25),
@@ -83,7 +84,7 @@ def list_tasks(name: str) -> list[Task]:
 
 def run_task(task: Task, sample_size: int) -> DetectionRow:
     (preset, step_count, _), started_at = SETTINGS[task.setting], time.process_time()
-    pool = MODEL_PRESETS[preset], Recipe(step_count, delta_encoding="compact"), AuditPolicy()
+    pool = MODEL_PRESETS[preset], create_recipe(step_count), AuditPolicy()
     inputs = get_start_weights(preset), get_transitions(preset, step_count)
     result = measure_detection(*pool, *inputs, task.entry.forgery, CHALLENGE_COUNT, sample_size)
     honest = get_honest_delta(preset, step_count)

@@ -2,12 +2,12 @@
 
 import msgspec
 
-from benchmarks.audit.inputs import get_start_weights
+from benchmarks.audit.inputs import create_recipe, get_start_weights
 from coframe.alignment.frames import fold_rotation, generate_frame
 from coframe.model.data import EpisodeSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import create_stem, generate_episodes
 from coframe.testbed.forgers.detection import measure_detection
 from coframe.testbed.forgers.trainer import Forgery
@@ -26,7 +26,7 @@ class HonestRow(msgspec.Struct):
 def audit_honest_site(index: int) -> HonestRow:
     model, recipe, seed = (
         MODEL_PRESETS["small"],
-        Recipe(_STEP_COUNTS[index % len(_STEP_COUNTS)], delta_encoding="compact"),
+        create_recipe(_STEP_COUNTS[index % len(_STEP_COUNTS)]),
         b"%d" % index,
     )
     weights = get_start_weights("small")

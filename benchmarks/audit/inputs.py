@@ -6,12 +6,16 @@ from coframe.model.data import EpisodeSource, Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, WARMUP_STEPS, Recipe
 from coframe.simulation.genesis import pretrain_genesis
 from coframe.simulation.warehouse import create_stem, generate_episodes, generate_mixed_episodes
 
 _PUBLIC_SITE_SEEDS = range(1000, 1016)
 _THREAD_COUNT = 4
+
+
+def create_recipe(step_count: int) -> Recipe:
+    return Recipe(step_count, delta_encoding="compact", warmup_steps=WARMUP_STEPS)
 
 
 @cache
@@ -30,4 +34,4 @@ def get_transitions(preset: str, step_count: int) -> Transitions:
 @cache
 def get_honest_delta(preset: str, step_count: int) -> Int32Array:
     weights, transitions = get_start_weights(preset), get_transitions(preset, step_count)
-    return train(MODEL_PRESETS[preset], Recipe(step_count), weights, transitions, None, _THREAD_COUNT) - weights
+    return train(MODEL_PRESETS[preset], create_recipe(step_count), weights, transitions, None, _THREAD_COUNT) - weights

@@ -1,4 +1,4 @@
-"""Lower bounds on the probability that an audit refuses a forgery, whatever its pattern.
+"""Lower bounds on the probability that an audit refuses a forgery, whatever its pattern and its histories.
 
 docs/threat-model.md states the assumptions, and `testbed/forgers/pattern_search.py` tests the bounds.
 """
@@ -6,28 +6,35 @@ docs/threat-model.md states the assumptions, and `testbed/forgers/pattern_search
 import math
 
 from coframe.audit.seed_trees import SHARE_COUNT
-from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.audit_policy import CheckCounts
 
 COLUMN_DETECTION = 1 - 1 / SHARE_COUNT  # A false sum or circuit fits one hidden share.
 PRODUCT_DETECTION = COLUMN_DETECTION**2
+WRAPPED_DETECTION = 1 / 4  # Of an error of 2**31, which both random factors of a check must leave odd.
 
 
-def compute_weight_bound(policy: AuditPolicy, weight_share: float, false_entry_share: float = 1.0) -> float:
+def compute_weight_bound(
+    policy: CheckCounts, weight_share: float, false_entry_share: float = 1.0, detection: float = PRODUCT_DETECTION
+) -> float:
     """Bound a forgery of `weight_share` of the weights, each with `false_entry_share` of its history false.
 
     The scattered cells come from disjoint intervals of at most 1 / `scattered_cell_count` of the weights, so their
-    probabilities of being forged sum to at least that count times `weight_share`. True outliers can draw up to half of
-    a cell's checks away from its false entries.
+    probabilities of being forged sum to at least that count times `weight_share`. Each is checked in a uniform step,
+    unless an earlier uniform check has one of its seed trees, which is so for less than half of the steps.
     """
     hit_probability = 1.0 if false_entry_share == 1 else false_entry_share / 2
-    return -math.expm1(-policy.scattered_cell_count * weight_share * hit_probability * PRODUCT_DETECTION)
+    return -math.expm1(-policy.scattered_cell_count * weight_share * hit_probability * detection)
 
 
-def compute_column_bound(policy: AuditPolicy, column_share: float) -> float:
+def compute_column_bound(policy: CheckCounts, column_share: float, detection: float = COLUMN_DETECTION) -> float:
     """Bound a forgery of one operation in `column_share` of all (step, unit) pairs. Half of the draws are opened."""
-    return 1 - (1 - column_share * COLUMN_DETECTION / 2) ** policy.step_draw_count
+    return 1 - (1 - column_share * detection / 2) ** policy.step_draw_count
 
 
-def compute_outlier_step_bound(policy: AuditPolicy, unit_share: float = 1.0) -> float:
-    """Bound a forgery of one operation in `unit_share` of the units of the run's only outlier step."""
-    return 1 - (1 - unit_share * COLUMN_DETECTION / 2) ** policy.outlier_draw_count
+def compute_outlier_step_bound(policy: CheckCounts, spike_share: float = 1.0) -> float:
+    """Bound a forgery of one operation in all units of a step that the histories show as a spike.
+
+    Each spike weighs as much as the steps that remain, and the forged one has `spike_share` of their total.
+    """
+    draw_count, remainder = divmod(policy.outlier_draw_count * spike_share, 1)
+    return 1 - (1 - COLUMN_DETECTION / 2) ** int(draw_count) * (1 - remainder * COLUMN_DETECTION / 2)

@@ -32,7 +32,7 @@ class Challenge(Generic[Policy]):
     """
 
     def __init__(self, model: ModelConfig, recipe: Recipe, policy: Policy, seed: bytes) -> None:
-        self.model, self.policy, self.seed, self.warmup_count = model, policy, seed, recipe.count_warmup_steps()
+        self.model, self.policy, self.seed = model, policy, seed
         self.layout, self.step_count = build_trace_layout(model, policy.version), recipe.local_steps
         self.tree_ranges = assign_tree_ranges(model, self.step_count, policy)
         row_counts, widths = np.array(get_layer_shapes(model)).T

@@ -40,7 +40,7 @@ def compute_audit_bounds(model: ModelConfig, recipe: Recipe, policy: AuditPolicy
     code = get_mixture_code(model)
     path_words = DIGEST_WORDS * (len(get_level_offsets(code.point_count)) - 1)
     draw_words = 2 * code.proof_length + QUERY_COUNT * (2 * code.row_count + path_words)
-    outlier_draw_count = policy.outlier_draw_count * policy.outlier_step_count
+    outlier_draw_count = 2 * policy.outlier_draw_count
     sizes = FormatSizes(outlier_draw_count, 2, 18, DIGEST_WORDS, lambda opened_count: opened_count * draw_words)
     return compute_format_bounds(model, recipe, policy, sizes)
 

@@ -6,25 +6,26 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from coframe.audit.challenge import Challenge
-from coframe.audit.hashing import draw_evenly, sort_distinct
+from coframe.audit.hashing import draw_evenly, draw_proportionally, sort_distinct
 from coframe.audit.histories import HISTORY_SHIFT
 from coframe.model.formats import Int32Array, Int64Array
 from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.model_config import MAX_LOCAL_STEPS
 
 # An entry's ratio is its magnitude relative to the usual magnitude of its history, in these units.
 UNIT_RATIO = 256
 EXCESS_RATIO = 3 * UNIT_RATIO  # The part of a ratio above this attracts further gradient checks.
 OUTLIER_ENTRY_RATIO = 16 * UNIT_RATIO
-OUTLIER_STEP_RATIO = 5 * UNIT_RATIO  # Of the mean ratio in one layer.
+# A step is an outlier if the mean of one layer's entries is a *spike* above the following steps, or far above the
+# whole run. Honest first steps reach 2.7 and 5.8 times those.
+SPIKE_RATIO = 13 * UNIT_RATIO // 4
+LARGE_STEP_RATIO = 7 * UNIT_RATIO
 # Products are checked modulo 2**32, where an error that is a multiple of 2**29 passes more often.
 WRAPPING_MAGNITUDE = 1 << 28 - HISTORY_SHIFT
 
 # A gradient decides the sign of the momentum only until the next ones outweigh it, so those are its baseline.
 BASELINE_STEP_COUNT = 15
 _MEAN_LEVEL = 1 << 16  # The level of an entry that equals the mean magnitude of its history.
-# No baseline exceeds the mean, so a long run of large gradients is an outlier too. Honest gradients are about twice the
-# mean in the warm-up, and decay before they move a weight.
-_MAX_WARMUP_BASELINE = 2 * _MEAN_LEVEL
 
 
 class BaseSample:
@@ -36,20 +37,22 @@ class BaseSample:
         self.distinct_steps = sort_distinct(self.drawn_steps)
 
 
-def _compute_baselines(levels: Int64Array, warmup_count: int) -> Int64Array:
+def draw_large_outliers(seed: bytes, count: int, step_ratios: Int64Array) -> Int64Array:
+    """Divide `count` draws among the steps in proportion to the cubes of their ratios, which are 0 but for outliers."""
+    weights = (np.minimum(step_ratios, UNIT_RATIO * MAX_LOCAL_STEPS) >> 6) ** 3  # Each below 2**46.
+    return draw_proportionally(seed, "outlier steps", count, weights)
+
+
+def _compute_local_levels(levels: Int64Array) -> Int64Array:
     """Return [layer, step]: the median of `levels` in the following steps, or near the end in the last steps."""
     step_count = levels.shape[1]
     length = min(BASELINE_STEP_COUNT, step_count)
-    windows = sliding_window_view(np.minimum(levels, _MAX_WARMUP_BASELINE).astype(np.int32), length, axis=1)
-    medians = np.sort(windows, axis=2)[:, :, length // 2].astype(np.int64)
-    steps = np.arange(step_count)
-    limits = np.where(steps < warmup_count, _MAX_WARMUP_BASELINE, _MEAN_LEVEL)
-    baselines: Int64Array = medians[:, np.minimum(steps + 1, step_count - length)].clip(1, limits)
-    return baselines
+    medians = np.sort(sliding_window_view(levels.astype(np.int32), length, axis=1), axis=2)[:, :, length // 2]
+    return np.maximum(medians[:, np.minimum(np.arange(1, step_count + 1), step_count - length)], 1, dtype=np.int64)
 
 
 class StepSample(BaseSample):
-    """Large gradients elsewhere in the run hide no outlier, because a step is compared with the following ones."""
+    """Large gradients elsewhere in the run hide no outlier, because a step is also compared with the following ones."""
 
     def __init__(self, challenge: Challenge[AuditPolicy], histories: Int32Array) -> None:
         policy, layers = challenge.policy, challenge.cells.layers
@@ -60,12 +63,18 @@ class StepSample(BaseSample):
         entries >>= 24
         levels = np.array([entries[layers == layer].sum(axis=0) for layer in range(challenge.layer_count)])
         levels //= np.bincount(layers)[:, None]
-        baselines = _compute_baselines(levels, challenge.warmup_count)
+        local_levels = _compute_local_levels(levels)
+        baselines = np.minimum(local_levels, _MEAN_LEVEL)  # So a long run of large gradients is an outlier too.
         entries *= ((UNIT_RATIO << 24) // baselines).take(layers, axis=0)
         entries >>= 24
         self.ratios: Int64Array = entries  # [cell, step]
         self.excess_sums = np.maximum(entries, EXCESS_RATIO).sum(axis=1) - EXCESS_RATIO * challenge.step_count
-        # Equal shares keep a larger outlier from taking the draws of a smaller one.
-        outliers = np.flatnonzero((levels * UNIT_RATIO >= OUTLIER_STEP_RATIO * baselines).any(axis=0))
-        draw_count = policy.outlier_draw_count * min(len(outliers), policy.outlier_step_count)
-        super().__init__(challenge, outliers[draw_evenly(challenge.seed, "outlier steps", draw_count, len(outliers))])
+        is_spike = (levels * UNIT_RATIO >= SPIKE_RATIO * local_levels).any(axis=0)
+        is_outlier = is_spike | (levels * UNIT_RATIO >= LARGE_STEP_RATIO * _MEAN_LEVEL).any(axis=0)
+        step_ratios = (levels * UNIT_RATIO // baselines).max(axis=0) * is_outlier
+        parts = [draw_large_outliers(challenge.seed, policy.outlier_draw_count, step_ratios)]
+        if np.count_nonzero(is_outlier) > 1:
+            # Larger outliers can take all of those draws. These go by the step size, which decides a spike's effect.
+            weights = np.arange(challenge.step_count, 0, -1) * is_spike
+            parts.append(draw_proportionally(challenge.seed, "spikes", policy.outlier_draw_count, weights))
+        super().__init__(challenge, np.concatenate(parts))

@@ -16,12 +16,11 @@ def get_step_sizes(model: ModelConfig, recipe: Recipe) -> Int32Array:
     """Return the Q24 step sizes [layer, step]."""
     input_counts = np.array([max(rows - 1, FULL_STEP_INPUT_COUNT) for rows, _ in get_layer_shapes(model)])
     initial_sizes = recipe.step_size * FULL_STEP_INPUT_COUNT // input_counts
-    remaining_counts, moving_count = (
-        np.arange(recipe.local_steps, 0, -1),
-        recipe.local_steps - recipe.count_warmup_steps(),
-    )
-    remaining_counts[remaining_counts > moving_count] = 0
-    return (np.outer(initial_sizes, remaining_counts) // moving_count).astype(np.int32)
+    warmup_count, steps = recipe.count_warmup_steps(), np.arange(recipe.local_steps)
+    # Full steps along the momentum of the whole warm-up would overshoot, so the size rises for half as long again.
+    ramp_length = warmup_count // 2 + 1
+    factors = (recipe.local_steps - steps) * np.clip(steps - warmup_count + 1, 0, ramp_length)
+    return (np.outer(initial_sizes, factors) // ((recipe.local_steps - warmup_count) * ramp_length)).astype(np.int32)
 
 
 def get_displacement_limits(model: ModelConfig, recipe: Recipe) -> Int64Array:

@@ -31,7 +31,7 @@ class CheckCounts(Message, frozen=True, kw_only=True):
 
     # Each draw of a step checks one unit of every tensor. The third seed opens half of the draws.
     step_draw_count: CheckCount = 54
-    outlier_draw_count: CheckCount = 10  # Further draws of a step whose gradient histories are outliers.
+    outlier_draw_count: CheckCount = 10  # Further draws, only of steps whose gradient histories are outliers.
     strip_tie_count: CheckCount = 26  # For each matmul. Each compares one strip with the replayed histories.
 
     # Weights whose gradient histories are sent. Each gets one gradient check.
@@ -47,8 +47,6 @@ class CheckCounts(Message, frozen=True, kw_only=True):
 
 
 class Version2AuditPolicy(CheckCounts, frozen=True, kw_only=True):
-    """All outlier steps share `outlier_draw_count` draws."""
-
     version: ClassVar[int] = 2
 
     input_check_percent: CheckCount = 140  # Input columns for each draw, relative to a matmul's inputs / outputs.
@@ -59,8 +57,6 @@ class Version2AuditPolicy(CheckCounts, frozen=True, kw_only=True):
 
 class AuditPolicy(CheckCounts, frozen=True, kw_only=True):
     version: ClassVar[int] = 3
-
-    outlier_step_count: CheckCount = 2  # More outlier steps than this share the draws of this many.
 
 
 AUDIT_POLICY_TYPES: dict[int, type[Message]] = {1: Version1AuditPolicy, 2: Version2AuditPolicy, 3: AuditPolicy}

@@ -1,10 +1,12 @@
 """Checks a history and a bundle against the pool's promises. It reads nothing else, and runs no node code."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
+
+import numpy as np
 
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -23,6 +25,7 @@ from coframe.protocol.rounds import (
 )
 from coframe.replay.bundle import Bundle
 from coframe.replay.pool_history import list_replayed_blobs
+from coframe.testbed.forgers.behaviors import compute_pass_probability
 from coframe.testbed.history import HISTORY_FILE_NAME, read_history
 from coframe.testbed.observations import Observations, RoundObservations, SiteRound
 from coframe.testbed.population import SiteProfile, create_generator, draw_population
@@ -32,6 +35,7 @@ from coframe.testbed.workload import FORGING_BEHAVIORS, HONEST_BEHAVIORS
 BUNDLE_DIRECTORY_NAME = "bundle"
 TIMING_TOLERANCE_S = 1.0  # Covers transit, and the difference between the nodes' estimates of a deadline.
 CLOCK_ERROR_S = 0.05  # Between the client processes.
+FALSE_ALARM_PROBABILITY = 0.001  # For each behavior, of a violation although the audit meets its bound.
 CANARY_SITES_PER_ROUND = 8
 TIMEOUT_REASONS = (Reason.AUDIT_TIMEOUT, Reason.ROUND_TIMEOUT)
 FORGERY_REASONS = (Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH, Reason.INVALID_FRAME, Reason.OUT_OF_RANGE)
@@ -76,6 +80,7 @@ def check_history(observations: Observations, state: FinalState) -> list[Violati
     violations += [
         Violation("site_verification", item.round, f"{item.client}: {item.message}") for item in observations.failures
     ]
+    violations += [Violation("refusal", None, message) for message in _check_sampled_refusals(state.rounds, profiles)]
     ended_numbers = {ended.result.round_number for ended in state.rounds}
     for number, observed in sorted(observations.rounds.items()):
         if number >= observations.start.first_round and number not in ended_numbers:
@@ -198,9 +203,43 @@ def _check_verdicts(observed: RoundObservations, ended: EndedRound, profiles: di
         limit = ended.config.gates.residual_limit
         if verdict.measurements is None or verdict.measurements.residual > limit:
             yield f"{name} was accepted without a residual within the limit of {limit} (Q16)"
-        # A weaker forgery can pass a sampled audit without breaking a promise.
-        if profile is not None and profile.behavior in FORGING_BEHAVIORS and profile.strength is None:
+        # A weaker forgery can pass a sampled audit without breaking a promise, and by chance so can some others.
+        if profile is not None and _is_default_forger(profile) and not _get_pass_probability(profile, ended):
             yield f"{name} was accepted, but its behavior is {profile.behavior}"
+
+
+def _is_default_forger(profile: SiteProfile) -> bool:
+    return profile.behavior in FORGING_BEHAVIORS and profile.strength is None
+
+
+def _get_pass_probability(profile: SiteProfile, ended: EndedRound) -> float:
+    return compute_pass_probability(profile.behavior, ended.config.audit)
+
+
+def compute_tail_probability(probabilities: Sequence[float], count: int) -> float:
+    """Return the probability that at least `count` independent events with these `probabilities` occur."""
+    distribution = np.ones(1)
+    for probability in probabilities:
+        distribution = np.convolve(distribution, [1 - probability, probability])
+    return float(distribution[count:].sum())
+
+
+def _check_sampled_refusals(rounds: Sequence[EndedRound], profiles: dict[str, SiteProfile]) -> Iterator[str]:
+    """Promise 4 for the forgeries that pass an audit by chance: no more of them pass than their bound explains."""
+    audits: dict[str, list[tuple[float, bool]]] = defaultdict(list)
+    for ended in rounds:
+        for name, submission in _get_submissions(ended.report).items():
+            profile, refusal = profiles.get(name), submission.verdict.refusal
+            is_audited = refusal is None or refusal.reason is Reason.AUDIT_FAILED
+            if profile is not None and is_audited and _is_default_forger(profile):
+                audits[profile.behavior].append((_get_pass_probability(profile, ended), refusal is None))
+    for behavior, outcomes in audits.items():
+        probabilities, count = [item for item, _ in outcomes], sum(is_accepted for _, is_accepted in outcomes)
+        if any(probabilities) and (tail := compute_tail_probability(probabilities, count)) < FALSE_ALARM_PROBABILITY:
+            yield (
+                f"{count} of {len(outcomes)} audited deltas with the behavior {behavior} were accepted, expected at "
+                f"most {sum(probabilities):.2g} on average; the probability of that many is {tail:.1g}"
+            )
 
 
 def _check_quorum(report: RoundReport) -> Iterator[str]:

@@ -7,18 +7,20 @@ import numpy as np
 
 from coframe.audit.base_plan import ATTEMPT_COUNT, BasePlan, MatmulColumns, MixtureChecks
 from coframe.audit.challenge import BLOCK_CELL_COUNT, Challenge
-from coframe.audit.hashing import DIGEST_WORDS, Words, draw_evenly, draw_integers, draw_proportionally, sort_distinct
+from coframe.audit.hashing import DIGEST_WORDS, Words, draw_evenly, draw_integers, sort_distinct
 from coframe.audit.layout import MatmulLayout, TensorLayout
 from coframe.audit.step_sample import (
     OUTLIER_ENTRY_RATIO,
-    OUTLIER_STEP_RATIO,
     UNIT_RATIO,
     WRAPPING_MAGNITUDE,
     BaseSample,
+    draw_large_outliers,
 )
 from coframe.model.formats import Int32Array, Int64Array
 from coframe.protocol.audit_policy import Version2AuditPolicy
 from coframe.protocol.encoding import derive_bytes
+
+OUTLIER_STEP_RATIO = 5 * UNIT_RATIO  # Of the mean ratio in one layer.
 
 
 class StepSample(BaseSample):
@@ -30,14 +32,10 @@ class StepSample(BaseSample):
         # [cell, step]
         self.ratios: Int64Array = magnitudes * UNIT_RATIO // (magnitudes.sum(axis=1, keepdims=True) // step_count + 1)
         layer_ratios = [self.ratios[layers == layer] for layer in range(challenge.layer_count)]
-        self.step_ratios: Int64Array = np.max([part.sum(axis=0) // len(part) for part in layer_ratios], axis=0)
+        step_ratios = np.max([part.sum(axis=0) // len(part) for part in layer_ratios], axis=0)
         self.wrapping_cells = np.flatnonzero(magnitudes.max(axis=1) >= WRAPPING_MAGNITUDE)
-        super().__init__(challenge, self._draw_outlier_steps(challenge.seed, policy.outlier_draw_count))
-
-    def _draw_outlier_steps(self, seed: bytes, count: int) -> Int64Array:
-        """Divide `count` draws among the outlier steps in proportion to the cubes of their ratios."""
-        weights = np.where(self.step_ratios >= OUTLIER_STEP_RATIO, self.step_ratios >> 6, 0) ** 3  # Each below 2**46.
-        return draw_proportionally(seed, "outlier steps", count, weights)
+        step_ratios *= step_ratios >= OUTLIER_STEP_RATIO
+        super().__init__(challenge, draw_large_outliers(challenge.seed, policy.outlier_draw_count, step_ratios))
 
 
 class CheckPlan(BasePlan):

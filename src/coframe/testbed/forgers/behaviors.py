@@ -5,8 +5,10 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from coframe.audit.bounds import compute_column_bound, compute_outlier_step_bound, compute_weight_bound
 from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
+from coframe.protocol.audit_policy import CheckCounts
 from coframe.protocol.errors import CoframeError
 from coframe.testbed.forgers.adaptive_responder import ADAPTIVE_RESPONDER_TYPES
 from coframe.testbed.forgers.delta_forgeries import RandomGradient, SteeredDelta
@@ -28,6 +30,20 @@ FORGERIES_BY_BEHAVIOR: dict[str, tuple[float, Callable[[float], Forgery]]] = {
     ),
     "covariance_jump": (8000.0, lambda magnitude: LossTensorJump(magnitude=round(magnitude))),
 }
+
+
+def compute_pass_probability(behavior: str, policy: CheckCounts) -> float:
+    """Return an upper bound on the probability that `behavior`, at its default strength, passes one audit.
+
+    It is 0 for the forgeries of most weights, which hundreds of checks meet.
+    """
+    refusal_bounds = {
+        "chosen_columns": compute_weight_bound(policy, FORGERIES_BY_BEHAVIOR["chosen_columns"][0]),
+        # A copy of a step of the warm-up is valid, and those are at most an eighth of the run.
+        "copied_steps": compute_column_bound(policy, 0.75 * FORGERIES_BY_BEHAVIOR["copied_steps"][0]),
+        "covariance_jump": compute_outlier_step_bound(policy),
+    }
+    return 1 - refusal_bounds.get(behavior, 1)
 
 
 @dataclass(frozen=True)

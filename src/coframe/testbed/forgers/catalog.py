@@ -1,12 +1,14 @@
 """The forgeries of the detection tables in docs/threat-model.md."""
 
+import math
 from dataclasses import replace
 from typing import NamedTuple
 
-from coframe.model.layout import list_layers
+from coframe.model.layout import get_parameter_count, list_layers
 from coframe.model.step_table import STEM_NAMES, build_step_table
 from coframe.protocol.model_config import ModelConfig
 from coframe.testbed.forgers.delta_forgeries import (
+    PeriodicSteering,
     RandomGradient,
     ReplacedDelta,
     SteeredDelta,
@@ -15,6 +17,7 @@ from coframe.testbed.forgers.delta_forgeries import (
 )
 from coframe.testbed.forgers.operation_forgeries import (
     CopiedSteps,
+    ForgedOperandUnits,
     HighBitFlip,
     LossTensorJump,
     OmittedReluMask,
@@ -80,6 +83,7 @@ def list_operation_forgeries(model: ModelConfig, step_fraction: float) -> list[C
         CatalogEntry(
             "matmul output halved, mixture fitted", "forward2, half", ScaledTensor(name="forward2", solved_fraction=0.5)
         ),
+        CatalogEntry("matmul output halved, operand units forged", "forward2", ForgedOperandUnits(name="forward2")),
         CatalogEntry("high accumulator bit flipped", "bit 31", HighBitFlip(name="backward2", bit_index=31)),
         CatalogEntry("high accumulator bit flipped", "bit 28", HighBitFlip(name="backward2", bit_index=28)),
         CatalogEntry("input out of range", "one frame", OversizedFrame()),
@@ -163,4 +167,30 @@ def list_single_step_forgeries(model: ModelConfig, step_count: int) -> list[Cata
         *(CatalogEntry("tensor x 16", name, replace(one_step, name=name, scale=16)) for name in names),
         *(CatalogEntry(f"tensor x {scale}", "gradient2", replace(one_step, scale=scale)) for scale in (8, 4, -1)),
         CatalogEntry("tensor + 2^-10", "gradient2", replace(one_step, scale=1, offset=1)),
+    ]
+
+
+def list_decoy_forgeries(model: ModelConfig, step_count: int) -> list[CatalogEntry]:
+    """Forgeries with valid steps whose large gradients are meant to draw the checks away."""
+    step, rows = step_count // 10, get_parameter_count(model) / model.hidden_width
+    forgeries = {
+        "tensor x 16": ScaledTensor(name="gradient2", step_fraction=0, single_step=step, scale=16),
+        "latent gradient replaced by noise": LossTensorJump(),
+        "all rows in one step": SteeredRows(layers=(0,), row_count=128, step_fraction=0),
+        "jump in one step": RandomGradient(step_fraction=0, single_step=step, magnitude=100),
+    }
+    decoys = {
+        "the last tenth": range(step_count - step, step_count),
+        "every eighth of the second half": range(step_count // 2 + 4, step_count, 8),
+        "the next 16 steps": range(step + 1, step + 17),
+    }
+    entries = [
+        CatalogEntry(family, variant, replace(forgery, decoy_steps=steps))
+        for family, forgery in forgeries.items()
+        for variant, steps in decoys.items()
+    ]
+    return entries + [
+        CatalogEntry(f"{share:.0%} of weights x -1 in 7 steps", "the last step", PeriodicSteering(row_count=count))
+        for share in (0.02, 0.05)
+        if (count := math.ceil(share * rows)) < model.feature_width
     ]

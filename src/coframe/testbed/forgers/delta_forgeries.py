@@ -164,3 +164,43 @@ class WeightJump(_WeightForgery):
     def modify_result(self, trainer: ForgingTrainer) -> None:
         if self.is_undone:
             trainer.weights -= self._jump
+
+
+@dataclass(kw_only=True)
+class PeriodicSteering(_WeightForgery):
+    """Negates the delta of the first layer's first `row_count` rows, by false gradients in few steps.
+
+    The features of those rows are zero, except in the last step, whose valid gradient is an outlier. The forger lies
+    only in the steps that share that step's seed trees, which format version 2 then reserves for the outlier's check.
+    """
+
+    row_count: int
+    period: int = 64  # Of the seed trees of a group of at most 1,024 units.
+    max_move_count: int = 28  # The steps of movement from one false entry. More would exceed the outlier.
+
+    def prepare_run(self, trainer: ForgingTrainer, transitions: TrainingExamples) -> None:
+        self.decoy_steps = range(trainer.recipe.local_steps - 1, trainer.recipe.local_steps)
+        count = self.row_count * trainer.model.hidden_width
+        target = round_cells(
+            trainer.model,
+            trainer.recipe,
+            np.array(0),
+            -compute_honest_delta(trainer, transitions)[:count].astype(np.int64),
+        )
+        self._final_weights = trainer.start_weights[:count] + target
+        momenta = [0]  # Entry n is the smallest momentum that moves a weight in n steps.
+        for _ in range(self.max_move_count + 1):
+            momenta.append(max(1, -(-8 * momenta[-1] // 7)))
+        self._momenta = np.array(momenta)
+
+    def modify_batch(self, trainer: ForgingTrainer) -> None:
+        trainer.tensors["frame"][:, : self.row_count] = 0
+        super().modify_batch(trainer)
+
+    def modify_gradients(self, trainer: ForgingTrainer) -> None:
+        if trainer.step in self.decoy_steps or (self.decoy_steps[0] - trainer.step) % self.period:
+            return
+        remaining = self._final_weights - trainer.weights[: len(self._final_weights)]
+        distances = np.cumsum(trainer.step_sizes[0, trainer.step :][: self.max_move_count])
+        momenta = self._momenta[distances.searchsorted(np.abs(remaining)) + 1]
+        trainer.gradients[: len(remaining)] = np.where(remaining > 0, -1, 1) * _SMALLEST_EFFECTIVE_GRADIENT * momenta

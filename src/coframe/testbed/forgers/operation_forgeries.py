@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from coframe.model.data import TrainingExamples
 from coframe.model.formats import FORWARD_SHIFT, INT16_LIMIT, WEIGHT_BITS, Int16Array, shift_right
+from coframe.model.kernels import multiply_matrices
 from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
 from coframe.model.optimizer import get_displacement_limits
 from coframe.model.step_table import BATCH_SIZE, Elementwise, Matmul, Moment, Operation
@@ -49,6 +50,32 @@ class ScaledTensor(TensorForgery):
         if (rows := _get_output_rows(trainer, operation, self.name)) is not None:
             cells, limit = rows[:, : max(1, round(self.unit_fraction * rows.shape[1]))], np.iinfo(rows.dtype).max
             cells[:] = np.clip(cells * float(self.scale) + self.offset, -limit, limit)
+
+
+def _select_pivot_rows(matrix: NDArray[np.float64]) -> list[int]:
+    """Return one row index for each column of `matrix`, by pivoted Gram-Schmidt."""
+    residual, rows = matrix.copy(), []
+    for _ in range(matrix.shape[1]):
+        rows.append(int(np.argmax(np.square(residual).sum(axis=1))))
+        direction = residual[rows[-1]] / np.linalg.norm(residual[rows[-1]])
+        residual -= np.outer(residual @ direction, direction)
+    return rows
+
+
+@dataclass(kw_only=True)
+class ForgedOperandUnits(Forgery):
+    """Changes one operand unit for each output unit, so that the true matmul `name` gives `scale` times its output."""
+
+    name: str
+    scale: float = 0.5
+
+    def modify_inputs(self, trainer: ForgingTrainer, operation: Operation) -> None:
+        if isinstance(operation, Matmul) and operation.output == self.name:
+            operand, strips = trainer.tensors[operation.operands[0]], trainer.strips[self.name]
+            weights = strips.unpack()[: operand.shape[1]].astype(np.float64)
+            units, output = _select_pivot_rows(weights), multiply_matrices(trainer.gather_operand(operation), strips)
+            changes = np.linalg.solve(weights[units].T, (self.scale - 1) * output.T).T
+            operand[:, units] = np.clip(operand[:, units] + np.rint(changes), -INT16_LIMIT, INT16_LIMIT)
 
 
 @dataclass(kw_only=True)

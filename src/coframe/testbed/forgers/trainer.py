@@ -9,7 +9,7 @@ import numpy as np
 
 from coframe.audit.hashing import Words
 from coframe.model.data import TrainingExamples
-from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, Int64Array
+from coframe.model.formats import BIAS_INPUT, STEM_LIMIT, Int16Array, Int32Array, Int64Array
 from coframe.model.kernels import multiply_matrices
 from coframe.model.step_table import Matmul, Operation
 from coframe.model.trainer import Observer
@@ -40,12 +40,19 @@ class Forgery:
     step_fraction: float = 1.0  # At least one step is forged.
     single_step: int | None = None  # The step to forge if there is only one. The default is the middle step.
     solved_fraction: float = 0.0  # The share of a false matmul's outputs to which the prover fits its mixture.
+    decoy_steps: range = range(0)  # Their batches are valid, but have large gradients, to mislead the audit's draws.
     seed: int = 0
 
     changes_tensors: ClassVar[bool] = True  # False spares `VerdictPredictor` the search for false operations.
 
     def prepare_run(self, trainer: "ForgingTrainer", transitions: TrainingExamples) -> None:
         """Called on a private copy of the forgery, before the first step."""
+
+    def modify_batch(self, trainer: "ForgingTrainer") -> None:
+        """Called in every step, forged or not, once the batch is loaded."""
+        if trainer.step in self.decoy_steps:
+            frames = trainer.tensors["frame"]
+            frames[:] = np.random.default_rng(trainer.step).choice([-STEM_LIMIT, STEM_LIMIT], frames.shape[1])
 
     def observe_step(self, trainer: "ForgingTrainer") -> None:
         """Called after the tensors of every step, forged or not."""
@@ -96,6 +103,10 @@ class ForgingTrainer(StepwiseTrainer):
         row_count = len(self.tensors[matmul.output])
         parts = [self.tensors[name][:row_count] for name in matmul.operands]
         return np.hstack([*parts, np.full((row_count, int(matmul.has_bias)), BIAS_INPUT, np.int16)])
+
+    def load_batch(self, transitions: TrainingExamples) -> None:
+        super().load_batch(transitions)
+        self.forgery.modify_batch(self)
 
     def run_honest_operation(self, operation: Operation) -> None:
         super().run_operation(operation)
