@@ -5,10 +5,12 @@ import json
 import os
 import subprocess
 import sys
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import h5py
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.concurrency.processes import build_parent_death_hook
@@ -28,7 +30,7 @@ OLD_RELEASE = "0.2.0"
 NODE_COUNT = 3
 SITE_NAMES = ("east", "north", "west")
 EPISODES_PER_RECORDING = 100  # The readers take longer for many short recordings.
-ROUND_TIMEOUT_S = 120
+ROUND_TIMEOUT_S = 240
 # No round closes before every site has a verdict, so a site that an upgrade blocks fails the test.
 POOL_FILE = f"""
 node_count = {NODE_COUNT}
@@ -108,16 +110,38 @@ class MixedPool:
         return [node["release"] for node in nodes], [item["release"] for item in members if item["role"] == "site"]
 
 
-async def wait_for_whole_round(client):
-    """Wait until a round that opens after this call has published."""
-    record = (await client.get_round()).record
-    round_number = 1 if record is None else record.message.round_number + 1
+async def wait_for_outcome(client, round_number):
     async with asyncio.timeout(ROUND_TIMEOUT_S):
         while (outcome := await client.get_outcome(round_number, MAX_WAIT_MS)) is None:
             pass
     assert outcome.result.message.skip is None
 
 
+async def get_round_number(client, after=0, wait_ms=0):
+    record = (await client.get_round(after, wait_ms)).record
+    return 0 if record is None else record.message.round_number
+
+
+async def set_last_round(client, last_round):
+    await client.put_settings(replace(await client.get_settings(), last_round=last_round))
+
+
+@asynccontextmanager
+async def run_rounds(client):
+    """Run rounds back to back from before the block until one that opened after it has published.
+
+    The pool pauses between the blocks only to save CPU time.
+    """
+    previous_number = await get_round_number(client)
+    await set_last_round(client, None)
+    while await get_round_number(client, previous_number, MAX_WAIT_MS) == previous_number:
+        pass
+    yield
+    await set_last_round(client, last_round := await get_round_number(client) + 1)
+    await wait_for_outcome(client, last_round)
+
+
+@pytest.mark.timeout(900)
 async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
     pool = MixedPool(tmp_path)
     assert (await pool.run_program(OLD_RELEASE, "--version")).strip() == OLD_RELEASE
@@ -131,19 +155,20 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
         for index in range(NODE_COUNT):
             cluster.start_node(index, pool.environments[OLD_RELEASE])
         await cluster.wait_until_ready()
+        await set_last_round(client, 1)
         await pool.create_sites()
         for name in SITE_NAMES:
             stack.callback(pool.stop_site, name)
             pool.restart_site(name, OLD_RELEASE)
-        await wait_for_whole_round(client)
+        await wait_for_outcome(client, 1)
         assert "upgrade Coframe on the nodes" in await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
 
         # Node 0 leads: first an old node directs a new one, and then a new node directs an old one.
         for index in (1, 0, 2):
-            await cluster.stop_node(index)
-            cluster.start_node(index)
-            await cluster.wait_until_ready()
-            await wait_for_whole_round(client)
+            async with run_rounds(client):
+                await cluster.stop_node(index)
+                cluster.start_node(index)
+                await cluster.wait_until_ready()
             status = await pool.run_pool_command(OLD_RELEASE, "status")
             assert "no quorum" not in status and "replace" not in status
         assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [OLD_RELEASE] * len(SITE_NAMES))
@@ -151,17 +176,15 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
         for index, name in enumerate(SITE_NAMES):
             refusal = await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
             assert f"Sites with release {OLD_RELEASE}: {', '.join(SITE_NAMES[index:])}\n" in refusal
-            pool.restart_site(name, RELEASE)
-            await wait_for_whole_round(client)
+            async with run_rounds(client):
+                pool.restart_site(name, RELEASE)
         assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [RELEASE] * len(SITE_NAMES))
 
         assert "Nothing was changed" in await pool.run_pool_command(RELEASE, "upgrade", "--dry-run")
-        assert "keeps the weights" in await pool.run_pool_command(RELEASE, "upgrade")
-        await wait_for_whole_round(client)
-        await wait_for_whole_round(client)
-        await pool.run_pool_command(RELEASE, "pause")
-        while (await client.get_round()).phase != "ended":
-            await asyncio.sleep(0.1)
+        async with run_rounds(client):
+            assert "keeps the weights" in await pool.run_pool_command(RELEASE, "upgrade")
+        async with run_rounds(client):  # These rounds have momentum.
+            pass
 
         reports = [
             await client.download_message(item.message.report, RoundReport) for item in await client.list_results()
@@ -176,6 +199,7 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
     versions = [report.record.version for report in reports]
     first_index = versions.index(FORMAT_VERSION)
     assert versions == [2] * first_index + [FORMAT_VERSION] * (len(reports) - first_index)
+    assert any(report.record.previous_update for report in reports)
     assert reports[first_index].record.base_weights == reports[first_index - 1].revision.weights
     for name in SITE_NAMES:
         assert not load_evidence(tmp_path / name)
