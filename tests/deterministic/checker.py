@@ -5,6 +5,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from coframe.formats import get_round_format
 from coframe.node.state.ledger import RESULT_PREFIX, REVISION_PREFIX, SLOT_PREFIX, STATE_KEY, RoundState, Slot
 from coframe.protocol.api import RoundOutcome, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -17,7 +18,6 @@ from coframe.protocol.rounds import (
     RoundRecord,
     RoundReport,
     Submission,
-    build_revision,
     derive_challenge_seed,
     select_accepted,
 )
@@ -127,7 +127,8 @@ class Checker:
         contents = self._pool.disks.contents
         weights = np.frombuffer(contents[parent.weights], "<i4")
         weights = sum((decode_delta(contents[item.commitment.message.payload]) for item in accepted), weights)
-        is_replayed = revision == build_revision(record, accepted, revision.update, revision.weights)
+        rules = get_round_format(record.version).records
+        is_replayed = revision == rules.build_revision(record, accepted, revision.update, revision.weights)
         is_replayed &= contents[revision.weights] == weights.tobytes()
         self._require(is_replayed, "promise 3", f"revision {revision.number} does not follow from its report")
 

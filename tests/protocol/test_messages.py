@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from coframe.formats import get_round_format
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
@@ -14,13 +15,13 @@ from coframe.protocol.rounds import (
     Commitment,
     Receipt,
     derive_challenge_seed,
-    hash_accepted_commitments,
     hash_round_secret,
 )
 from coframe.protocol.signatures import Signed, SigningKey, verify_message
 
 KEY = SigningKey(bytes(range(32)))
 SECRET = "44" * 32
+hash_accepted_commitments = get_round_format(1).records.hash_accepted_commitments
 COMMITMENT = Commitment(7, "11" * 32, 6, "Nordlager Süd", "22" * 32, 1024, "33" * 32)
 SIGNED_BYTES = encode_message(KEY.sign_message(COMMITMENT))
 

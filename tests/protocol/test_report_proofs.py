@@ -10,7 +10,7 @@ from coframe.protocol.members import Standing
 from coframe.protocol.record_rules import VERSION_3_RECORDS
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
 from coframe.protocol.roster_copies import decrypt_roster, encrypt_roster
-from coframe.protocol.rounds import Receipt, RoundReport, hash_accepted_commitments
+from coframe.protocol.rounds import Receipt, RoundReport
 from coframe.protocol.signatures import SigningKey
 from tests.release import vectors
 
@@ -54,7 +54,8 @@ def test_inclusion_proof_binds_the_leaf_its_index_and_the_count(leaf_count: int)
 def test_every_receipt_has_a_proof_of_its_entry_or_absence(site_count: int, version: int) -> None:
     index = build_index(site_count, version)
     submissions = index.report.submissions
-    accepted_hash = hash_accepted_commitments((entry.commitment.message for entry in submissions), version)
+    rules = get_round_format(version).records
+    accepted_hash = rules.hash_accepted_commitments(entry.commitment.message for entry in submissions)
     for number in range(2 * site_count + 1):
         proof = index.prove_receipt(receipt := build_receipt(f"{number:04}"))
         entry = proof.verify_submission(index.build_summary(), receipt)

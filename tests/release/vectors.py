@@ -36,7 +36,6 @@ from coframe.protocol.rounds import (
     RoundResult,
     Submission,
     Verdict,
-    build_revision,
     hash_round_secret,
 )
 from coframe.protocol.signatures import SigningKey
@@ -95,7 +94,7 @@ SUBMISSIONS = tuple(
     replace(SUBMISSION, commitment=KEY.sign_message(replace(COMMITMENT, participant=name)))
     for name in ("east", "north", "west")
 )
-REVISION_2 = build_revision(RECORD_2, SUBMISSIONS, WEIGHTS, WEIGHTS)
+REVISION_2 = VERSION_2_RECORDS.build_revision(RECORD_2, SUBMISSIONS, WEIGHTS, WEIGHTS)
 LATE_ATTEMPT = RefusedAttempt("south", Refusal(Reason.LATE, "closed"), 1)
 REPORT_2 = RoundReport(
     RECORD_2, SECRET, SUBMISSIONS, REVISION_2, None, None, 0, {}, 2, (LATE_ATTEMPT,), RoundReview({}, GateHistory())
@@ -106,7 +105,7 @@ RESULT_2 = VERSION_2_RECORDS.build_result(
 
 ROSTER_3 = replace(ROSTER, version=3, salt="55" * 32)
 RECORD_3 = replace(RECORD_2, version=3, roster=describe_blob(BlobKind.RECORD, 0, encode_message(ROSTER_3)))
-REVISION_3 = build_revision(RECORD_3, SUBMISSIONS, WEIGHTS, WEIGHTS)
+REVISION_3 = VERSION_3_RECORDS.build_revision(RECORD_3, SUBMISSIONS, WEIGHTS, WEIGHTS)
 REPORT_3 = replace(
     REPORT_2, record=RECORD_3, revision=REVISION_3, version=3, penalties={"north": 65536}, salt="66" * 32
 )

@@ -34,7 +34,6 @@ from coframe.protocol.rounds import (
     RoundResult,
     Submission,
     Verdict,
-    build_revision,
     derive_trace_context,
     hash_round_secret,
     select_accepted,
@@ -132,7 +131,7 @@ class MockPool:
         codec = get_round_format(record.version).combining.update_codec
         update = bytes(codec.encode_part(sums, base, OuterStep(1 << 24, 0, 8)))
         weights_blob = self.add_blob(codec.apply_update(base, update).tobytes(), BlobKind.REVISION)
-        return build_revision(
+        return get_round_format(record.version).records.build_revision(
             record, select_accepted(submissions), self.add_blob(update, BlobKind.REVISION), weights_blob
         )
 

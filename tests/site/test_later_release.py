@@ -7,6 +7,7 @@ from msgspec.structs import asdict
 
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.record_rules import RecordRules
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import Refusal
 from coframe.site.evidence import load_evidence
@@ -38,9 +39,10 @@ def later_replies(monkeypatch, nodes):
 
 
 async def test_fields_added_to_replies_and_signed_messages(pool, nodes, create_site, monkeypatch, tmp_path):
-    for name in ("RoundRecord", "Receipt", "build_revision", "Verdict"):
-        create = getattr(mock_pool, name)
-        monkeypatch.setattr(mock_pool, name, lambda *args, create=create, **kwargs: add_field(create(*args, **kwargs)))
+    targets = [(mock_pool, name) for name in ("RoundRecord", "Receipt", "Verdict")]
+    for owner, name in (*targets, (RecordRules, "build_revision"), (RecordRules, "build_result")):
+        create = getattr(owner, name)
+        monkeypatch.setattr(owner, name, lambda *args, create=create, **kwargs: add_field(create(*args, **kwargs)))
     for _ in range(2):  # The second client reads the signed messages back from the site's directory.
         async with create_site() as site:
             entry = await run_audited_round(pool, site)

@@ -27,7 +27,7 @@ from coframe.protocol.encoding import Bytes, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity, Role
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet
-from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_accepted_commitments
+from coframe.protocol.rounds import ZERO_DIGEST, Revision, hash_commitment_list
 from coframe.protocol.signatures import SigningKey
 from coframe.site.credentials import Credentials, save_credentials
 from coframe.storage.blobs import store_local_blob
@@ -130,7 +130,7 @@ def build_genesis(definition: PoolDefinition) -> tuple[Revision, dict[BlobRef, B
         parent_hash=ZERO_DIGEST,
         round_number=0,
         config=config,
-        accepted_hash=hash_accepted_commitments(()),
+        accepted_hash=hash_commitment_list(()),
         base_revision=0,
         weights=weights,
         update=None,

@@ -14,6 +14,7 @@ from coframe.model.formats import ShapeError
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.releases import UPGRADE_ADVICE
 
 PROBE_COUNT = 512  # A pool of format version 3 may have fewer.
 _VERSION = 1
@@ -74,7 +75,7 @@ def decode_assets(data: Bytes) -> PoolAssets:
     try:
         tensors = safetensors.numpy.load(bytes(data))
         if (version := tensors["version"].tolist()) != [_VERSION]:
-            raise IntegrityError(f"pool assets have version {version}, expected {_VERSION}")
+            raise IntegrityError(f"pool assets have version {version}, expected {_VERSION} {UPGRADE_ADVICE}")
         validation = _read_episodes("validation", tensors)
         return PoolAssets(Stem.from_tensors(tensors), tensors["probes"], tensors["genesis_embeddings"], validation)
     except (SafetensorError, KeyError, msgspec.DecodeError) as error:

@@ -35,6 +35,7 @@ class RoundFormat:
         )
 
     def require_training(self) -> None:
+        """Raise ``CoframeError`` unless this release can train a round of this version."""
         self.get_prover()
 
     def get_prover(self) -> ProverScheme:

@@ -12,6 +12,7 @@ from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMI
 from coframe.model.layout import LATENT_WIDTH, Part
 from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels, quantize_actions
 from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.releases import UPGRADE_ADVICE
 
 Float32Array = NDArray[np.float32]
 
@@ -53,7 +54,9 @@ class WorldModel:
             with safe_open(path, "numpy") as file:
                 metadata = file.metadata() or {}
                 if (actual := metadata.get("coframe_format")) not in _FORMATS:
-                    raise IntegrityError(f"{path} has coframe_format {actual!r}, expected one of {list(_FORMATS)}")
+                    raise IntegrityError(
+                        f"{path} has coframe_format {actual!r}, expected one of {list(_FORMATS)} {UPGRADE_ADVICE}"
+                    )
                 names = file.keys()
                 return cls({name: file.get_tensor(name) for name in names}, _FORMATS[actual] | metadata)
         except SafetensorError as error:

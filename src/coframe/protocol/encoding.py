@@ -11,7 +11,7 @@ import msgspec
 from blake3 import blake3
 
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.releases import RELEASE
+from coframe.protocol.releases import UPGRADE_ADVICE
 
 FORMAT_VERSION: "RoundVersion" = 3  # The newest. Each record type lists the versions that it has.
 DEFAULT_FORMAT_VERSION: "RoundVersion" = 2  # Of a new pool.
@@ -67,10 +67,7 @@ def describe_unknown_version(value: object) -> str | None:
             pending += item
         elif isinstance(item, dict):
             if isinstance(version := item.get("version"), int) and version > FORMAT_VERSION:
-                return (
-                    f"the format version is {version}, expected at most {FORMAT_VERSION} in release {RELEASE}; "
-                    "upgrade Coframe on this machine"
-                )
+                return f"the format version is {version}, expected at most {FORMAT_VERSION} {UPGRADE_ADVICE}"
             pending += item.values()
     return None
 

@@ -2,7 +2,7 @@
 
 import dataclasses
 import secrets
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -13,9 +13,10 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import derive_bytes, encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import Reason
+from coframe.protocol.hash_tree import HashTree
 from coframe.protocol.members import Roster, Standing
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
-from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult, Submission
+from coframe.protocol.rounds import Commitment, Revision, RoundRecord, RoundReport, RoundResult, Submission
 from coframe.protocol.signatures import SigningKey
 from coframe.protocol.standings import update_standings
 
@@ -33,6 +34,7 @@ class RecordRules:
     """The part of a ``RoundFormat`` that builds and reads records, reports and results."""
 
     update_standings: Callable[[Mapping[str, Standing], int, Iterable[Submission]], dict[str, Standing]]
+    combine_commitment_hashes: Callable[[Sequence[str]], str]  # From the sorted hashes to ``Revision.accepted_hash``.
     index_type: type[ReportIndex] | type[EntryIndex]
     proof_type: type[ReportProof] | type[EntryProof]
     has_review: bool  # Whether a report has the review and the refused attempts.
@@ -60,6 +62,25 @@ class RecordRules:
         report = replace(report, penalties=penalties)
         return _add_salt(report, secrets.token_hex(32), len(report.submissions), REPORT_PADDING_BYTES)
 
+    def hash_accepted_commitments(self, commitments: Iterable[Commitment]) -> str:
+        return self.combine_commitment_hashes(sorted(map(hash_message, commitments)))
+
+    def build_revision(
+        self, record: RoundRecord, accepted: Iterable[Submission], update: BlobRef, weights: BlobRef
+    ) -> Revision:
+        """Return the header that the round of ``record`` publishes."""
+        return Revision(
+            number=record.parent_revision + 1,
+            parent_hash=record.parent_hash,
+            round_number=record.round_number,
+            config=record.config,
+            accepted_hash=self.hash_accepted_commitments(entry.commitment.message for entry in accepted),
+            base_revision=record.base_revision,
+            weights=weights,
+            update=update,
+            version=record.version,
+        )
+
     def build_result(self, report: RoundReport, report_blob: BlobRef, head: Revision) -> RoundResult:
         """Return the result of the round of ``report``. ``head`` is the newest revision after that round."""
         record = report.record
@@ -69,6 +90,10 @@ class RecordRules:
         return replace(result, version=record.version, summary=self.index_type(report).build_summary())
 
 
+def _compute_root(leaves: Sequence[str]) -> str:
+    return HashTree(leaves).root
+
+
 def _add_salt(message: SaltedT, salt: str, site_count: int, bytes_per_site: int) -> SaltedT:
     block_size = bytes_per_site * (site_count + PADDING_SITE_MARGIN)
     return replace(message, salt=salt + "0" * (-len(encode_message(replace(message, salt=salt))) % block_size))
@@ -76,6 +101,7 @@ def _add_salt(message: SaltedT, salt: str, site_count: int, bytes_per_site: int)
 
 VERSION_2_RECORDS = RecordRules(
     update_standings=update_standings,
+    combine_commitment_hashes=_compute_root,
     index_type=ReportIndex,
     proof_type=ReportProof,
     has_review=True,
@@ -84,6 +110,7 @@ VERSION_2_RECORDS = RecordRules(
 )
 VERSION_3_RECORDS = RecordRules(
     update_standings=partial(update_standings, forgery_reasons=(Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH)),
+    combine_commitment_hashes=_compute_root,
     index_type=EntryIndex,
     proof_type=EntryProof,
     has_review=True,

@@ -10,7 +10,6 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, RoundVersion, derive_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory, Measurements, RoundMetrics, RoundReview, Sketch
-from coframe.protocol.hash_tree import HashTree
 from coframe.protocol.members import MemberName, Salt, Standing
 from coframe.protocol.signatures import Signed
 
@@ -24,7 +23,7 @@ class Revision(Message, frozen=True):
     parent_hash: Digest  # ZERO_DIGEST in the genesis.
     round_number: Count
     config: BlobRef
-    accepted_hash: Digest  # hash_accepted_commitments
+    accepted_hash: Digest  # RecordRules.hash_accepted_commitments
     base_revision: Count  # The revision whose weights ``update`` applies to: the parent, except after a revert.
     weights: BlobRef  # Little-endian int32 master weights.
     update: BlobRef | None  # None in the genesis.
@@ -209,30 +208,9 @@ def hash_round_secret(secret: str) -> str:
     return derive_bytes("round secret", bytes.fromhex(secret)).hex()
 
 
-def hash_accepted_commitments(commitments: Iterable[Commitment], version: RoundVersion = 1) -> str:
-    return combine_commitment_hashes(sorted(map(hash_message, commitments)), version)
-
-
-def combine_commitment_hashes(commitment_hashes: Sequence[str], version: RoundVersion) -> str:
-    """Return ``Revision.accepted_hash``. From version 2 it is a Merkle root, so one commitment has a short proof."""
-    if version == 1:
-        return derive_bytes("accepted commitments", *map(bytes.fromhex, commitment_hashes)).hex()
-    return HashTree(commitment_hashes).root
-
-
-def build_revision(record: RoundRecord, accepted: Iterable[Submission], update: BlobRef, weights: BlobRef) -> Revision:
-    """Return the header that the round of ``record`` publishes."""
-    return Revision(
-        number=record.parent_revision + 1,
-        parent_hash=record.parent_hash,
-        round_number=record.round_number,
-        config=record.config,
-        accepted_hash=hash_accepted_commitments((entry.commitment.message for entry in accepted), record.version),
-        base_revision=record.base_revision,
-        weights=weights,
-        update=update,
-        version=record.version,
-    )
+def hash_commitment_list(commitment_hashes: Iterable[str]) -> str:
+    """Return the ``accepted_hash`` of a genesis, which has no commitment, and of a revision in format version 1."""
+    return derive_bytes("accepted commitments", *map(bytes.fromhex, commitment_hashes)).hex()
 
 
 def derive_trace_context(record: RoundRecord, participant: str) -> bytes:

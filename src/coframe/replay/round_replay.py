@@ -17,8 +17,6 @@ from coframe.protocol.rounds import (
     RoundReport,
     Submission,
     Verdict,
-    build_revision,
-    combine_commitment_hashes,
     select_accepted,
 )
 from coframe.replay.history_checks import locate_errors, require_equal
@@ -87,8 +85,9 @@ async def recompute_header(
     apply_update = get_round_format(record.version).combining.apply_update
     weights = (await recomputer.run_in_thread(partial(apply_update, base_weights, update))).data.cast("B")
     weights_blob = describe_blob(BlobKind.REVISION, record.round_number, weights)
-    accepted_hash = combine_commitment_hashes(accepted_hashes, record.version)
-    expected = replace(build_revision(record, (), revision.update, weights_blob), accepted_hash=accepted_hash)
+    rules = get_round_format(record.version).records
+    accepted_hash = rules.combine_commitment_hashes(accepted_hashes)
+    expected = replace(rules.build_revision(record, (), revision.update, weights_blob), accepted_hash=accepted_hash)
     require_equal("the revision", revision, expected)
     await recomputer.read_cached_blob(weights_blob, weights)
 
@@ -115,7 +114,7 @@ async def _recompute_revision(
         return record.best_revision
     update_blob = describe_blob(BlobKind.REVISION, record.round_number, update)
     weights_blob = describe_blob(BlobKind.REVISION, record.round_number, finished.weights.data.cast("B"))
-    revision = build_revision(record, accepted, update_blob, weights_blob)
+    revision = get_round_format(record.version).records.build_revision(record, accepted, update_blob, weights_blob)
     require_equal("the revision", report.revision, revision)
     # The stored copies, which sites download, must be intact too.
     await recomputer.read_blob(update_blob)

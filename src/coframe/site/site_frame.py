@@ -13,6 +13,7 @@ from coframe.alignment.procrustes import Alignment, solve_procrustes
 from coframe.model.layout import split_layers
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import ModelConfig
+from coframe.protocol.releases import UPGRADE_ADVICE
 from coframe.storage.files import write_file_atomically
 
 ANCHOR_FILE_NAME = "frame-anchor.safetensors"
@@ -41,6 +42,6 @@ def align_to_site_frame(
     except (SafetensorError, KeyError) as error:
         raise IntegrityError(f"{path} is corrupt: {error!r}") from error
     if version != [_VERSION]:
-        raise IntegrityError(f"{path} has version {version}, expected {_VERSION}")
+        raise IntegrityError(f"{path} has version {version}, expected {_VERSION} {UPGRADE_ADVICE}")
     probes = np.pad(probes, [(0, 0), (0, model.feature_width - probes.shape[1])])  # An upgrade can add zero features.
     return solve_procrustes(embed_probes(model, probes, layers), reference)

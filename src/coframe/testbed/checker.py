@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
+from coframe.formats import get_round_format
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
@@ -21,7 +22,6 @@ from coframe.protocol.rounds import (
     RoundReport,
     RoundResult,
     Submission,
-    hash_accepted_commitments,
 )
 from coframe.replay.bundle import Bundle
 from coframe.replay.pool_history import list_replayed_blobs
@@ -176,7 +176,7 @@ def _check_round_result(observed: RoundObservations, ended: EndedRound, revision
 def _check_accepted_list(report: RoundReport) -> Iterator[str]:
     """Promise 3: the revision names exactly the accepted commitments. Replay checks the weights."""
     commitments = [item.commitment.message for item in _list_accepted(report)]
-    expected_hash = hash_accepted_commitments(commitments, report.record.version)
+    expected_hash = get_round_format(report.record.version).records.hash_accepted_commitments(commitments)
     if report.revision is not None and report.revision.accepted_hash != expected_hash:
         yield f"the revision's accepted_hash does not match the {len(commitments)} accepted commitments of the report"
     for name, count in Counter(item.commitment.message.participant for item in report.submissions).items():

@@ -15,6 +15,7 @@ from coframe.formats.version1.verifier import verify_transcript
 from coframe.formats.version2 import VERSION_2
 from coframe.protocol.members import Standing
 from coframe.protocol.record_rules import VERSION_2_RECORDS
+from coframe.protocol.rounds import hash_commitment_list
 from coframe.protocol.standings import EXCUSAL_INTERVAL_ROUNDS, update_standings
 
 
@@ -36,6 +37,7 @@ VERSION_1: RoundFormat = replace(
     records=replace(
         VERSION_2_RECORDS,
         update_standings=partial(update_standings, excuse_abandonment=excuse_two_abandonments),
+        combine_commitment_hashes=hash_commitment_list,
         has_review=False,
         has_summary=False,
     ),

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from coframe.aggregation.partial_sum import Stripe
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
+from coframe.formats import get_round_format
 from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import build_reply, receive_buffer, send_buffer
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
@@ -26,7 +27,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
 from coframe.protocol.errors import IntegrityError
-from coframe.protocol.rounds import Submission, build_revision
+from coframe.protocol.rounds import Submission
 from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -187,7 +188,8 @@ class Reducer:
             exchange_s=round(exchanged_at - started_at, 3),
             duration_s=round(time.monotonic() - started_at, 3),
         )
-        revision = None if skip else build_revision(active.record, accepted, *blobs)
+        rules = get_round_format(active.record.version).records
+        revision = None if skip else rules.build_revision(active.record, accepted, *blobs)
         return Combination(revision, skip, metrics, is_new_best)
 
     async def _store_revision(self, plan: Plan, update: Bytes, weights: NDArray[np.int32]) -> Sequence[BlobRef]:

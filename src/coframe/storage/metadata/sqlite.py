@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.releases import UPGRADE_ADVICE
 from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory
 from coframe.storage.metadata.store import (
     KeyRange,
@@ -65,7 +66,7 @@ class _Connection:
             raise CoframeError(f"cannot open the metadata database {path}: {error}") from error
         if version != SCHEMA_VERSION:
             self._connection.close()
-            raise CoframeError(f"{path} has schema version {version}, expected {SCHEMA_VERSION}")
+            raise CoframeError(f"{path} has schema version {version}, expected {SCHEMA_VERSION} {UPGRADE_ADVICE}")
         self._executor = ThreadPoolExecutor(1, "sqlite")
 
     async def run_transaction(self, operation: Callable[[sqlite3.Connection], T]) -> T:
