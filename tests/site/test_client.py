@@ -13,6 +13,7 @@ from coframe.protocol.encoding import encode_message
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
 from coframe.protocol.signatures import verify_message
+from coframe.simulation.genesis import create_open_config
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError, Violation, load_evidence
 from coframe.site.follower import ROSTER_COPY_COUNT, is_roster_replica
@@ -177,7 +178,8 @@ async def test_site_does_not_train_on_a_parent_older_than_its_head(pool, create_
 
 @pytest.fixture(params=[2, 3])
 def version(request, pool):
-    pool.config = replace(pool.config, version=request.param, audit=MINIMAL_AUDIT_POLICY)
+    config = create_open_config(pool.config.model, pool.config.recipe, format_version=request.param)
+    pool.config = replace(config, audit=MINIMAL_AUDIT_POLICY, rounds=pool.config.rounds, assets=pool.config.assets)
     return request.param
 
 

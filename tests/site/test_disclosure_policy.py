@@ -44,3 +44,9 @@ def test_no_recipe_trains_on_a_transition_twice(local_steps, required_count):
     with pytest.raises(DisclosureError, match=f"expected at least {required_count:,}"):
         check_transition_count(required_count - 1, 64 * local_steps, POLICY)
     check_transition_count(1, 64 * local_steps, replace(POLICY, min_transition_count=0))
+
+
+def test_version_3_recipe_without_its_warmup_is_declined():
+    config = create_open_config(FULL, Recipe(), format_version=3)
+    with pytest.raises(DisclosureError, match="warmup_steps is 0"):
+        check_round_disclosure(replace(config, recipe=replace(config.recipe, warmup_steps=0)), 10, POLICY)

@@ -6,8 +6,10 @@ from typing import Literal
 import numpy as np
 
 from coframe.audit.disclosure import DisclosureError, DisclosureLimits, check_disclosure_limits
+from coframe.formats import get_round_format
 from coframe.model.optimizer import get_step_sizes
 from coframe.model.step_table import BATCH_SIZE
+from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import Count, Message, encode_message
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
@@ -108,6 +110,10 @@ def _check_training(model: ModelConfig, recipe: Recipe, policy: DisclosurePolicy
 
 def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePolicy) -> None:
     """Raise ``DisclosureError`` if ``policy`` forbids a round with ``config`` and ``quorum``."""
+    try:
+        get_round_format(config.version).check_config(config)  # Such as the warm-up, which hides the first batches.
+    except ConfigError as error:
+        raise DisclosureError(f"the pool's configuration is invalid: {error}") from error
     check_disclosure_limits(config.model, config.recipe, config.audit, policy)
     _check_training(config.model, config.recipe, policy)
     if quorum < policy.min_quorum:
