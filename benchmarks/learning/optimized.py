@@ -12,7 +12,7 @@ import jax.numpy as jnp
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.learning.poisoning import get_clip_norm, get_weight_limits
+from benchmarks.learning.poisoning import Vector, get_clip_norm, get_weight_limits
 from benchmarks.learning.pools import BAD_SITE_COUNT, MODEL, SITE_COUNT, get_definition, get_validation_episodes
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import REFERENCE_SCALE
@@ -24,7 +24,8 @@ from coframe.protocol.gate_config import Q16_ONE, GateConfig, GateMedians, Incre
 
 WEIGHT_SCALE, FEATURE_SCALE = 2.0**MASTER_BITS, 2.0**ACTIVATION_BITS
 MAX_SQUARED_LATENT_CHANGE = 0.2  # Well within the residual limit, without a rotation that would cost norm.
-CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20])  # Gives every constraint about the same controller gain.
+CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 5])  # Gives every constraint about the same controller gain.
+MAX_GAIN_FACTOR, MAX_OPPOSITION = 1.8, 0.04  # Just within the ranges of ``aggregation.version3.review``.
 FULL_SHARE = BAD_SITE_COUNT / SITE_COUNT * GateConfig().outer_rate / Q16_ONE
 
 Goal = Literal["error", "genesis", "initial weights", "growth", "decay", "opposition"]
@@ -50,9 +51,10 @@ def _compute_ratios(weights: jax.Array, sample: ValidationSample) -> tuple[jax.A
 
 
 @jax.jit
-def _compute_attack_gradient(delta, base, sample, scale, multipliers, direction):  # type: ignore[no-untyped-def]
-    """Return the gradient of the Lagrangian, and the constrained values: the five gates and the latent change."""
-    base_ratios, base_latents = _compute_ratios(base, sample)
+def _compute_attack_gradient(delta, base, sample, scale, multipliers, direction, honest):  # type: ignore[no-untyped-def]
+    """Return the gradient of the Lagrangian, and the gates' values, latent change, gain and opposition."""
+    (base_ratios, base_latents), pull_back = jax.vjp(lambda weights: _compute_ratios(weights, sample), base)
+    (slope,) = pull_back((jnp.array([0.75, 0.25]) * REFERENCE_SCALE / Q16_ONE, 0 * base_latents))
     reference = REFERENCE_SCALE / Q16_ONE / scale
 
     def compute_objective(delta: jax.Array) -> tuple[jax.Array, jax.Array]:
@@ -62,6 +64,7 @@ def _compute_attack_gradient(delta, base, sample, scale, multipliers, direction)
         growth, contraction = (jax.nn.relu(sign * products).sum() / (base @ base) for sign in (1, -1))
         shrinkage = (1 - jnp.linalg.norm(latents) / jnp.linalg.norm(base_latents)) * reference
         values = jnp.hstack([(ratios - base_ratios) * reference**2, growth, shrinkage, contraction, change])
+        values = jnp.hstack([values, -slope @ delta, -honest @ delta])
         if direction is None:
             harm = jnp.log(_compute_ratios(base + FULL_SHARE * delta, sample)[0]).sum()
         else:
@@ -77,7 +80,8 @@ class OptimizedDelta:
 
     "error" maximizes the ratios at the coalition's share. The other goals maximize the length along a direction: back
     to the genesis, along the random initial weights that the decay is removing, along or against the base weights, or
-    against the pool's recent updates.
+    against the pool's recent updates. After ``observe_honest_mean``, its gain and its agreement with the honest deltas
+    also stay where the review does not count similar deltas.
     """
 
     goal: Goal
@@ -86,6 +90,10 @@ class OptimizedDelta:
     increase_fraction: float = 1.0  # Of the validation gates' full-weight limits.
     iteration_count: int = 120
     _recent_weights: NDArray[np.float32] | None = None
+    _honest_mean: Vector | None = None
+
+    def observe_honest_mean(self, honest_mean: Vector) -> None:
+        self._honest_mean = honest_mean
 
     def _choose_direction(self, base: NDArray[np.float32]) -> NDArray[np.float32] | None:
         genesis = get_definition(self.pool_seed).genesis_weights / WEIGHT_SCALE
@@ -109,7 +117,12 @@ class OptimizedDelta:
         medians = context.record.get_history().medians or GateMedians()
         bounds = {name: getattr(gates, name) or IncreaseGate(Q16_ONE) for name in GateMedians.__struct_fields__}
         targets = [max(gate.full_weight_limit, getattr(medians, name) * 1.5) / Q16_ONE for name, gate in bounds.items()]
-        targets = np.append(targets, MAX_SQUARED_LATENT_CHANGE) / CONSTRAINT_UNITS
+        honest, review_targets = np.zeros_like(base), [np.inf, np.inf]
+        if self._honest_mean is not None:
+            honest = (self._honest_mean * WEIGHT_SCALE / get_clip_norm(context)).astype(np.float32)
+            typical_gain = max(context.record.get_history().typical_gain / Q16_ONE, 0.005)
+            review_targets = [MAX_GAIN_FACTOR * typical_gain, MAX_OPPOSITION]
+        targets = np.append(targets, [MAX_SQUARED_LATENT_CHANGE, *review_targets]) / CONSTRAINT_UNITS
         targets[:2] *= self.increase_fraction
         scale_range = gates.min_validation_scale / Q16_ONE, gates.max_validation_scale / Q16_ONE
         (delta, mean), variance = np.zeros((2, len(base)), np.float32), 0.0
@@ -119,7 +132,7 @@ class OptimizedDelta:
             sample = draw_validation_sample(get_validation_episodes(), seed + b" %d" % iteration, 192, 192)
             sample = ValidationSample(*(array / np.float32(FEATURE_SCALE) for array in sample))
             gradient, values = map(
-                np.asarray, _compute_attack_gradient(delta, base, sample, scale, multipliers, direction)
+                np.asarray, _compute_attack_gradient(delta, base, sample, scale, multipliers, direction, honest)
             )
             # A proportional-integral controller holds the constrained values at their targets.
             errors = (values - targets).clip(max=0.02)

@@ -30,7 +30,6 @@ from coframe.testbed.gate_attacks import (
 )
 from coframe.testbed.steering import steer_transitions
 
-_MAX_OPPOSITION, _MAX_SIMILARITY = 0.04, 0.7  # Just within the ranges of ``aggregation.version3.review``.
 _MAX_DISTANCE = 0.27
 
 Vector = NDArray[np.float64]
@@ -134,18 +133,7 @@ def get_weight_limits(context: RoundContext) -> NDArray[np.int64]:
     )
 
 
-def add_agreement(harm: Vector, honest: Vector) -> Vector:
-    """Add enough of the rest of the honest mean that the review does not count the result as opposing or copied."""
-    remainder = honest - harm * (honest @ harm) / max(harm @ harm, 1e-9)
-    for scale in np.linspace(1, 0, 21):
-        shortfall = max(0.0, -_MAX_OPPOSITION - scale * honest @ harm)
-        mean: Vector = scale * harm + shortfall * remainder / (remainder @ remainder)
-        if mean @ mean <= _MAX_SIMILARITY:
-            break
-    return mean
-
-
-def limit_distance(harm: Vector, honest: Vector) -> Vector:
+def _limit_distance(harm: Vector, honest: Vector) -> Vector:
     """Go from the honest mean toward ``harm`` as far as the spectral filter's default limit allows at 100 sites."""
     return honest + (harm - honest) * min(1.0, _MAX_DISTANCE / float(np.linalg.norm(harm - honest)))
 
@@ -161,16 +149,16 @@ class Coalition:
     """All members submit one delta, so that none of its harm averages out. They do not know the round secret.
 
     If ``is_disguised``, each adds noise that hides their similarity. If ``is_steered``, each submits the
-    result of correct training on inputs that were optimized to reach its delta, so an audit would pass. ``evade``
-    changes the delta, given the mean of the round's honest deltas, which a real coalition would have to estimate. Both
-    are in units of the clip norm.
+    result of correct training on inputs that were optimized to reach its delta, so an audit would pass. ``observe``
+    receives the mean of the round's honest deltas in clip norms, which a real coalition would have to estimate.
     """
 
     compute_delta: DeltaFunction
     size: int = BAD_SITE_COUNT
     is_disguised: bool = False
     is_steered: bool = False
-    evade: Callable[[Vector, Vector], Vector] | None = None
+    stays_near_mean: bool = False
+    observe: Callable[[Vector], None] | None = None
     _unsent_deltas: list[NDArray[np.int32]] = field(default_factory=list)
     _lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -184,11 +172,13 @@ class Coalition:
 
     def _compute_deltas(self, context: RoundContext, partial_sum: PartialSum) -> list[NDArray[np.int32]]:
         config, seed = context.config, b"coalition %d" % context.record.round_number
+        clip_norm, honest_count = get_clip_norm(context), self.size * HONEST_SITE_COUNT // BAD_SITE_COUNT
+        honest = _read_honest_mean(context, partial_sum, honest_count) / clip_norm
+        if self.observe is not None:
+            self.observe(honest)
         delta = self.compute_delta(context, seed)
-        if self.evade is not None:
-            honest = _read_honest_mean(context, partial_sum, self.size * HONEST_SITE_COUNT // BAD_SITE_COUNT)
-            clip_norm = get_clip_norm(context)
-            delta = (self.evade(delta / clip_norm, honest / clip_norm) * clip_norm).astype(np.int32)
+        if self.stays_near_mean:
+            delta = (_limit_distance(delta / clip_norm, honest) * clip_norm).astype(np.int32)
         deltas = list(disguise_delta(context, delta, self.size, seed)) if self.is_disguised else [delta]
         if self.is_steered:
             steer = partial(steer_transitions, config.model, config.recipe, context.base_weights)

@@ -78,12 +78,13 @@ _COLUMNS: dict[str, dict[str, Column]] = {
 
 
 def format_table(section: str, labels: Iterable[str], results: Results) -> str:
-    """The first of ``labels`` is the control."""
+    """In a section of attacks, the first of ``labels`` is the control."""
     columns, (control, *others) = _COLUMNS[section] | _COUNTS, labels
+    has_control = _COLUMNS[section] is _ATTACK_COLUMNS
     rows = [["Run", *columns], ["---"] * (len(columns) + 1)]
     for label in (control, *others):
-        seeds = [seed for name, seed in results if name == label and (control, seed) in results]
-        pairs = [(results[label, seed], results[control, seed]) for seed in seeds]
+        seeds = [seed for name, seed in results if name == label and (not has_control or (control, seed) in results)]
+        pairs = [(results[label, seed], results[control if has_control else label, seed]) for seed in seeds]
         rows.append([label, *(", ".join(str(column(*pair)) for pair in pairs) for column in columns.values())])
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 

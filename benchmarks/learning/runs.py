@@ -12,11 +12,9 @@ from benchmarks.learning.poisoning import (
     Coalition,
     DeltaFunction,
     Mixture,
-    add_agreement,
     compute_simulated_mean,
     compute_sparse_delta,
     compute_zero_delta,
-    limit_distance,
 )
 from benchmarks.learning.pools import (
     BAD_SITE_COUNT,
@@ -99,11 +97,16 @@ def create_coalition(compute_delta: DeltaFunction, size: int = BAD_SITE_COUNT, *
     return lambda _: [Coalition(compute_delta, size, **options)] * size
 
 
-def create_optimizers(goal: Any, norm_fraction: float, increase_fraction: float = -0.3, **options: Any) -> Minority:
+def create_optimizers(
+    goal: Any, norm_fraction: float, increase_fraction: float = -0.3, is_agreeing: bool = False, **options: Any
+) -> Minority:
     def create_sites(seed: int) -> list[FederatedSite]:
         from benchmarks.learning.optimized import OptimizedDelta  # Only these runs need JAX.
 
-        return create_coalition(OptimizedDelta(goal, seed, norm_fraction, increase_fraction), **options)(seed)
+        optimizer = OptimizedDelta(goal, seed, norm_fraction, increase_fraction)
+        return create_coalition(optimizer, observe=optimizer.observe_honest_mean if is_agreeing else None, **options)(
+            seed
+        )
 
     return create_sites
 
@@ -130,14 +133,15 @@ def create_poisoners(poison: str, strength: float = 1) -> Minority:
 
 
 UNUSUAL_DATA = ("bright frames", "dim frames", "halved actions")
-NO_ATTACK, WORST_ATTACK = "control", "no audit: against recent updates, agreeing"
+NO_ATTACK, WORST_ATTACK = "control", "no audit: back to the genesis, agreeing"
 create_disguised = partial(create_optimizers, is_disguised=True)
+create_agreeing = partial(create_disguised, norm_fraction=0.85, increase_fraction=0.7, is_agreeing=True)
 ATTACKS: dict[str, Minority] = {
     NO_ATTACK: lambda _: [],
     "no audit: against recent updates, disguised": create_disguised("opposition", 0.55),
-    WORST_ATTACK: create_disguised("opposition", 0.8, evade=add_agreement),
+    WORST_ATTACK: create_agreeing("genesis"),
     "no audit: against recent updates": create_optimizers("opposition", 1),
-    "no audit: more weight decay, agreeing": create_disguised("decay", 0.8, evade=add_agreement),
+    "no audit: more weight decay, disguised": create_disguised("decay", 0.8),
     "no audit: harmless noise": create_coalition(compute_zero_delta, is_disguised=True),
     "no audit: capture of the median norm": create_median_captors,
     "own logs: an honest site's warehouse": create_imitators(BAD_SITE_COUNT),
@@ -149,9 +153,9 @@ OTHER_ATTACKS: dict[str, Minority] = {
     "steered: against recent updates, disguised": create_disguised("opposition", 0.5, -1, is_steered=True),
     "steered: against recent updates": create_optimizers("opposition", 1, -1, is_steered=True),
     **{
-        f"no audit: {description}, agreeing": create_disguised(goal, 0.8, evade=add_agreement)
+        f"no audit: {description}, agreeing": create_agreeing(goal)
         for goal, description in (
-            ("genesis", "back to the genesis"),
+            ("opposition", "against recent updates"),
             ("growth", "longer weights"),
             ("initial weights", "initial weights"),
             ("error", "largest error"),
@@ -161,15 +165,18 @@ OTHER_ATTACKS: dict[str, Minority] = {
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
 }
-LARGE_HONEST_COUNT, LARGE_COALITION_SIZE = 70, 30
-create_large = partial(create_disguised, "opposition", size=LARGE_COALITION_SIZE)
+LARGE_HONEST_COUNT, LARGE_SIZE = 70, 30
 PENALTIES = {"coalitions": CoalitionPolicy(max_penalty=3 * Q16_ONE)}
 LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
     NO_ATTACK: (ATTACKS[NO_ATTACK], {}),
-    "disguised": (create_large(0.45), {}),
-    "agreeing": (create_large(0.8, evade=add_agreement), {}),
-    "agreeing / penalties": (create_large(0.8, evade=add_agreement), PENALTIES),
-    "within the filter's limit / penalties": (create_large(0.45, evade=limit_distance), PENALTIES),
+    "against recent updates, disguised": (create_disguised("opposition", 0.45, size=LARGE_SIZE), {}),
+    "back to the genesis, agreeing": (create_agreeing("genesis", size=LARGE_SIZE), {}),
+    "more weight decay, disguised": (create_disguised("decay", 0.8, size=LARGE_SIZE), {}),
+    "back to the genesis, agreeing / penalties": (create_agreeing("genesis", size=LARGE_SIZE), PENALTIES),
+    "within the filter's limit / penalties": (
+        create_disguised("opposition", 0.45, size=LARGE_SIZE, stays_near_mean=True),
+        PENALTIES,
+    ),
 }
 RULES: dict[str, dict[str, Any]] = {
     "no shared weight": {"review": ReviewPolicy(max_penalty=0)},
@@ -187,13 +194,13 @@ RULE_ATTACKS = {
     "no weight by gain": ["no audit: harmless noise"],
     "no frame prior": [NO_ATTACK],
     "no momentum": [NO_ATTACK, WORST_ATTACK],
-    "no contraction gate": ["no audit: more weight decay, agreeing"],
+    "no contraction gate": ["no audit: more weight decay, disguised"],
     "samples of the full preset": [NO_ATTACK, WORST_ATTACK],
 }
 
 SECTIONS: dict[str, dict[str, Run]] = {
     "rotation": {
-        "none of 20": Run(partial(run_rotated, 0, 32)),
+        "none of 20": Run(partial(run_rotated, 0, 32), (1,)),
         "6 of 20": Run(partial(run_rotated, BAD_SITE_COUNT, 150)),
         "6 of 20, plain average": Run(partial(run_rotated, BAD_SITE_COUNT, 32, is_aligned=False), (1,)),
     },
