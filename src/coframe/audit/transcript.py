@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +27,9 @@ class AuditBounds:
     covariance_strip_count: int
     column_count: int
     answer_sizes: tuple[int, int, int]
+
+
+ItemT = TypeVar("ItemT", bound=np.unsignedinteger)
 
 
 class AuditError(RefusalError):
@@ -82,10 +85,15 @@ class AnswerReader:
         return self._data[start : self._offset]
 
     def read_words(self, *shape: int) -> Words:
-        return np.frombuffer(self._read_bytes(4 * math.prod(shape)), np.uint32).reshape(shape)
+        return self._read_array(np.uint32, shape)
 
     def read_wires(self, *shape: int) -> NDArray[np.uint64]:
-        return np.frombuffer(self._read_bytes(8 * math.prod(shape)), np.uint64).reshape(shape)
+        return self._read_array(np.uint64, shape)
+
+    def _read_array(self, item_type: type[ItemT], shape: tuple[int, ...]) -> NDArray[ItemT]:
+        """A field that is not aligned for its type is copied, since the C code must not load from it."""
+        array = np.frombuffer(self._read_bytes(np.dtype(item_type).itemsize * math.prod(shape)), item_type)
+        return (array if array.flags.aligned else array.copy()).reshape(shape)
 
     def read_packed_rows(self, row_count: int, row_length: int) -> Int16Array:
         rows = np.empty((row_count, row_length), np.int16)
