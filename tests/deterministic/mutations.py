@@ -37,14 +37,16 @@ class Mutation(NamedTuple):
 
 REVERTED_FIXES = {
     "overwritten_verdict": Mutation(
-        "write-once verdict", 270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
+        "write-once verdict", 1_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
     ),
     "recycled_sum": Mutation(
-        "partial sum", 117, [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})]
+        "partial sum",
+        4_000_000_117,
+        [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})],
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        204,
+        76,
         [
             Edit(
                 RoundTimer,
@@ -61,21 +63,25 @@ REVERTED_FIXES = {
             ),
         ],
     ),
-    "exit_without_quorum": Mutation("crash", 948, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]),
+    "exit_without_quorum": Mutation(
+        "crash", 2200, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]
+    ),
     "silent_api_worker": Mutation(
-        "honest penalty", 159, [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})]
+        "honest penalty", 1921, [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})]
     ),
     "restart_after_outage": Mutation(
         "honest penalty", 576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
     ),
 }
 PLANTED_DEFECTS = {
-    "save_after_close": Mutation("promise 1", 43, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]),
+    "save_after_close": Mutation(
+        "promise 1", 5_000_000_043, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]
+    ),
     "revision_on_one_node": Mutation(
-        "promise 1", 272, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
+        "promise 1", 12, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
-        "promise 2", 11, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
+        "promise 2", 35, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
     ),
     "incomplete_header": Mutation(
         "promise 3",

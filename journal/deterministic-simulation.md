@@ -1,0 +1,52 @@
+# Finding races by deterministic simulation
+
+A review of release 0.2.0 found three races by reading, in classes that no test constructed. Fault campaigns on real processes had tried a
+few hundred schedules, at minutes each, and none can be repeated. `tests/deterministic` runs a schedule in 0.3 CPU seconds, and exactly.
+
+## Where to cut
+
+| Part | Options | Choice |
+|---|---|---|
+| Event loop | A patched selector loop, or a new one | A new one, of 150 lines. A context variable names each callback's process, so a pause defers callbacks, and a kill runs no `finally` block. |
+| Clock, randomness, logs | Constructor arguments, or the modules' own `time`, `random`, `secrets` and `logger` | The latter. Production code has no argument or branch for the simulation, and a new module is covered once it is imported. |
+| HTTP | aiohttp on in-memory transports, or plain objects | Plain objects, since heartbeats and probes are most of a schedule. The handlers, authentication, and the site's client with its failover are real. |
+| etcd | Its JSON gateway, or `MetadataStore` | `MetadataStore`, with elections, and writes that commit twice or after their timeout. The real resending and batching are not covered. |
+| Blobs | The peer protocol, or `BlobStore` | `BlobStore`. A write reaches a bare majority. Coding and repair are not covered, so a schedule wipes at most a minority of the disks. |
+| Arithmetic | The `small` model, or a stand-in | A stand-in of 8 weights, whose sum knows its round and whose answers depend on the challenge. |
+
+Two things would have broken the exact repeat. A set of tasks iterates in the order of their addresses, so tasks hash by their number. And the
+garbage collector would finalize a killed process's coroutines during a later run, so it is off, and every task is unwound at the end.
+
+A schedule has 14,000 callbacks in 11 virtual seconds on average. The profile is flat: the loop takes 15%, and signatures 10%. Most callbacks
+are heartbeats and ticks, which stay at their real intervals.
+
+## Uniform faults found none of the known races
+
+The first version drew one to four faults of one family, each shortly after a step of the round. With the fixes reverted, 300 schedules of the
+right family found neither the overwritten verdict, nor the recycled sum, nor the wrongly charged timeout. It did find each of seven planted
+defects within 90 schedules of their family. The races need a condition that lasts, and a second event inside it:
+
+| Reverted fix | What the family needed | First found |
+|---|---|---|
+| Overwritten verdict | Up to three deltas whose evaluation raises everywhere, and slow metadata from the start. With one such delta, 300 schedules missed it. | Schedule 34 |
+| Recycled sum | Slow reads from the start, a restart that loses a sum, and a fault just after the request to rebuild it. Without the last two, 300 missed it. | Schedule 15 |
+| Wrongly charged timeout | Slow disks from the start, and writes that fail after a timeout | Schedule 26 |
+
+So the search finds what its families make likely, and a pass says little about a race that needs a fault that none has.
+
+Any change to the round logic shifts the random draws, so a seed stops reproducing its bug. Seeds that differ by 10^9 therefore share a
+scenario, with other delays. Each test in `mutations.py` reverts its fix, tries the recorded seed and then its variants, and
+checks that the same seed passes with the fix.
+
+## Bugs that it found
+
+The seeds are those of the day. `mutations.py` has the current ones.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 948 | A core worker that started without a quorum exited after 5 s, and the supervisor's backoff delayed its return. | It waits. |
+| 159, 2553 | One API worker of two hung. The node's heartbeats and probes succeeded, so an honest site was charged its wait, and got `audit_timeout`. | An idle worker reports to its core worker, which announces 1 s of silence as a stall. |
+| 576 | Two of three nodes lost power, and the leader returned. It had seen no node fail, so it gave no time for a failover, and timed out a site that still waited for the other node. | A node that starts during a round counts that as a disturbance. |
+
+The first run under UndefinedBehaviorSanitizer found one more: the verifier's C code loaded integers from an answer that was not
+aligned. The reader now copies such a field.

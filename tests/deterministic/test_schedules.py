@@ -1,0 +1,55 @@
+"""Seeded schedules of the round logic. ``python -m tests.deterministic trace SEED`` prints a failing one."""
+
+import os
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from tests.deterministic.mutations import MUTATIONS, REVERTED_FIXES
+from tests.deterministic.scenario import PROFILES, draw_scenario, list_variants
+from tests.deterministic.schedule import run_schedule
+from tests.deterministic.search import find_violation, search_seeds
+
+SCHEDULE_COUNT = 1000
+PART_COUNT = 4  # So that each part ends within the suite's timeout on two cores.
+MAX_SEARCH_LENGTH = 600
+
+
+@pytest.mark.parametrize("part_index", range(PART_COUNT))
+def test_schedules_keep_every_promise(part_index):
+    part_length = SCHEDULE_COUNT // PART_COUNT
+    violations = search_seeds(range(part_index * part_length, (part_index + 1) * part_length))
+    assert [f"seed {seed}: {violation}" for seed, violation in violations] == []
+
+
+def test_the_schedules_cover_every_fault_and_both_node_counts():
+    scenarios = list(map(draw_scenario, range(SCHEDULE_COUNT)))
+    covered = {(scenario.node_count, fault.name) for scenario in scenarios for fault in scenario.faults}
+    assert covered == {(node_count, name) for node_count in (3, 5) for name in PROFILES["mixed"].faults}
+
+
+@pytest.mark.parametrize("seed", [7, 15])
+def test_a_seed_repeats_its_run_in_any_process(seed):
+    run_schedule(seed + 1)  # It must leave no state behind.
+    run = run_schedule(seed)
+    expected = [str(run.scenario), *map(str, run.trace), f"{run.callback_count} callbacks", "no violation"]
+    assert any(event.name == "fault_started" for event in run.trace)
+    command = [sys.executable, "-m", "tests.deterministic", "trace", str(seed)]
+    environment = os.environ | {"PYTHONHASHSEED": str(seed)}
+    output = subprocess.check_output(command, cwd=Path(__file__).parents[2], env=environment, text=True)
+    assert output.splitlines() == expected
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_the_search_finds_a_mutation(name):
+    kind, seed, _ = MUTATIONS[name]
+    if (violation := find_violation(seed, name)) is None or violation.kind != kind:
+        seeds = list_variants(seed, MAX_SEARCH_LENGTH)
+        with closing(search_seeds(seeds, name)) as violations:
+            seed = next((seed for seed, violation in violations if violation.kind == kind), None)
+    assert seed is not None, f"none of {MAX_SEARCH_LENGTH} schedules has a violation of kind {kind!r}"
+    if name in REVERTED_FIXES:
+        assert find_violation(seed) is None
