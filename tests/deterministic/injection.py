@@ -87,7 +87,7 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
             loop.now - exchange.received_at if exchange is not None else math.inf
         ),
         ContextLoader: partial(SimulatedLoader, world),
-        AuditProcesses: lambda *_: SimpleNamespace(start_round=lambda _: None, has_passed=None),
+        AuditProcesses: lambda *_: SimpleNamespace(start_round=lambda _: None, run_audit=None),
         needs_conversion: lambda *_: False,
     }
     with replace_attributes(

@@ -1,5 +1,6 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -35,6 +36,17 @@ def submission(tmp_path_factory):
     return context, audit, [payload, *answers]
 
 
+def run_in_child(processes, audit, blobs, verify_here):
+    """A second audit goes to a child while this process is busy with the first."""
+    processes.run_audit(audit, blobs, partial(processes.run_audit, audit, blobs, verify_here))
+
+
+def has_child_passed(processes, audit, blobs):
+    local_calls = []
+    run_in_child(processes, audit, blobs, partial(local_calls.append, None))
+    return not local_calls
+
+
 def test_verdicts_do_not_depend_on_the_child_processes(submission, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.delattr("os.memfd_create", raising=False)  # As in conda's builds of Python.
     context, audit, (payload, *answers) = submission
@@ -43,17 +55,19 @@ def test_verdicts_do_not_depend_on_the_child_processes(submission, monkeypatch: 
 
     def assert_verdicts_are_unchanged() -> None:
         for transcript in (answers, forged_answers):
-            verdict = context.evaluate_submission(commitment, payload, transcript, None, 1, processes.has_passed)
+            verdict = context.evaluate_submission(
+                commitment, payload, transcript, None, 1, partial(run_in_child, processes)
+            )
             assert verdict == context.evaluate_submission(commitment, payload, transcript, None)
             assert (verdict.refusal is None) == (transcript is answers)
 
     processes.start_round(context.base_weights)
-    assert processes.has_passed(audit, [payload, *answers])
+    assert has_child_passed(processes, audit, [payload, *answers])
     assert_verdicts_are_unchanged()
     (process,) = (child._process for child in processes._children)
     process.kill()
     process.wait()
-    assert not processes.has_passed(audit, [payload, *answers])
+    assert not has_child_passed(processes, audit, [payload, *answers])
     assert_verdicts_are_unchanged()
 
 
@@ -62,14 +76,14 @@ def test_dead_or_hung_process_is_replaced_within_the_round(submission, monkeypat
     context, audit, blobs = submission
     processes = AuditProcesses(1)
     processes.start_round(context.base_weights)
-    assert processes.has_passed(audit, blobs)
+    assert has_child_passed(processes, audit, blobs)
     process = processes._children[0]._process
     process.send_signal(signal_number)
     try:
         with monkeypatch.context() as patch:
             patch.setattr(audit_processes, "VERIFICATION_TIMEOUT_S", 0.2)
-            assert not ThreadPoolExecutor(1).submit(processes.has_passed, audit, blobs).result(timeout=20)
-        assert processes.has_passed(audit, blobs)
+            assert not ThreadPoolExecutor(1).submit(has_child_passed, processes, audit, blobs).result(timeout=20)
+        assert has_child_passed(processes, audit, blobs)
         assert process.poll() == -signal.SIGKILL
     finally:
         process.kill()

@@ -47,6 +47,9 @@ from coframe.protocol.rounds import (
 _PUBLICATION_THREAD_COUNT = 8  # Every site waits for the revision, and the evaluator threads are idle by then.
 _MIN_THREADED_WEIGHTS = 1 << 20
 
+AuditRunner = Callable[[DeltaAudit, Sequence[Bytes], Callable[[], None]], None]
+"""Calls its last argument, unless it has seen the audit pass elsewhere, from the payload and the answers."""
+
 
 class Decided(Protocol):
     """A ``Submission``, or anything else with a verdict."""
@@ -118,20 +121,19 @@ class RoundContext:
         answers: Sequence[Bytes],
         partial_sum: PartialSum | None,
         thread_count: int = 1,
-        has_passed_audit: Callable[[DeltaAudit, Sequence[Bytes]], bool] = lambda *_: False,
+        run_audit: AuditRunner = lambda _audit, _blobs, verify_here: verify_here(),
     ) -> Verdict:
         """Audit, align and gate a delta, and add it to ``partial_sum`` if it is accepted.
 
         The caller has checked the commitment's record and payload hashes. No ``payload`` or ``answers`` raises.
         The verdict does not depend on ``thread_count``. Above 1, the audit runs on one more thread, beside the gates.
-        ``has_passed_audit`` may verify the audit elsewhere, from the payload and the answers.
         """
 
         def audit_delta() -> None:
             audit = DeltaAudit(self.audit, self.config, self.secret, commitment, commitment.trace_context)
             # The gates refuse a sheared frame, with the more useful reason.
-            if check_frame(parsed.frame) is None and not has_passed_audit(audit, [payload, *answers]):
-                audit.verify_answers(start_layers, parsed, answers)
+            if check_frame(parsed.frame) is None:
+                run_audit(audit, [payload, *answers], partial(audit.verify_answers, start_layers, parsed, answers))
 
         thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:

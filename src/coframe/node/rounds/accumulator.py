@@ -57,7 +57,7 @@ class Accumulator:
     async def use_audit_processes(self, processes: AuditProcesses) -> None:
         with suppress(OSError):  # The threads then verify the audits.
             await asyncio.to_thread(processes.start_round, self.context.base_weights)
-            self._evaluate_submission = partial(self.context.evaluate_submission, has_passed_audit=processes.has_passed)
+            self._evaluate_submission = partial(self.context.evaluate_submission, run_audit=processes.run_audit)
 
     @property
     def contributor_count(self) -> int:

@@ -13,7 +13,7 @@ from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
-from coframe.node.rounds.audit_processes import AuditProcesses
+from coframe.node.rounds.audit_processes import AuditProcesses, count_audit_processes
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.peers import NodeProgress, Peers
@@ -63,7 +63,7 @@ class RoundFollower:
         self._thread_count = runtime.settings.evaluator_thread_count
         self._core_count = count_node_cores(runtime.settings, count_available_cores())
         self._threads = SumThreads(self._thread_count, self._core_count)
-        self._audit_processes = AuditProcesses(self._thread_count)
+        self._audit_processes = AuditProcesses(count_audit_processes(self._thread_count))
         self._loader = ContextLoader(runtime.blobs.get, asyncio.to_thread)
         self._initial_round_number = view.state.round_number
         self._spare_sum: PartialSum | None = None

@@ -1,4 +1,4 @@
-"""Child processes that verify audits. In threads, the verifier's use of the GIL limits a node to two cores.
+"""Child processes that verify audits. One process verifies one audit at a time, which limits a node to three cores.
 
 A child reports only that an audit has passed. After any other outcome the caller verifies the audit itself, so a
 failing child can cost time but never changes a verdict.
@@ -7,10 +7,10 @@ failing child can cost time but never changes a verdict.
 import ctypes
 import mmap
 import os
+import queue
 import subprocess
 import sys
-from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import accumulate, pairwise
 from multiprocessing.connection import Connection, Pipe
@@ -32,33 +32,38 @@ VERIFICATION_TIMEOUT_S = 5 * FAILURE_TIMEOUT_S
 _MFD_CLOEXEC = 1
 
 
+def count_audit_processes(evaluator_thread_count: int) -> int:
+    """An audit is two fifths of an evaluation, and the node's own process verifies one. Each child holds 180 MB."""
+    return max(1, evaluator_thread_count // 3)
+
+
 class AuditProcesses:
-    """All methods block. Up to ``process_count`` threads verify at once."""
+    """All methods block. Each child, and this process, verifies one audit at a time."""
 
     def __init__(self, process_count: int) -> None:
         self._weights_descriptor = _create_memory_file("base-weights")
         self._children = [_Child(self._weights_descriptor) for _ in range(process_count)]
-        self._idle_children = deque(self._children)  # The most recently successful is last.
+        # By rank. None stands for this process, which is preferred because it has already parsed the payload.
+        self._idle_verifiers: queue.PriorityQueue[tuple[int, _Child | None]] = queue.PriorityQueue()
+        for rank, verifier in enumerate([None, *self._children]):
+            self._idle_verifiers.put((rank, verifier))
 
     def start_round(self, base_weights: Int32Array) -> None:
         _write_fully(self._weights_descriptor, 0, base_weights.view(np.uint8).data)
         for child in self._children:
             child.start_process()
 
-    def has_passed(self, audit: DeltaAudit, blobs: Sequence[Bytes]) -> bool:
-        """``blobs`` are the payload, whose frame the caller has checked, and the answers."""
-        child, has_replied = self._idle_children.pop(), False
+    def run_audit(self, audit: DeltaAudit, blobs: Sequence[Bytes], verify_here: Callable[[], None]) -> None:
+        """An ``AuditRunner``. ``blobs`` are the payload, whose frame the caller has checked, and the answers."""
+        rank, child = self._idle_verifiers.get()
         try:
-            has_passed, has_replied = child.verify_audit(audit, blobs), True
-        except (OSError, EOFError):
-            return False
+            if child is None:
+                verify_here()
+            has_passed = child is None or child.has_passed(audit, blobs)
         finally:
-            if has_replied:
-                self._idle_children.append(child)
-            else:
-                child.replace_process()
-                self._idle_children.appendleft(child)
-        return has_passed
+            self._idle_verifiers.put((rank, child))
+        if not has_passed:
+            verify_here()
 
 
 class _Child:
@@ -78,7 +83,14 @@ class _Child:
                 command = build_module_command(__name__, *map(str, descriptors))
                 self._process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=descriptors)
 
-    def replace_process(self) -> None:
+    def has_passed(self, audit: DeltaAudit, blobs: Sequence[Bytes]) -> bool:
+        try:
+            return self.verify_audit(audit, blobs)
+        except (OSError, EOFError):
+            self._replace_process()
+            return False
+
+    def _replace_process(self) -> None:
         """A late reply of the old process must not read as the reply to the next request."""
         if self._process is not None:
             self._connection.close()
