@@ -9,8 +9,8 @@ from coframe.model.data import EpisodeSource
 from coframe.node.rounds import audit_processes
 from coframe.node.rounds.audit_processes import AuditProcesses
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.encoding import hash_bytes
-from coframe.protocol.rounds import ZERO_DIGEST, Commitment, derive_challenge_seed, derive_trace_context
+from coframe.protocol.encoding import hash_bytes, hash_message
+from coframe.protocol.rounds import Commitment, derive_challenge_seed, derive_trace_context
 from coframe.simulation.federation import Federation
 from coframe.simulation.warehouse import generate_episodes
 from coframe.site.contributor import Contributor, TrainingJob
@@ -28,7 +28,9 @@ def submission(tmp_path_factory):
     )
     contribution = contributor.build_contribution(job)
     payload, answers, prover = contribution.payload, [], contributor.create_prover(tmp_path)
-    commitment = Commitment(1, ZERO_DIGEST, 0, "north", hash_bytes(payload), len(payload), contribution.trace_root)
+    commitment = Commitment(
+        1, hash_message(context.record), 0, "north", hash_bytes(payload), len(payload), contribution.trace_root
+    )
     for index in range(3):
         blobs = [describe_blob(BlobKind.SUBMISSION, 1, answer) for answer in answers]
         answers.append(bytes(prover.answer(index, derive_challenge_seed(context.secret, commitment, blobs))))
