@@ -123,6 +123,13 @@ def multiply_field_rows(left: _Array, right: _Array, products: _Array, /) -> Non
 def scale_cells(cells: _Array, factors: _Array, factor_indices: _Array, products: _Array, /) -> None:
     """Multiply each 8 int16 `cells` by the field element at their entry of `factor_indices`."""
 
+def multiply_field_elements(left: _Array, right: _Array, products: _Array, /) -> None: ...
+def weigh_cells(cells: _Array, bounds: _Array, weights: _Array, sums: _Array, /) -> None:
+    """Multiply int16 `cells` [draw, cell] between each two `bounds` by `weights` [draw, point, segment], and sum rows.
+
+    `sums` is int64 [draw, point, (low part, part in units of 2**32), cell of a row].
+    """
+
 def compute_messages(
     key: bytes,
     circuit: tuple[_Array, ...],
@@ -177,6 +184,15 @@ def restore_strips(
 
 def reserve_trees(trees: _Array, owners: _Array, tree_owners: _Array, attempts: _Array, /) -> None:
     """Give each check, in order, its first attempt whose `trees` are free (-1) or have its non-negative owner."""
+
+def count_proof_nodes(keys: _Array, counts: _Array, /) -> None:
+    """Write the number of nodes that a proof of the sorted, distinct leaves `keys` has in each level."""
+
+def hash_paths(context: bytes, keys: _Array, level_count: int, nodes: _Array, digests: _Array, /) -> int:
+    """Replace the first of the leaves' `digests` by the root of each step in `keys`, and return their count."""
+
+def advance_weights(momenta: _Array, step_sizes: _Array, weights: _Array, history: _Array, /) -> None:
+    """Move `weights` by `momenta` and `step_sizes` [step, cell]. `history` gets the Q12 weights before each step."""
 
 def limit_simd_level(level: int, /) -> int:
     """Use at most 0 (portable), 1 (AVX2) or 2 (AVX-512), and return the level in use. All give identical bits."""

@@ -99,8 +99,8 @@ class BaseVerifier(ABC, Generic[Plan]):
         cells = self.challenge.cells
         histories = reader.read_encoded_rows(len(cells.layers), self.challenge.step_count).T
         require_range("a history entry", histories, -HISTORY_LIMIT, HISTORY_LIMIT)
-        gradients = histories << HISTORY_SHIFT
-        self.cell_weights, self.momenta = self.claim.check_histories(cells, gradients), compute_momenta(gradients)
+        self.momenta = compute_momenta(histories << HISTORY_SHIFT)
+        self.cell_weights = self.claim.check_histories(cells, self.momenta)
         self.plan = self.create_plan(histories, second_seed)
         self.mixture_digests = reader.read_words(len(self.plan.sample.distinct_steps), DIGEST_WORDS)
         reader.require_end()

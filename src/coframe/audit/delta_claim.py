@@ -11,13 +11,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.audit import _native
 from coframe.audit.hashing import DIGEST_WORDS, Words
 from coframe.audit.histories import WeightCells
 from coframe.audit.layout import LeafRange, MatmulLayout, TraceLayout, get_steps
 from coframe.audit.merkle import compute_step_roots, compute_trace_root
 from coframe.audit.transcript import AnswerReader, AuditError
-from coframe.model.formats import FORWARD_SHIFT, Int16Array, Int32Array, Int64Array, quantize_weights
-from coframe.model.optimizer import get_displacement_limits, get_step_sizes, replay_histories
+from coframe.model.formats import FORWARD_SHIFT, Int16Array, Int32Array, Int64Array
+from coframe.model.optimizer import get_displacement_limits, get_step_sizes
 from coframe.model.rounding import Codes, DeltaLayer, get_rounding_errors, round_cells, split_delta
 from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
 from coframe.protocol.model_config import ModelConfig, Recipe
@@ -93,21 +94,23 @@ class DeltaClaim(DeltaPath):
     trace_root: str
     context: bytes
 
-    def check_histories(self, cells: WeightCells, gradients: Int32Array) -> Int16Array:
-        """Return the forward weights [cell, step] that `gradients` [step, cell] imply. They must end at the delta."""
+    def check_histories(self, cells: WeightCells, momenta: Int32Array) -> Int16Array:
+        """Return the forward weights [cell, step] that `compute_momenta` implies. They must end at the delta."""
         start = np.empty(len(cells.layers), np.int32)
         for layer, matrix in enumerate(self.start_layers):
             selection = cells.layers == layer
             start[selection] = matrix[cells.rows[selection], cells.columns[selection]]
-        weights = replay_histories(start, gradients.T, get_step_sizes(self.model, self.recipe)[cells.layers])
+        weights, history = start.copy(), np.empty(momenta[1:].shape, np.int16)
+        step_sizes = get_step_sizes(self.model, self.recipe).T.take(cells.layers, axis=1)
+        _native.advance_weights(momenta[1:], step_sizes, weights, history)
         indices = cells.get_parameter_indices(self.model)
-        exact = weights[:, -1].astype(np.int64) - start
+        exact = weights.astype(np.int64) - start
         steps = np.array([layer.step for layer in self.delta_layers])[cells.layers]
         actual, expected = self.delta[indices] * steps, round_cells(self.model, self.recipe, cells.layers, exact)
         for index in np.flatnonzero(actual != expected)[:1]:
             cell = f"layer {cells.layers[index]}, row {cells.rows[index]}, column {cells.columns[index]}"
             raise AuditError("delta", f"{cell} is {actual[index]}, but its gradient history gives {expected[index]}")
-        return quantize_weights(weights)
+        return history.T
 
     def check_step_roots(self, step_roots: Words) -> None:
         if (actual := compute_trace_root(self.context, step_roots)) != self.trace_root:

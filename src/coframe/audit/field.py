@@ -38,6 +38,14 @@ def add_elements(left: Elements, right: Elements) -> Elements:
     return sums
 
 
+def multiply_elements(left: Elements, right: Elements) -> Elements:
+    """Multiply arrays of one shape."""
+    buffers = np.zeros((3, -(-left.size // BATCH_SIZE) * BATCH_SIZE), np.uint64)
+    buffers[0, : left.size], buffers[1, : left.size] = left.ravel(), right.ravel()
+    _native.multiply_field_elements(buffers[0], buffers[1], buffers[2])
+    return buffers[2, : left.size].reshape(left.shape)
+
+
 def multiply_rows(left: Elements, right: Elements) -> Elements:
     """Return the dot products along the last axis. `right` has the shape of `left`, or is [1, width]."""
     products, width = np.empty(left.shape[:-1], np.uint64), left.shape[-1]

@@ -5,25 +5,17 @@ zero digest. The shape is public and the verifier hashes every leaf from its con
 node or for another leaf.
 """
 
-from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from collections.abc import Callable
 
 import numpy as np
 
+from coframe.audit import _native
 from coframe.audit.hashing import DIGEST_TYPE, DIGEST_WORDS, Words, hash_rows
 from coframe.audit.layout import LEAF_MASK
 from coframe.model.formats import Int64Array
 from coframe.protocol.encoding import derive_bytes
 
 SUBTREE_LEVEL = 4  # A prover that trains again stores this level of each tree (journal/small-sites.md).
-
-
-class _Level(NamedTuple):
-    """Indices into the children of one level's known parents."""
-
-    known_indices: Int64Array
-    missing_indices: Int64Array
-    missing_keys: Int64Array  # step << 32 | index in the tree's node array
 
 
 def get_level_offsets(leaf_count: int) -> list[int]:
@@ -59,21 +51,16 @@ def compute_trace_root(context: bytes, step_roots: Words) -> str:
     return derive_bytes("trace root", context, step_roots.tobytes()).hex()
 
 
-def _iterate_levels(keys: Int64Array, leaf_count: int) -> Iterator[_Level]:
-    for offset in get_level_offsets(leaf_count)[:-1]:
-        is_first_child = np.ones(len(keys), bool)
-        np.not_equal(keys[1:] >> 1, keys[:-1] >> 1, out=is_first_child[1:])
-        known_indices = 2 * (np.cumsum(is_first_child) - 1) + (keys & 1)
-        is_only_child = is_first_child.copy()
-        is_only_child[:-1] &= is_first_child[1:]
-        yield _Level(known_indices, known_indices[is_only_child] ^ 1, (keys[is_only_child] ^ 1) + offset)
-        keys = keys[is_first_child]
-        keys = keys & ~LEAF_MASK | (keys & LEAF_MASK) >> 1
-
-
 def list_proof_nodes(keys: Int64Array, leaf_count: int) -> Int64Array:
     """Return the nodes that prove the sorted, distinct leaves `keys`: by level, then step, then index."""
-    return np.concatenate([level.missing_keys for level in _iterate_levels(keys, leaf_count)])
+    nodes = []
+    for offset in get_level_offsets(leaf_count)[:-1]:
+        is_first_child = np.ones(len(keys) + 1, bool)
+        np.not_equal(keys[1:] >> 1, keys[:-1] >> 1, out=is_first_child[1:-1])
+        nodes.append((keys[is_first_child[:-1] & is_first_child[1:]] ^ 1) + offset)
+        keys = keys[is_first_child[:-1]]
+        keys = keys & ~LEAF_MASK | (keys & LEAF_MASK) >> 1
+    return np.concatenate(nodes)
 
 
 def list_sibling_nodes(keys: Int64Array, leaf_count: int) -> Int64Array:
@@ -90,9 +77,7 @@ def compute_step_roots(
     context: bytes, keys: Int64Array, digests: Words, leaf_count: int, read_nodes: Callable[[int], Words]
 ) -> Words:
     """Return the root of each step in `keys`. `read_nodes(count)` supplies the nodes of `list_proof_nodes`."""
-    for level in _iterate_levels(keys, leaf_count):
-        children = np.empty(len(level.known_indices) + len(level.missing_indices), DIGEST_TYPE)
-        children[level.known_indices] = digests.view(DIGEST_TYPE)[:, 0]
-        children[level.missing_indices] = read_nodes(len(level.missing_indices)).view(DIGEST_TYPE)[:, 0]
-        digests = hash_rows(context, children.view(np.uint32).reshape(-1, 2 * DIGEST_WORDS))
-    return digests
+    counts, digests = np.empty(len(get_level_offsets(leaf_count)) - 1, np.int64), digests.copy()
+    _native.count_proof_nodes(keys, counts)
+    nodes = np.concatenate([read_nodes(count) for count in counts.tolist()])
+    return digests[: _native.hash_paths(context, keys, len(counts), nodes, digests)]

@@ -22,6 +22,7 @@ from coframe.audit.field import (
     evaluate_polynomials,
     interpolate_polynomial,
     list_roots,
+    multiply_elements,
     multiply_rows,
 )
 from coframe.audit.hashing import BoolArray, Words, hash_rows
@@ -30,8 +31,8 @@ from coframe.audit.merkle import allocate_tree
 from coframe.model.formats import Int16Array, Int64Array
 from coframe.protocol.model_config import ModelConfig
 
-EXPANSION_FACTOR = 16
-QUERY_COUNT = 2  # A false product passes with probability below (2 / EXPANSION_FACTOR) ** QUERY_COUNT.
+EXPANSION_FACTOR = 8
+QUERY_COUNT = 3  # A false product passes with probability below (2 / EXPANSION_FACTOR) ** QUERY_COUNT.
 
 
 class Queries(NamedTuple):
@@ -56,6 +57,8 @@ class MixtureCode:
         self.proof_length = self.claim_count + 3 * self.row_length
         self._offsets = np.array([matmul.mixture_offset for matmul in matmuls])
         self._owners = self._offsets.searchsorted(np.arange(0, self.padded_length, BATCH_SIZE), side="right") - 1
+        # A segment lies within one row and one matmul.
+        self._bounds = np.union1d(self._offsets, np.arange(0, self.padded_length + 1, self.row_length))
         self._roots = list_roots(self.point_count)
 
     def _pad_mixture(self, mixture: Words) -> Int64Array:
@@ -87,21 +90,25 @@ class MixtureCode:
         products = np.add.reduceat(values * queries.strips[index], self._offsets)
         return np.concatenate([products, values[entries] * (entries >= 0)])
 
-    def combine_queries(self, queries: Queries, index: int, claims: Int64Array) -> tuple[Elements, Elements]:
-        """Return one query [row, k] for all claims of a draw, and their factors, which keep errors from cancelling."""
-        factors = derive_elements("audit claim factors", len(claims), queries.seeds[index], claims.tobytes())
+    def derive_claim_factors(self, seed: bytes, claims: Int64Array) -> Elements:
+        """The factors depend on the claims, so that the errors of several cannot cancel."""
+        return derive_elements("audit claim factors", len(claims), seed, claims.tobytes())
+
+    def _combine_queries(self, queries: Queries, index: int, claims: Int64Array) -> Elements:
+        """Return one query [row, k] for all claims of a draw."""
+        factors = self.derive_claim_factors(queries.seeds[index], claims)
         query, is_queried = np.empty(self.padded_length, np.uint64), queries.entries[index] >= 0
         _native.scale_cells(queries.strips[index], factors, self._owners, query)
         entries = queries.entries[index][is_queried]
         query[entries] = add_elements(query[entries], factors[len(self._offsets) :][is_queried])
-        return query.reshape(self.row_count, self.row_length), factors
+        return query.reshape(self.row_count, self.row_length)
 
     def _derive_row_factors(self, seed: bytes) -> Elements:
         return derive_elements("audit row factors", self.row_count, seed)
 
     def prove_claims(self, mixture: Words, queries: Queries, index: int, claims: Int64Array) -> Elements:
         rows, roots = self._build_rows(mixture).T.copy(), list_roots(2 * self.row_length)
-        query, _ = self.combine_queries(queries, index, claims)
+        query = self._combine_queries(queries, index, claims)
         values = multiply_rows(evaluate_polynomials(rows, roots), evaluate_polynomials(query.T[::-1], roots))
         combination = multiply_rows(rows, self._derive_row_factors(queries.seeds[index])[None])
         return np.concatenate([claims.view(np.uint64), combination, interpolate_polynomial(values)])
@@ -116,19 +123,33 @@ class MixtureCode:
         is_valid: BoolArray = ((-limits <= claims) & (claims <= limits)).all(axis=1)
         is_valid &= (proofs[:, self.claim_count :].max(axis=1) < PRIME) & (columns.max(axis=(1, 2)) < PRIME)
 
-        powers, point_count = self._list_powers(points, 2 * length), points.shape[1]
-        reversed_powers = powers[:, :, None, length - 1 :: -1].copy()
-        query_values, row_factors = np.empty_like(columns), np.empty_like(columns)
-        factors = np.empty(claims.shape, np.uint64)
-        for index, seed in enumerate(queries.seeds):
-            query, factors[index] = self.combine_queries(queries, index, claims[index])
-            query_values[index] = [multiply_rows(query, row) for row in reversed_powers[index]]
-            row_factors[index] = self._derive_row_factors(seed)
+        factors = np.stack(list(map(self.derive_claim_factors, queries.seeds, claims)))
         is_valid &= multiply_rows(factors, convert_integers(claims)) == products[:, length - 1]
-        for polynomials, coefficients in ((combinations, row_factors), (products, query_values)):
+
+        powers, point_count = self._list_powers(points, 2 * length), points.shape[1]
+        row_factors = np.stack(list(map(self._derive_row_factors, queries.seeds)))[:, None].repeat(point_count, axis=1)
+        factors = factors[:, None].repeat(point_count, axis=1)
+        for polynomials, expected in (
+            (combinations, multiply_rows(columns, row_factors)),
+            (products, self._evaluate_products(queries, factors, powers[:, :, length - 1 :: -1], columns)),
+        ):
             values = multiply_rows(polynomials[:, None].repeat(point_count, 1), powers[:, :, : polynomials.shape[1]])
-            is_valid &= (multiply_rows(columns, coefficients) == values).all(axis=1)
+            is_valid &= (values == expected).all(axis=1)
         return is_valid
+
+    def _evaluate_products(self, queries: Queries, factors: Elements, powers: Elements, columns: Elements) -> Elements:
+        """Return [draw, point]: sum(a[r] * m[r]), from the descending `powers` of each point and the m[r] at it."""
+        starts = self._bounds[:-1]
+        weights = multiply_elements(
+            factors[:, :, self._owners[starts // BATCH_SIZE]], columns[:, :, starts // self.row_length]
+        )
+        sums = np.empty((*columns.shape[:2], 2, self.row_length), np.int64)
+        _native.weigh_cells(queries.strips, self._bounds, weights, sums)
+        low, high = (multiply_rows(convert_integers(sums[:, :, part]), powers) for part in range(2))
+        rows, positions = np.divmod(queries.entries[:, None], self.row_length)
+        terms = multiply_elements(np.take_along_axis(columns, rows, 2), np.take_along_axis(powers, positions, 2))
+        entries = multiply_rows(terms * (rows >= 0), factors[:, :, len(self._offsets) :])
+        return add_elements(add_elements(low, multiply_elements(high, np.full_like(high, 1 << 32))), entries)
 
 
 get_mixture_code = lru_cache(maxsize=16)(MixtureCode)

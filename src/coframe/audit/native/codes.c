@@ -36,24 +36,48 @@ static inline uint64_t peek_bits(const uint8_t *input, size_t input_size, size_t
     return window >> position % 8;
 }
 
-size_t decode_rice_row(const uint8_t *input, size_t input_size, int32_t *values, size_t count) {
+ALWAYS_INLINE size_t decode_rice_codes(const uint8_t *input, size_t input_size, int32_t *values, size_t count) {
     if (input_size == 0 || input[0] > 31) return 0;
     size_t shift = input[0], position = 8;
-    uint64_t sum = 0;
-    for (size_t index = 0; index < count; index++) {
-        uint64_t quotient = 0, window;
+    uint64_t sum = 0, low_mask = (1ull << shift) - 1, used_bits = 0;
+    uint32_t *codes = (uint32_t *)values;
+    for (size_t index = 0; index < count;) {
+        /* Nearly always, one window holds a batch of codes. It is taken only if it does. */
+        size_t batch_size = shift < 4 ? 8 : shift < 11 ? 4 : 1, length = 0;
+        uint64_t window = peek_bits(input, input_size, position);
+        if (batch_size > 1 && index + batch_size <= count) {
+#pragma GCC unroll 8
+            for (size_t item = 0; item < 8; item++) {
+                if (item == 4 && batch_size == 4) break;
+                size_t zero_count = __builtin_ctzll(window | 1ull << 63), size = zero_count + 1 + shift;
+                codes[index + item] = zero_count << shift | (window >> zero_count >> 1 & low_mask);
+                window >>= size & 63, length += size;
+            }
+            if (length <= 57) {
+                position += length, index += batch_size;
+                continue;
+            }
+        }
+        uint64_t quotient = 0;
         for (; !((window = peek_bits(input, input_size, position)) & 0xffffff); quotient += 24, position += 24)
             if (position / 8 >= input_size || quotient > 2 * count) return 0;
         unsigned zero_count = __builtin_ctzll(window);
-        uint64_t code = (quotient + zero_count) << shift | (window >> (zero_count + 1) & ((1ull << shift) - 1));
-        if (code >> 32) return 0;
-        position += zero_count + 1 + shift, sum += code;
-        values[index] = (int32_t)(code >> 1 ^ -(code & 1));
+        uint64_t code = (quotient + zero_count) << shift | (window >> (zero_count + 1) & low_mask);
+        position += zero_count + 1 + shift, used_bits |= code, codes[index++] = code;
     }
+    if (used_bits >> 32) return 0;
+    for (size_t index = 0; index < count; index++) sum += codes[index], codes[index] = codes[index] >> 1 ^ -(codes[index] & 1);
     size_t size = (position + 7) / 8;
     if (size > input_size || (position % 8 && input[size - 1] >> position % 8)) return 0;
     return choose_rice_shift(sum, count) == shift ? size : 0;
 }
+
+ALWAYS_INLINE void decode_rice_row_body(const uint8_t *input, size_t input_size, int32_t *values, size_t count, size_t *size) {
+    *size = decode_rice_codes(input, input_size, values, count);
+}
+
+DEFINE_KERNEL(decode_rice_row, (const uint8_t *input, size_t input_size, int32_t *values, size_t count, size_t *size),
+              (input, input_size, values, count, size))
 
 #define FOR_EACH_UNIT for (size_t lane = 0; lane < LANE_COUNT; lane++)
 

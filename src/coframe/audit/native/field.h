@@ -1,6 +1,8 @@
 /* Arithmetic modulo FIELD_PRIME = 2^64 - 2^32 + 1, in which 2^64 = 2^32 - 1 and 2^96 = -1. Operands and results are
  * below FIELD_PRIME. Each kernel_*.c includes this file. */
 
+#include <string.h>
+
 #define LOW_WORD 0xFFFFFFFFull
 enum { ELEMENT_COUNT = VECTOR_SIZE / 8 };
 
@@ -72,13 +74,35 @@ static void multiply_field_rows(const uint64_t *left, const uint64_t *right, siz
     }
 }
 
-static void scale_cells(const int16_t *cells, size_t count, const uint64_t *factors, const int64_t *factor_indices,
-                        uint64_t *products) {
+ALWAYS_INLINE int64s_t load_cells(const int16_t *cells) {
     typedef int16_t cells_t __attribute__((vector_size(2 * ELEMENT_COUNT), aligned(2), may_alias));
     typedef int32_t words_t __attribute__((vector_size(4 * ELEMENT_COUNT)));
+    return __builtin_convertvector(__builtin_convertvector(*(const cells_t *)cells, words_t), int64s_t);
+}
+
+static void multiply_field_elements(const uint64_t *left, const uint64_t *right, size_t count, uint64_t *products) {
+    for (size_t index = 0; index < count; index += ELEMENT_COUNT)
+        *(uint64s_t *)(products + index) = multiply_elements(*(const uint64s_t *)(left + index), *(const uint64s_t *)(right + index));
+}
+
+/* Each weight is split into two signed words, so a row adds at most 2^46 to a sum. */
+static void weigh_cells(const int16_t *cells, size_t width, const int64_t *bounds, size_t segment_count,
+                        const uint64_t *weights, int64_t *restrict sums) {
+    memset(sums, 0, 2 * width * sizeof(int64_t));
+    for (size_t segment = 0; segment < segment_count; segment++) {
+        int64_t weight = weights[segment] - (weights[segment] >= FIELD_PRIME / 2 ? FIELD_PRIME : 0);
+        int64s_t low = (int64s_t){0} + (int32_t)weight, high = (int64s_t){0} + ((weight - (int32_t)weight) >> 32);
+        for (int64_t index = bounds[segment]; index < bounds[segment + 1]; index += ELEMENT_COUNT) {
+            int64s_t values = load_cells(cells + index), *sum = (int64s_t *)(sums + (index & (width - 1)));
+            sum[0] += multiply_signed_words(values, low), sum[width / ELEMENT_COUNT] += multiply_signed_words(values, high);
+        }
+    }
+}
+
+static void scale_cells(const int16_t *cells, size_t count, const uint64_t *factors, const int64_t *factor_indices,
+                        uint64_t *products) {
     for (size_t index = 0; index < count; index += ELEMENT_COUNT) {
-        words_t words = __builtin_convertvector(*(const cells_t *)(cells + index), words_t);
-        int64s_t values = __builtin_convertvector(words, int64s_t);
+        int64s_t values = load_cells(cells + index);
         uint64s_t elements = (uint64s_t)values + ((uint64s_t)(values < 0) & FIELD_PRIME);
         uint64s_t factor = (uint64s_t){0} + factors[factor_indices[index / FIELD_BATCH_SIZE]];
         *(uint64s_t *)(products + index) = multiply_elements(elements, factor);

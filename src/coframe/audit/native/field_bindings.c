@@ -1,7 +1,7 @@
 /* The bindings of field.h. */
 #include "binding.h"
 
-enum { MAX_FIELD_ROW_LENGTH = 1 << 24 };
+enum { MAX_FIELD_ROW_LENGTH = 1 << 24, MAX_WEIGHED_ROW_COUNT = 1 << 16 };
 
 static bool is_power_of_two(Py_ssize_t count) { return count > 0 && !(count & (count - 1)); }
 
@@ -47,4 +47,37 @@ static PyObject *bind_scale_cells(PyObject *module, PyObject *arguments) {
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
-PyMethodDef field_methods[] = {METHOD(evaluate_polynomials), METHOD(multiply_field_rows), METHOD(scale_cells), {NULL}};
+static PyObject *bind_multiply_field_elements(PyObject *module, PyObject *arguments) {
+    PyObject *left_object, *right_object, *products_object;
+    BEGIN_CALL("OOO", &left_object, &right_object, &products_object)
+    READ(left, 8, ANY, 1) READ(right, 8, left->shape[0], 1) WRITE(products, 8, left->shape[0], 1)
+    REQUIRE(left->shape[0] % FIELD_BATCH_SIZE == 0)
+    get_vector_kernels()->multiply_field_elements(left->buf, right->buf, left->shape[0], products->buf);
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_weigh_cells(PyObject *module, PyObject *arguments) {
+    PyObject *cells_object, *bounds_object, *weights_object, *sums_object;
+    BEGIN_CALL("OOOO", &cells_object, &bounds_object, &weights_object, &sums_object)
+    READ(cells, 2, ANY, ANY) READ(bounds, 8, ANY, 1) READ(weights, 8, cells->shape[0], ANY) WRITE(sums, 8, cells->shape[0], ANY)
+    REQUIRE(cells->ndim == 2 && weights->ndim == 3 && sums->ndim == 4 && weights->shape[2] == bounds->shape[0] - 1)
+    Py_ssize_t point_count = weights->shape[1], segment_count = weights->shape[2], width = sums->shape[3];
+    REQUIRE(sums->shape[1] == point_count && sums->shape[2] == 2 && is_power_of_two(width) && width >= FIELD_BATCH_SIZE)
+    REQUIRE(cells->shape[1] / width < MAX_WEIGHED_ROW_COUNT)
+    const int64_t *bound_list = bounds->buf;
+    for (Py_ssize_t index = 0; index <= segment_count; index++) {
+        REQUIRE(is_within(0, bound_list[index], cells->shape[1]) && bound_list[index] % FIELD_BATCH_SIZE == 0)
+    }
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t index = 0; index < cells->shape[0] * point_count; index++)
+        get_vector_kernels()->weigh_cells((const int16_t *)cells->buf + index / point_count * cells->shape[1], width,
+                                          bound_list, segment_count, (const uint64_t *)weights->buf + index * segment_count,
+                                          (int64_t *)sums->buf + 2 * index * width);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+PyMethodDef field_methods[] = {
+    METHOD(evaluate_polynomials), METHOD(multiply_field_rows), METHOD(scale_cells), METHOD(multiply_field_elements),
+    METHOD(weigh_cells),          {NULL},
+};

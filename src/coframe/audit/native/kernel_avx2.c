@@ -17,6 +17,10 @@ ALWAYS_INLINE uint64s_t multiply_low_words(uint64s_t left, uint64s_t right) {
     return (uint64s_t)_mm256_mul_epu32((__m256i)left, (__m256i)right);
 }
 
+ALWAYS_INLINE int64s_t multiply_signed_words(int64s_t left, int64s_t right) {
+    return (int64s_t)_mm256_mul_epi32((__m256i)left, (__m256i)right);
+}
+
 #include "field.h"
 #include "packed_trace.h"
 #include "parities.h"

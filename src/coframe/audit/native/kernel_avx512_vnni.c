@@ -16,6 +16,10 @@ ALWAYS_INLINE uint64s_t multiply_low_words(uint64s_t left, uint64s_t right) {
     return (uint64s_t)_mm512_mul_epu32((__m512i)left, (__m512i)right);
 }
 
+ALWAYS_INLINE int64s_t multiply_signed_words(int64s_t left, int64s_t right) {
+    return (int64s_t)_mm512_mul_epi32((__m512i)left, (__m512i)right);
+}
+
 #include "field.h"
 #include "packed_trace.h"
 #include "parities.h"

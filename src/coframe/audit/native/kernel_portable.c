@@ -11,6 +11,10 @@ ALWAYS_INLINE uint64s_t multiply_low_words(uint64s_t left, uint64s_t right) {
     return (uint64s_t){(uint32_t)left[0] * (uint64_t)(uint32_t)right[0], (uint32_t)left[1] * (uint64_t)(uint32_t)right[1]};
 }
 
+ALWAYS_INLINE int64s_t multiply_signed_words(int64s_t left, int64s_t right) {
+    return (int64s_t){(int32_t)left[0] * (int64_t)(int32_t)right[0], (int32_t)left[1] * (int64_t)(int32_t)right[1]};
+}
+
 #include "field.h"
 #include "packed_trace.h"
 #include "parities.h"

@@ -53,9 +53,10 @@ ALWAYS_INLINE void fill_lanes(lanes_t *lanes, uint32_t word) {
 /* Define `name` from the inline function `name##_body`, compiled once for each instruction set. */
 #if defined(__x86_64__)
 #define DEFINE_KERNEL(name, parameters, arguments)                                              \
-    __attribute__((target("avx512f,avx512bw,avx512vl,prefer-vector-width=512")))                \
+    __attribute__((target("avx512f,avx512bw,avx512vl,bmi,bmi2,prefer-vector-width=512")))       \
     static void name##_avx512 parameters { name##_body arguments; }                             \
-    __attribute__((target("avx2"))) static void name##_avx2 parameters { name##_body arguments; } \
+    __attribute__((target("avx2,bmi,bmi2")))                                                    \
+    static void name##_avx2 parameters { name##_body arguments; }                               \
     void name parameters {                                                                      \
         if (audit_simd_level == SIMD_AVX512) name##_avx512 arguments;                           \
         else if (audit_simd_level == SIMD_AVX2) name##_avx2 arguments;                          \
@@ -176,10 +177,20 @@ void sum_shares(const uint32_t *key, const uint32_t *seeds, const uint32_t *labe
 
 /* codes.c. `output` holds 5 * count + 9 bytes. A decoder consumes 0 bytes if `input` is truncated or not canonical. */
 size_t encode_rice_row(const int32_t *values, size_t count, uint8_t *output);
-size_t decode_rice_row(const uint8_t *input, size_t input_size, int32_t *values, size_t count);
+void decode_rice_row(const uint8_t *input, size_t input_size, int32_t *values, size_t count, size_t *size);
 /* `output` holds the size of the tensor, plus TILE_HEADER_SIZE for each tile. */
 void pack_tensor(const tensor_t *tensor, uint8_t *output, size_t *size);
 void unpack_tensor(const uint8_t *input, size_t input_size, const tensor_t *tensor, size_t *size);
+
+/* histories.c */
+void advance_weights(const int32_t *momenta, const int32_t *step_sizes, size_t count, int32_t *restrict weights,
+                     int16_t *restrict forward_weights);
+
+/* merkle.c. `keys` are sorted, distinct leaves `step << 32 | position`, and both functions overwrite them. */
+void count_proof_nodes(int64_t *keys, size_t key_count, size_t level_count, int64_t *node_counts);
+/* Replace `digests` by the root of each step, and return their count. `children` holds 2 * key_count digests. */
+size_t hash_paths(const uint32_t *context, int64_t *keys, uint32_t *digests, size_t key_count, size_t level_count,
+                  const uint32_t *nodes, uint32_t *children);
 
 /* views.c. `scratch` holds get_view_scratch_count lanes. */
 size_t get_view_scratch_count(const circuit_t *circuit);

@@ -268,9 +268,24 @@ static PyObject *bind_advance_momenta(PyObject *module, PyObject *arguments) {
     READ(gradients, 4, ANY, ANY)
     REQUIRE(gradients->ndim == 2)
     WRITE(momenta, 4, gradients->shape[0] + 1, gradients->shape[1])
-    int32_t *values = momenta->buf;
-    for (Py_ssize_t index = 0, count = gradients->len / 4, width = gradients->shape[1]; index < count; index++)
-        values[index + width] = advance_momentum(values[index], ((const int32_t *)gradients->buf)[index]);
+    for (Py_ssize_t step = 0, width = gradients->shape[1]; step < gradients->shape[0]; step++) {
+        const int32_t *restrict before = (int32_t *)momenta->buf + step * width;
+        int32_t *restrict after = (int32_t *)momenta->buf + (step + 1) * width;
+        for (Py_ssize_t cell = 0; cell < width; cell++)
+            after[cell] = advance_momentum(before[cell], ((const int32_t *)gradients->buf)[step * width + cell]);
+    }
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_advance_weights(PyObject *module, PyObject *arguments) {
+    PyObject *momenta_object, *step_sizes_object, *weights_object, *history_object;
+    BEGIN_CALL("OOOO", &momenta_object, &step_sizes_object, &weights_object, &history_object)
+    WRITE(weights, 4, ANY, 1)
+    Py_ssize_t count = weights->shape[0];
+    READ(momenta, 4, ANY, count) READ(step_sizes, 4, momenta->shape[0], count) WRITE(history, 2, momenta->shape[0], count)
+    for (Py_ssize_t first = 0; first < momenta->shape[0] * count; first += count)
+        advance_weights((const int32_t *)momenta->buf + first, (const int32_t *)step_sizes->buf + first, count,
+                        weights->buf, (int16_t *)history->buf + first);
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
@@ -297,7 +312,8 @@ static PyObject *bind_decode_rice_rows(PyObject *module, PyObject *arguments) {
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t row = 0; row < rows->shape[0] && size >= 0; row++) {
         const uint8_t *input = (const uint8_t *)data->buf + size;
-        size_t row_size = decode_rice_row(input, data->len - size, (int32_t *)rows->buf + row * width, width);
+        size_t row_size;
+        decode_rice_row(input, data->len - size, (int32_t *)rows->buf + row * width, width, &row_size);
         size = row_size ? size + (Py_ssize_t)row_size : -1;
     }
     Py_END_ALLOW_THREADS
@@ -342,13 +358,13 @@ static PyMethodDef methods[] = {
     METHOD(transpose_bits), METHOD(propagate_wires), METHOD(unpack_rows),      METHOD(limit_simd_level),
     METHOD(gather_strips),  METHOD(copy_items),      METHOD(sum_shares),       METHOD(pack_tensor),
     METHOD(unpack_tensor),  METHOD(advance_momenta), METHOD(encode_rice_rows), METHOD(decode_rice_rows),
-    METHOD(multiply_strips), {NULL},
+    METHOD(multiply_strips), METHOD(advance_weights), {NULL},
 };
 static PyModuleDef module_definition = {PyModuleDef_HEAD_INIT, "coframe.audit._native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {
 #if defined(__x86_64__)
-    if (__builtin_cpu_supports("avx2")) supported_simd_level = SIMD_AVX2;
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) supported_simd_level = SIMD_AVX2;
     if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl")) supported_simd_level = SIMD_AVX512;
 #endif
     audit_simd_level = supported_simd_level;

@@ -1,4 +1,4 @@
-/* The bindings of views.c and openings.c. */
+/* The bindings of views.c, openings.c and merkle.c. */
 #include "binding.h"
 
 /* Count the AND gates into secret_count. Return whether each gate reads earlier wires, and each index is a wire. */
@@ -126,7 +126,8 @@ static PyObject *bind_restore_strips(PyObject *module, PyObject *arguments) {
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t row = 0; row < count && size >= 0; row++) {
         size_t offset = row * length + range_list[row].start, cell_count = range_list[row].end - range_list[row].start;
-        size_t row_size = decode_rice_row((const uint8_t *)data->buf + size, data->len - size, call.scratch, cell_count);
+        size_t row_size;
+        decode_rice_row((const uint8_t *)data->buf + size, data->len - size, call.scratch, cell_count, &row_size);
         if (row_size)
             restore_strip(call.scratch, (const int16_t *)final_cells->buf + offset, cell_count,
                           ((const int64_t *)progress->buf)[row], (int16_t *)cells->buf + offset,
@@ -148,7 +149,44 @@ static PyObject *bind_reserve_trees(PyObject *module, PyObject *arguments) {
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
+/* Acquire `keys`, and copy them to the scratch memory, before room for `extra_size` bytes for each. */
+#define COPY_KEYS(extra_size)                                                                       \
+    READ(keys, 8, ANY, 1)                                                                           \
+    REQUIRE(is_within(0, level_count, MAX_LEVEL_COUNT))                                             \
+    size_t key_count = keys->shape[0];                                                              \
+    ALLOCATE_SCRATCH(key_count * (8 + (extra_size)))                                                \
+    int64_t node_counts[MAX_LEVEL_COUNT], *key_list = memcpy(call.scratch, keys->buf, keys->len);   \
+    count_proof_nodes(key_list, key_count, level_count, node_counts);
+
+enum { MAX_LEVEL_COUNT = 32 };
+
+static PyObject *bind_count_proof_nodes(PyObject *module, PyObject *arguments) {
+    PyObject *keys_object, *counts_object;
+    BEGIN_CALL("OO", &keys_object, &counts_object)
+    WRITE(counts, 8, ANY, 1)
+    Py_ssize_t level_count = counts->shape[0];
+    COPY_KEYS(0)
+    memcpy(counts->buf, node_counts, counts->len);
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
+static PyObject *bind_hash_paths(PyObject *module, PyObject *arguments) {
+    PyObject *context_object, *keys_object, *nodes_object, *digests_object;
+    Py_ssize_t level_count, node_count = 0;
+    BEGIN_CALL("OOnOO", &context_object, &keys_object, &level_count, &nodes_object, &digests_object)
+    READ_KEY(context) COPY_KEYS(2 * 4 * DIGEST_WORDS)
+    for (Py_ssize_t level = 0; level < level_count; level++) node_count += node_counts[level];
+    READ(nodes, 4, node_count, DIGEST_WORDS) WRITE(digests, 4, key_count, DIGEST_WORDS)
+    memcpy(key_list, keys->buf, keys->len);
+    Py_BEGIN_ALLOW_THREADS
+    key_count = hash_paths(context->buf, key_list, digests->buf, key_count, level_count, nodes->buf,
+                           (uint32_t *)(key_list + key_count));
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, PyLong_FromSize_t(key_count));
+}
+
 PyMethodDef opening_methods[] = {
     METHOD(compute_messages), METHOD(compute_setups), METHOD(open_columns), METHOD(gather_ranges),
-    METHOD(restore_strips),   METHOD(reserve_trees),  {NULL},
+    METHOD(restore_strips),   METHOD(reserve_trees),  METHOD(hash_paths),   METHOD(count_proof_nodes),
+    {NULL},
 };

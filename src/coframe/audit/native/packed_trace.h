@@ -177,13 +177,16 @@ ALWAYS_INLINE void update_tile(const lanes_t *group, size_t pair_count, const in
 /* Quantize the first cell_count `weights` into `strip`, and add their products with each row to `sums` [row]. */
 ALWAYS_INLINE void open_group(const lanes_t *group, size_t pair_count, const lanes_t *weights, size_t cell_count,
                               int16_t *strip, lanes_t *sums) {
-    lanes_t factors ALIGNED = {0};
-    for (size_t lane = 0; lane < cell_count; lane++) factors[lane] = (uint16_t)(strip[lane] = quantize_weight((*weights)[lane]));
+    uint32_t factors[LANE_COUNT] ALIGNED;
+    int16_t cells[LANE_COUNT];
+    FOR_EACH_LANE cells[lane] = quantize_weight(((const int32_t *)weights)[lane]), factors[lane] = (uint16_t)cells[lane];
+    if (cell_count == LANE_COUNT) memcpy(strip, cells, sizeof cells);
+    else memcpy(strip, cells, 2 * cell_count), memset(factors + cell_count, 0, 4 * (LANE_COUNT - cell_count));
     for (size_t part = 0; part < PART_COUNT; part++) {
-        int32s_t even = ((int32s_t *)&factors)[part], odd = even << 16;
+        int32s_t even = ((int32s_t *)factors)[part], odd = even << 16;
         for (size_t pair = 0; pair < pair_count; pair++) {
-            int32s_t cells = ((const int32s_t *)(group + pair))[part], *rows = (int32s_t *)(sums + 2 * pair);
-            rows[0] = add_pair_products(rows[0], cells, even), rows[PART_COUNT] = add_pair_products(rows[PART_COUNT], cells, odd);
+            int32s_t pairs = ((const int32s_t *)(group + pair))[part], *rows = (int32s_t *)(sums + 2 * pair);
+            rows[0] = add_pair_products(rows[0], pairs, even), rows[PART_COUNT] = add_pair_products(rows[PART_COUNT], pairs, odd);
         }
     }
 }

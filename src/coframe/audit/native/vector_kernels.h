@@ -66,6 +66,11 @@ typedef struct {
     /* Multiply each FIELD_BATCH_SIZE cells by the factor at their entry of factor_indices. */
     void (*scale_cells)(const int16_t *cells, size_t count, const uint64_t *factors, const int64_t *factor_indices,
                         uint64_t *products);
+    void (*multiply_field_elements)(const uint64_t *left, const uint64_t *right, size_t count, uint64_t *products);
+    /* Multiply the cells between each two `bounds` by their weight, and sum the rows of `width` cells. Column j of the
+     * result is sums[j] + 2^32 * sums[width + j]. */
+    void (*weigh_cells)(const int16_t *cells, size_t width, const int64_t *bounds, size_t segment_count,
+                        const uint64_t *weights, int64_t *restrict sums);
 
     /* `matrix` is [32 * PARITY_WORDS, width]. */
     void (*add_parities)(const uint32_t *matrix, const lanes_t *values, size_t width, lanes_t *parities);
@@ -77,7 +82,7 @@ const vector_kernels_t *get_vector_kernels(void);
 #define DEFINE_VECTOR_KERNELS(name)                                                                                  \
     const vector_kernels_t name = {pack_groups,          gather_columns,      multiply_packed_columns, mix_groups,   \
                                    replay_strips,        evaluate_polynomials, multiply_field_rows,    scale_cells,  \
-                                   add_parities};
+                                   multiply_field_elements, weigh_cells, add_parities};
 
 #ifdef VECTOR_SIZE
 enum { PART_COUNT = sizeof(lanes_t) / VECTOR_SIZE };

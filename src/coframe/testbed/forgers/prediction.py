@@ -13,7 +13,7 @@ from coframe.audit.challenge import Challenge
 from coframe.audit.delta_claim import DeltaClaim
 from coframe.audit.gate_builder import ACCUMULATOR_BITS
 from coframe.audit.hashing import BoolArray, Words
-from coframe.audit.histories import HISTORY_SHIFT, WeightCells, reduce_gradients
+from coframe.audit.histories import HISTORY_SHIFT, WeightCells, compute_momenta, reduce_gradients
 from coframe.audit.layout import BIAS_KEY, MatmulLayout, get_steps
 from coframe.audit.plan import CheckPlan
 from coframe.audit.step_sample import StepSample
@@ -122,7 +122,7 @@ class VerdictPredictor:
             reduce_gradients(self._gradients[:, index]),
         )
         try:
-            cell_weights = claim.check_histories(challenge.cells, histories << HISTORY_SHIFT)
+            cell_weights = claim.check_histories(challenge.cells, compute_momenta(histories << HISTORY_SHIFT))
         except AuditError as error:
             return error.check
         plan = CheckPlan(challenge, StepSample(challenge, histories), seeds[1])
