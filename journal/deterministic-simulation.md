@@ -10,7 +10,7 @@ few hundred schedules, at minutes each, and none can be repeated. `tests/determi
 | Event loop | A patched selector loop, or a new one | A new one, of 150 lines. A context variable names each callback's process, so a pause defers callbacks, and a kill runs no `finally` block. |
 | Clock, randomness, logs | Constructor arguments, or the modules' own `time`, `random`, `secrets` and `logger` | The latter. Production code has no argument or branch for the simulation, and a new module is covered once it is imported. |
 | HTTP | aiohttp on in-memory transports, or plain objects | Plain objects, since heartbeats and probes are most of a schedule. The handlers, authentication, and the site's client with its failover are real. |
-| etcd | Its JSON gateway, or `MetadataStore` | `MetadataStore`, with elections, and writes that commit twice or after their timeout. The real resending and batching are not covered. |
+| etcd | Its JSON gateway, or `MetadataStore` | `MetadataStore`, with elections, and writes that commit twice or after their timeout. Group commit is real, but the resending is not. |
 | Blobs | The peer protocol, or `BlobStore` | `BlobStore`. A write reaches a bare majority. Coding and repair are not covered, so a schedule wipes at most a minority of the disks. |
 | Arithmetic | The `small` model, or a stand-in | A stand-in of 8 weights, whose sum knows its round and whose answers depend on the challenge. |
 

@@ -25,6 +25,8 @@ node beyond the 2 s in which it is detected. The time went to three other things
 | The rebuild queued on the evaluators' threads, each of which it used on one core. | It has up to twice as many threads of its own. |
 | A thread idled while it fetched a lost node's delta. And a node looked for its share only among the newest 64, which could all be a busy node's. | As many further tasks fetch such deltas, and they scan the whole queue. |
 
+Adding a `full` delta again takes 24 ms of CPU time, without its fetch, and eight threads raised the process's peak memory by 150 MB.
+
 With frozen nodes, the round now ends 0.7 s after the last answer, and the sites' failover is the limit.
 
 The publisher also allowed only 1 s of lag when it asked the nodes what their sums hold. That question waits for a rebuild in progress, so a

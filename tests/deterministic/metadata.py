@@ -1,12 +1,14 @@
 """A stand-in for etcd: one linearizable store, whose members serve while they reach a leader with a quorum."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Sequence
 from functools import partial
+from itertools import compress
 
 from coframe.concurrency.tasks import Notifier
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata import MetadataStore, WatchEvent
+from coframe.storage.metadata.batching import TransactionBatcher
 from coframe.storage.metadata.gateway import OPERATION_TIMEOUT_S, RESEND_INTERVAL_S
 from coframe.storage.metadata.store import KeyRange, Transaction, matches_expected
 from tests.deterministic.world import World, poll_until
@@ -49,9 +51,17 @@ class SimulatedEtcd:
         keys = [key for key in self.records if key_range[0] <= key.encode() < key_range[1]]
         return {key: self.records[key] for key in sorted(keys)}
 
-    def apply_transaction(self, transaction: Transaction, node_index: int) -> bool:
-        if not all(matches_expected(self.records.get(key), value) for key, value in transaction.expected.items()):
-            return False
+    def apply_transactions(self, transactions: Sequence[Transaction], node_index: int) -> list[bool]:
+        """Like etcd, evaluate all comparisons of a request before any of its writes."""
+        outcomes = [
+            all(matches_expected(self.records.get(key), value) for key, value in transaction.expected.items())
+            for transaction in transactions
+        ]
+        for transaction in compress(transactions, outcomes):
+            self._apply_writes(transaction, node_index)
+        return outcomes
+
+    def _apply_writes(self, transaction: Transaction, node_index: int) -> None:
         prefixes = tuple(transaction.delete_prefixes)
         changes: Changes = dict(transaction.puts)
         if prefixes or transaction.delete_keys:
@@ -66,7 +76,6 @@ class SimulatedEtcd:
             if watched := {key: value for key, value in changes.items() if key.startswith(prefix)}:
                 queue.append(watched)
                 notifier.notify()
-        return True
 
     def _has_quorum(self, node_index: int) -> bool:
         return len(self.world.list_connected_nodes(node_index)) >= self.world.majority
@@ -79,6 +88,7 @@ class SimulatedMetadataStore(MetadataStore):
         self._etcd = etcd
         self._world = etcd.world
         self._node_index = node_index
+        self._batcher = TransactionBatcher(self._commit_transactions)
         self._is_serving = partial(etcd.is_serving, node_index)
 
     async def get(self, key: str) -> bytes | None:
@@ -88,10 +98,13 @@ class SimulatedMetadataStore(MetadataStore):
         return await self._send_request(partial(self._etcd.read_range, key_range))
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:
-        world, apply = self._world, partial(self._etcd.apply_transaction, transaction, self._node_index)
+        return await self._batcher.commit_transaction(transaction)
+
+    async def _commit_transactions(self, transactions: Sequence[Transaction]) -> list[bool]:
+        world, apply = self._world, partial(self._etcd.apply_transactions, transactions, self._node_index)
         probability = world.nodes[self._node_index].metadata_error_probability
         if not self._is_serving() or (probability and world.random.random() < probability):
-            world.record_event("write_duplicated", keys=list(transaction.puts))
+            world.record_event("write_duplicated", keys=[key for item in transactions for key in item.puts])
             delay_s = MAX_LATE_COMMIT_S * world.random.random() ** 3
             asyncio.get_running_loop().call_later(delay_s, apply, context=world.context)
             if probability and world.random.random() < probability / 2:

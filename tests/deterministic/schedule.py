@@ -101,7 +101,7 @@ async def _run_rounds(pool: SimulatedPool, scenario: Scenario) -> None:
 
 def _allow_round(pool: SimulatedPool, round_number: int) -> None:
     settings = replace(decode_message(pool.etcd.records[SETTINGS_KEY], PoolSettings), last_round=round_number)
-    pool.etcd.apply_transaction(Transaction({}, {SETTINGS_KEY: encode_message(settings)}, (), ()), 0)
+    pool.etcd.apply_transactions([Transaction({}, {SETTINGS_KEY: encode_message(settings)}, (), ())], 0)
 
 
 async def _supervise_site(site: SimulatedSite) -> None:

@@ -22,7 +22,7 @@ async def test_writes_resume_once_the_records_fit_the_quota(pool_path):
                 await gateway.call_once("kv/put", {"key": b"slots/%d" % index, "value": bytes(100_000)})
                 await gateway.call_once("maintenance/hash", {})  # Commits the backend, whose size the quota limits.
         assert "quota" in await store.find_write_failure()
-        await store.transact({}, {}, ["slots/"])
+        await gateway.call_once("kv/deleterange", {"key": b"slots/", "range_end": b"slots0"})
         assert await recover_from_full_quota(gateway)
         assert await EtcdStore(gateway).find_write_failure() is None
         assert await store.transact({"key": None}, {"key": b"value"})
