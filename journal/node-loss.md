@@ -29,6 +29,9 @@ Adding a `full` delta again takes 24 ms of CPU time, without its fetch, and eigh
 
 With frozen nodes, the round now ends 0.7 s after the last answer, and the sites' failover is the limit.
 
+On real processes, on one busy machine, with 70 `small` sites and 3 of 7 nodes frozen at the last uploaded byte, `overhead_s` was 4.7 s,
+against 3.2 to 4.1 s without a fault (one run).
+
 The publisher also allowed only 1 s of lag when it asked the nodes what their sums hold. That question waits for a rebuild in progress, so a
 healthy node could be left out and its sum rebuilt too. It now has the tolerance of the other steps.
 
@@ -40,3 +43,7 @@ The listing takes 17 to 22 ms of CPU time in etcd and its client, against 87 to 
 
 For 1,000 deltas, the publisher's other work takes these CPU times: 55 ms for the review, which overlaps the reduction, 10 ms for the
 revision's header, 5 ms for the report and 14 ms for its proofs' root.
+
+Two further costs showed on 7 local nodes, and remain. A node exports its stripes one at a time, which took 5 to 20 ms in all; where links
+limit the exchange, the sending overlaps that. And the first exchange after a start took 0.4 s against 0.1 s later, probably because it
+opens its connections.

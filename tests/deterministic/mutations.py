@@ -41,12 +41,12 @@ REVERTED_FIXES = {
     ),
     "recycled_sum": Mutation(
         "partial sum",
-        4_000_000_117,
+        1_000_000_117,
         [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})],
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        76,
+        36_000_000_076,
         [
             Edit(
                 RoundTimer,
@@ -64,13 +64,13 @@ REVERTED_FIXES = {
         ],
     ),
     "exit_without_quorum": Mutation(
-        "crash", 2200, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]
+        "crash", 1_000_002_200, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]
     ),
     "silent_api_worker": Mutation(
-        "honest penalty", 1921, [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})]
+        "honest penalty", 3_000_001_921, [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})]
     ),
     "restart_after_outage": Mutation(
-        "honest penalty", 576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
+        "honest penalty", 70_000_000_576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
     ),
 }
 PLANTED_DEFECTS = {
@@ -81,7 +81,7 @@ PLANTED_DEFECTS = {
         "promise 1", 12, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
-        "promise 2", 35, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
+        "promise 2", 4_000_000_035, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]
     ),
     "incomplete_header": Mutation(
         "promise 3",
