@@ -1,6 +1,7 @@
 """The one process of a node that runs the round controller, the evaluator threads and the partial sum."""
 
 import asyncio
+import gc
 import sys
 import time
 from functools import partial
@@ -28,7 +29,7 @@ from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import HEARTBEAT_INTERVAL_S
+from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.node.transfers import TRANSFER_PATH, ReportSender, TransferReport, UploadQueues
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.encoding import decode_message, encode_message
@@ -86,6 +87,21 @@ class CoreWorker:
             self._queues.report_silent_workers(self._report_sender, settings.node_index, settings.node_count),
         )
 
+    async def free_ended_rounds(self) -> None:
+        """The tracebacks of an ended round's cancelled tasks form cycles, which hold its weights.
+
+        The collector counts objects and not bytes, so by itself it lets several rounds accumulate.
+        """
+        while True:
+            await self._wait_for_end_after(self._view.state.ended_round_number)
+            # First before the next round loads its weights, and then after a reduction that outlived the round.
+            for delay_s in (TICK_S / 2, FAILURE_TIMEOUT_S):
+                await asyncio.sleep(delay_s)
+                gc.collect()
+
+    async def _wait_for_end_after(self, round_number: int) -> None:
+        await self._view.changes.wait_until(lambda: self._view.state.ended_round_number > round_number)
+
     async def _handle_heartbeat(self, _: web.Request) -> web.Response:
         return build_reply(self.peers.build_heartbeat())
 
@@ -123,10 +139,11 @@ class CoreWorker:
 
 async def run_core_worker(node_directory: Path) -> None:
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+    gc.freeze()  # A collection then skips the modules, and takes milliseconds.
     async with open_runtime(node_directory) as runtime, ControlClient(runtime) as control:
         worker = await CoreWorker.load(runtime, control)
         async with serve_control(runtime, worker.routes):
-            await run_until_first(worker.run(), resign_while_slow(runtime, worker.peers))
+            await run_until_first(worker.run(), worker.free_ended_rounds(), resign_while_slow(runtime, worker.peers))
 
 
 if __name__ == "__main__":
