@@ -17,6 +17,7 @@ import shlex
 import subprocess
 import sys
 import tempfile
+import tomllib
 from dataclasses import asdict
 from pathlib import Path
 
@@ -193,7 +194,8 @@ def main() -> int:
             result = run_coframe(command, set_value(text, "tls", tls == "on"), arguments)
             if encoding and name.startswith("burst") and "cpu_s" in result:
                 sizes = result["accepted_count"], result["uploaded_bytes"], result["stored_bytes"]
-                result["floor"] = {key: round(value, 2) for key, value in compute_burst_floor(limits, *sizes).items()}
+                floor = compute_burst_floor(limits, *sizes, tomllib.loads(text)["pool"]["local_steps"])
+                result["floor"] = {key: round(value, 2) for key, value in floor.items()}
             report_result({"system": system, "workload": name, "sites": site_count, "tls": tls} | result)
     return 0 if all(result.get("is_valid", True) for result in results) else 1
 

@@ -1,35 +1,38 @@
-"""Measure this machine's limits, and derive the shortest possible burst from them.
+"""Measure this machine's limits, and derive the shortest possible burst from them."""
 
-Usage: python benchmarks/roofline.py [DIRECTORY]
-"""
-
+import argparse
 import json
 import math
 import mmap
 import os
 import socket
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from statistics import mean
 
 import numpy as np
 from blake3 import blake3
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.validation import HORIZON
+from coframe.audit.columns import COLUMN_WORDS
+from coframe.audit.layout import build_trace_layout
+from coframe.audit.seed_trees import SHARE_COUNT
+from coframe.formats import get_round_format
 from coframe.model.kernels import PackedMatrix, multiply_matrices
 from coframe.model.layout import get_parameter_count, list_layers
+from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.simulation.calibration import create_open_gates
+from coframe.protocol.pool_config import PoolConfig
+from coframe.simulation.genesis import create_open_config
 
 BLOCK_SIZE = 4 << 20
 BUFFER_SIZE = 80 << 20
 DISK_THREAD_COUNT = 8
-REVISION_COPY_COUNT = 3
+FORMAT_VERSION = 3
 
 
 @dataclass(frozen=True)
@@ -118,34 +121,77 @@ def measure_limits(directory: Path, disk_bytes: float = 4e9) -> Limits:
     return Limits(core_count, disk_write, *(measure_rate(core_count, prepare) for prepare in preparations))
 
 
-def compute_burst_floor(limits: Limits, site_count: int, uploaded_bytes: int, stored_bytes: int) -> dict[str, float]:
-    """Return the seconds that the disk and the cores each need for a burst of ``full`` deltas on three local nodes.
+def compute_audit_times(limits: Limits, config: PoolConfig) -> tuple[float, float]:
+    """Return the seconds of all cores for one audit, on the site and on the node.
 
-    For each delta, the cores move its bytes from the site and two thirds of the stored bytes between nodes, encrypt and
-    decrypt them, hash them, multiply for the gates, and read and write the sum. Each node then applies, hashes,
-    validates and stores the revision. The audit's computation is left out, for both the site and the node.
+    Both sides expand every share of the opened columns' masks. The site also reads each step's activations once for
+    the mixtures, and replays each opened strip up to its step. The node reads the strips of the weights and the delta.
+    The third seed opens half of the draws, and a drawn step is on average in the middle of the run.
     """
-    model = MODEL_PRESETS["full"]
-    gates, weight_bytes = create_open_gates(model, Recipe()), 4 * get_parameter_count(model)
+    layout = build_trace_layout(config.model, config.version)
+    bounds = get_round_format(config.version).audit.compute_bounds(config.model, config.recipe, config.audit)
+    tensors = [layout.tensors[name] for name in layout.activation_names]
+    activation_bytes = config.recipe.local_steps * sum(2 * tensor.width * tensor.row_count for tensor in tensors)
+    strip_cells = bounds.weight_strip_count / 2 * mean(matmul.strip_length for matmul in layout.matmuls.values())
+    masks_s = bounds.column_count / 2 * SHARE_COUNT * 4 * COLUMN_WORDS / limits.hashing
+    replay_s = strip_cells * BATCH_SIZE * config.recipe.local_steps / 2 / limits.multiply_accumulate
+    memory_read = 2 * limits.memory_copy
+    return masks_s + activation_bytes / memory_read + replay_s, masks_s + 5 * strip_cells / memory_read
+
+
+def compute_burst_floor(
+    limits: Limits, site_count: int, uploaded_bytes: int, stored_bytes: int, local_steps: int, node_count: int = 3
+) -> dict[str, float]:
+    """Return the seconds that this machine's disk and cores each need for a burst of ``full`` deltas.
+
+    For each delta, the cores move its bytes from the site and the peers' pieces between nodes, encrypt and decrypt
+    them, hash them, answer and verify the audit, multiply for the gates, and read and write the sum. Each node then
+    applies, hashes, validates and stores the revision. ``cores_s`` is the sum of ``sites_s`` and ``nodes_s``. If each
+    node is a machine like this one, divide ``nodes_s`` and ``disk_s`` by ``node_count``.
+    """
+    config = create_open_config(MODEL_PRESETS["full"], Recipe(local_steps=local_steps), format_version=FORMAT_VERSION)
+    model, gates, weight_bytes = config.model, config.gates, 4 * get_parameter_count(config.model)
     encoder, predictor, decoder = (
         sum(math.prod(layer.shape) for layer in list_layers(model, part))
         for part in ("encoder", "predictor", "decoder")
     )
+    probes = get_round_format(config.version).combining.get_probe_count(model) * encoder
     validation = gates.validation_count * (encoder + predictor + 2 * decoder)
     validation += gates.rollout_count * ((HORIZON - 1) * predictor + decoder)
+    answering_s, verifying_s = compute_audit_times(limits, config)
+    endpoint_s = 1 / (2 * limits.loopback) + 1 / limits.encryption  # To send, or to receive, one byte.
+    site_s = uploaded_bytes * endpoint_s + answering_s
     delta_s = (
-        (uploaded_bytes + stored_bytes * 2 / 3) * (1 / limits.loopback + 2 / limits.encryption)
+        (uploaded_bytes + 2 * stored_bytes * (node_count - 1) / node_count) * endpoint_s
         + uploaded_bytes / limits.hashing
+        + verifying_s
         + weight_bytes / limits.memory_copy
-        + (gates.checked_probe_count * encoder + validation) / limits.multiply_accumulate
+        + (probes + validation) / limits.multiply_accumulate
     )
     revision_s = weight_bytes * (1 / limits.memory_copy + 1 / limits.hashing)
-    revision_s += (PROBE_COUNT * encoder + gates.result_sample_factor * validation) / limits.multiply_accumulate
+    revision_s += (probes + gates.result_sample_factor * validation) / limits.multiply_accumulate
+    sites_s, nodes_s = site_count * site_s, site_count * delta_s + node_count * revision_s
     return {
-        "disk_s": (site_count * stored_bytes + REVISION_COPY_COUNT * weight_bytes) / limits.disk_write,
-        "cores_s": site_count * delta_s + REVISION_COPY_COUNT * revision_s,
+        "disk_s": (site_count * stored_bytes + node_count * weight_bytes) / limits.disk_write,
+        "sites_s": sites_s,
+        "nodes_s": nodes_s,
+        "cores_s": sites_s + nodes_s,
     }
 
 
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, nargs="?", default=Path(), help="on the disk that the nodes use")
+    parser.add_argument("--sites", type=int, default=50)
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--steps", type=int, default=40)
+    parser.add_argument("--uploaded-bytes", type=int, default=8_100_000, help="uploaded_bytes_per_delta of a summary")
+    arguments = parser.parse_args()
+    stored_bytes = arguments.uploaded_bytes * arguments.nodes // (arguments.nodes // 2 + 1)
+    limits = measure_limits(arguments.directory)
+    sizes = arguments.sites, arguments.uploaded_bytes, stored_bytes, arguments.steps, arguments.nodes
+    print(json.dumps({"limits": asdict(limits), "floor": compute_burst_floor(limits, *sizes)}))
+
+
 if __name__ == "__main__":
-    print(json.dumps(asdict(measure_limits(Path(sys.argv[1] if len(sys.argv) > 1 else ".")))))
+    main()
