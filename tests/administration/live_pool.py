@@ -21,6 +21,7 @@ from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
 from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, RoundVersion
+from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, IncreaseGate, ReviewPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import RoundReport
@@ -45,6 +46,12 @@ OPEN_GATES = [
     for gate in ("one_step", "five_step", "growth")
     for name in (gate, f"{gate}_full_weight")
 ]
+
+
+def remove_gate_limits(gates: GateConfig) -> GateConfig:
+    """Return gates of the newest format version that accept the poor deltas of very few steps."""
+    review = ReviewPolicy(max_penalty=0, no_gain_weight=FULL_WEIGHT)
+    return GateConfig(review=review, momentum=gates.momentum, contraction=IncreaseGate(), coalitions=gates.coalitions)
 
 
 class WrongRootContributor(Contributor):

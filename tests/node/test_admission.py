@@ -93,7 +93,7 @@ async def test_no_retry_or_other_node_gives_a_second_draw(tmp_path):
             statuses.append(await site.send_answer(1, index, b"answer %d" % index))
 
         outcome = await pool.wait_for_outcome(site, 1)
-        report = await site.download_message(outcome.result.message.report, RoundReport)
+        report = await pool.administrator.download_message(outcome.result.message.report, RoundReport)
         assert hash_round_secret(report.secret) == record.secret_hash
         answers = report.submissions[0].answers
         expected_seeds = [

@@ -7,8 +7,10 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 import psutil
 from msgspec.structs import replace
 
+from coframe.node.rate_limits import DownloadQueue
 from coframe.protocol.api import format_blob_target
 from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
+from coframe.protocol.members import Member, Role
 from coframe.site.credentials import Credentials
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.blobs.store import store_local_blob
@@ -82,7 +84,7 @@ async def test_downloads_and_uploads_continue_while_the_aggregating_process_is_s
 
 async def test_stalled_delta_downloads_hold_bounded_memory_and_block_no_other_request(tmp_path):
     async with start_api_pool(tmp_path, tls=False) as pool, AsyncExitStack() as stack:
-        reader_site, *stalling_sites = await pool.enroll_members("reader", "first", "second")
+        stalling_auditors = await pool.enroll_members("first", "second", role=Role.AUDITOR)
         data = os.urandom(FULL_PAYLOAD_SIZE)
         blob = describe_blob(BlobKind.SUBMISSION, 0, data)
         store_local_blob(pool.cluster.get_node_directory(0).blobs_directory, blob, data)
@@ -90,13 +92,25 @@ async def test_stalled_delta_downloads_hold_bounded_memory_and_block_no_other_re
         worker = find_worker(pool, "api_worker")
         initial_rss_bytes = worker.memory_info().rss
         status_lines = []
-        for site in stalling_sites * 16:
+        for client in stalling_auditors * 16:
             reader, writer = await asyncio.open_connection(address.host, address.api_port)
             stack.callback(writer.close)
-            header = build_header(site, "GET", target, b"")
+            header = build_header(client, "GET", target, b"")
             writer.write(f"GET {target} HTTP/1.1\r\nHost: pool\r\nAuthorization: {header}\r\n\r\n".encode())
             status_lines.append(asyncio.create_task(reader.readline()))
             stack.callback(status_lines[-1].cancel)
         await asyncio.wait(status_lines, timeout=10)
-        assert await reader_site.download_blob(blob) == data
+        assert await pool.administrator.download_blob(blob) == data
         assert worker.memory_info().rss - initial_rss_bytes < 10 * FULL_PAYLOAD_SIZE
+
+
+async def test_a_site_waits_for_at_most_one_download_of_each_other_site():
+    queue, started_names = DownloadQueue(), []
+
+    async def run_download(name):
+        async with queue.acquire_permit(Member(name), FULL_PAYLOAD_SIZE):
+            started_names.append(name)
+            await asyncio.sleep(0)
+
+    await asyncio.gather(*map(run_download, ["first", "second"] * 16 + ["reader"]))
+    assert started_names.index("reader") == 2

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import json
 import shutil
 import stat
@@ -18,12 +19,11 @@ from coframe.admin.pool_directory import create_pool
 from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.node.settings import NodeOptions
 from coframe.protocol.errors import CoframeError, RefusalError
-from coframe.protocol.gate_config import GateConfig
 from coframe.site.credentials import load_credentials
 from coframe.site.settings import load_settings
 from coframe.site.state import read_history
 from coframe.site.transport import PoolClient
-from tests.administration.live_pool import create_definition, invoke_command
+from tests.administration.live_pool import create_definition, invoke_command, remove_gate_limits
 from tests.site.conftest import QUICK_AUDIT
 from tests.site.mock_pool import wait_until
 
@@ -64,8 +64,8 @@ async def allow_rounds(administrator, last_round):
 @pytest.fixture
 async def administrator(tmp_path):
     definition = create_definition(local_steps=20, quorum=1)
-    config = replace(definition.config, gates=GateConfig(), audit=QUICK_AUDIT)
-    definition = type(definition)(config, definition.assets_bytes, definition.genesis_weights)
+    config = replace(definition.config, gates=remove_gate_limits(definition.config.gates), audit=QUICK_AUDIT)
+    definition = dataclasses.replace(definition, config=config)
     credentials = create_pool(tmp_path / "pool", definition, 1, options=NodeOptions(api_worker_count=1), last_round=0)
     async with LocalCluster(tmp_path / "pool"):
         yield credentials

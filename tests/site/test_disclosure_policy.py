@@ -32,10 +32,12 @@ def test_default_step_size_passes_at_the_site_minimum(preset, local_steps, forma
     ],
 )
 def test_disclosing_recipe_needs_consent(model, recipe, expected, consent):
-    config = create_open_config(model, recipe)
-    with pytest.raises(DisclosureError, match=expected):
-        check_round_disclosure(config, 10, POLICY)
-    check_round_disclosure(config, 10, replace(POLICY, **consent))
+    # Under the warm-up of version 3, a layer that would take one step takes none, and so discloses nothing.
+    for format_version in (2,) if expected == "as 1 equal steps" else (2, 3):
+        config = create_open_config(model, recipe, format_version=format_version)
+        with pytest.raises(DisclosureError, match=expected):
+            check_round_disclosure(config, 10, POLICY)
+        check_round_disclosure(config, 10, replace(POLICY, **consent))
 
 
 @pytest.mark.parametrize(("local_steps", "required_count"), [(100, 32_000), (500, 32_000), (10_000, 640_000)])

@@ -1,6 +1,7 @@
 """Real nodes and real site clients that train for a few steps."""
 
 import asyncio
+import dataclasses
 from collections.abc import Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -10,7 +11,6 @@ from msgspec.structs import replace
 from coframe.admin.pool_directory import create_pool
 from coframe.model.data import EpisodeSource
 from coframe.node.settings import NodeOptions
-from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.members import Member
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.nodes import NodeAddress
@@ -23,6 +23,7 @@ from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials
 from coframe.site.state import HistoryEntry
 from coframe.site.transport import ClientOptions, PoolClient
+from tests.administration.live_pool import remove_gate_limits
 
 MODEL = MODEL_PRESETS["small"]
 
@@ -42,8 +43,9 @@ class TrainingPool(AsyncExitStack):
         rounds = RoundPolicy(quorum, interval_ms=0, deadline_ms=300_000, extension_ms=0)
         definition = create_pool_definition(MODEL, Recipe(), rounds, 1, cache_directory=get_cache_directory())
         # The calibrated gates belong to the default recipe.
-        config = replace(definition.config, recipe=Recipe(local_steps=4), gates=GateConfig())
-        definition = type(definition)(config, definition.assets_bytes, definition.genesis_weights)
+        recipe = replace(definition.config.recipe, local_steps=4)
+        config = replace(definition.config, recipe=recipe, gates=remove_gate_limits(definition.config.gates))
+        definition = dataclasses.replace(definition, config=config)
         options = options or NodeOptions(api_worker_count=1, evaluator_thread_count=1)
         self.directory = directory
         self.credentials = create_pool(

@@ -49,7 +49,7 @@ def combine_with_other_weights() -> None:
 def skip_audit() -> None:
     from coframe.aggregation import delta_audit
 
-    wrap_attribute(delta_audit, "verify_transcript", lambda *_arguments, **_keywords: None)
+    wrap_attribute(delta_audit.DeltaAudit, "verify_answers", lambda *_arguments, **_keywords: None)
 
 
 def fail_every_audit() -> None:
@@ -59,7 +59,7 @@ def fail_every_audit() -> None:
     def refuse_transcript(*_arguments: Any, **_keywords: Any) -> None:
         raise RefusalError(Reason.AUDIT_FAILED, "the transcript was not read")
 
-    wrap_attribute(delta_audit, "verify_transcript", refuse_transcript)
+    wrap_attribute(delta_audit.DeltaAudit, "verify_answers", refuse_transcript)
 
 
 def raise_in_one_evaluation() -> None:
