@@ -14,7 +14,7 @@ from coframe.site.weights import UpdateStream
 
 CODEC = HuffmanCodec()
 COUNT = 2 * CHUNK_LENGTH + GROUP_LENGTH + 77
-STEP = OuterStep(5 << 24, 1 << 19, 4, momentum=1 << 23)
+STEP = OuterStep(5 << 24, 1 << 19, 2, momentum=1 << 23)
 ZEROS = np.zeros(COUNT, np.int32)
 
 
@@ -27,23 +27,25 @@ def compute_reference(sums, base, step, previous):
     exact = sums.astype(np.int64) * step.sum_factor - base.astype(np.int64) * step.decay_factor
     exact = (exact + previous.astype(np.int64) * step.momentum + (1 << 23) >> 24).clip(-(1 << 23), 1 << 23)
     groups = np.split(exact, range(GROUP_LENGTH, len(exact), GROUP_LENGTH))
-    steps = [max(1, math.isqrt(int(group @ group) // len(group))) for group in groups]
+    steps = [max(1, math.isqrt(int(group @ group) // len(group)) >> step.bits - 2) for group in groups]
     codes = [(group * (2**36 // size) + 2**35 >> 36).clip(-127, 127) for group, size in zip(groups, steps, strict=True)]
     return np.concatenate([group * size for group, size in zip(codes, steps, strict=True)])
 
 
 @pytest.mark.parametrize("deviation", [0, 1, 3000, 3 * 10**6])
-def test_update_with_momentum_matches_the_specification(deviation):
+@pytest.mark.parametrize("bits", [2, 5])
+def test_update_with_momentum_matches_the_specification(deviation, bits):
+    step = STEP._replace(bits=bits)
     sums, base = draw_values(1, deviation), draw_values(2, 10 * deviation)
-    previous = CODEC.encode_part(draw_values(3, deviation), base, STEP)
-    update = CODEC.encode_part(sums, base, STEP, previous)
-    expected, weights = compute_reference(sums, base, STEP, CODEC.apply_update(ZEROS, previous)), np.empty_like(base)
+    previous = CODEC.encode_part(draw_values(3, deviation), base, step)
+    update = CODEC.encode_part(sums, base, step, previous)
+    expected, weights = compute_reference(sums, base, step, CODEC.apply_update(ZEROS, previous)), np.empty_like(base)
     assert CODEC.apply_and_measure_update(base, update, weights, 2) == math.isqrt(sum(expected.astype(object) ** 2))
     assert np.array_equal(weights, (base + expected).clip(-MASTER_LIMIT, MASTER_LIMIT))
 
 
 def test_normal_update_takes_at_most_the_estimated_size():
-    assert len(CODEC.encode_part(draw_values(1, 3000), ZEROS, STEP)) <= CODEC.estimate_size(COUNT, 4) < COUNT * 0.29
+    assert len(CODEC.encode_part(draw_values(1, 3000), ZEROS, STEP)) <= CODEC.estimate_size(COUNT, 2) < COUNT * 0.29
 
 
 @pytest.mark.parametrize("stripe_count", [2, 3, 7])

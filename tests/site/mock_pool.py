@@ -129,7 +129,7 @@ class MockPool:
         base = self.get_weights(record.base_revision)
         sums = self._generator.integers(-1000, 1000, len(base), np.int32)
         codec = get_round_format(record.version).combining.update_codec
-        update = bytes(codec.encode_part(sums, base, OuterStep(1 << 24, 0, 8)))
+        update = bytes(codec.encode_part(sums, base, OuterStep(1 << 24, 0, 4)))
         weights_blob = self.add_blob(codec.apply_update(base, update).tobytes(), BlobKind.REVISION)
         return get_round_format(record.version).records.build_revision(
             record, select_accepted(submissions), self.add_blob(update, BlobKind.REVISION), weights_blob

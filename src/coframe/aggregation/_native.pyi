@@ -1,6 +1,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.aggregation.update import OuterStep
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import Bytes
 
@@ -33,9 +34,7 @@ def encode_update(
 def apply_update(base: _Values, blocks: Bytes, bits: int, limit: int, weights: _Values, /) -> int:
     """Return the squared norm of the update."""
 
-def encode_chunks(
-    sums: _Values, base: _Values, sum_factor: int, decay_factor: int, momentum: int, previous: Bytes, /
-) -> bytes | None:
+def encode_chunks(sums: _Values, base: _Values, step: OuterStep, previous: Bytes, /) -> bytes | None:
     """Return None if ``previous`` is malformed."""
 
 def apply_chunks(base: _Values, chunks: Bytes, limit: int, weights: _Values, /) -> int:

@@ -1,5 +1,6 @@
-"""The update of format version 3: Huffman-coded multiples of the RMS of each ``GROUP_LENGTH`` weights.
+"""The update of format version 3: Huffman-coded multiples of a step for each ``GROUP_LENGTH`` weights.
 
+With 2 bits the step is the group's RMS, and each further bit halves it.
 A chunk holds its uint32 size, an int32 step for each group, and one section of codes.
 """
 
@@ -14,7 +15,8 @@ from coframe.protocol.errors import IntegrityError
 
 GROUP_LENGTH = 1 << 14
 _MAX_CHUNK_SIZE = 2 * CHUNK_LENGTH  # A codeword has at most 11 bits.
-_USUAL_BITS = 2.3  # For each weight of a normally distributed update.
+MAX_UPDATE_BITS = 5  # With more, the range of the codes would cut large values.
+_EXTRA_BITS = 0.3  # For each weight of a normally distributed update.
 
 
 class HuffmanCodec(UpdateCodec):
@@ -23,13 +25,13 @@ class HuffmanCodec(UpdateCodec):
     def encode_part(
         self, sums: NDArray[np.int32], base_weights: NDArray[np.int32], step: OuterStep, previous: Bytes = b""
     ) -> Bytes:
-        chunks = _native.encode_chunks(sums, base_weights, step.sum_factor, step.decay_factor, step.momentum, previous)
+        chunks = _native.encode_chunks(sums, base_weights, step, previous)
         if chunks is None:
             raise IntegrityError(f"the previous update has no valid chunks for {len(base_weights)} weights")
         return chunks
 
     def estimate_size(self, weight_count: int, bits: int) -> int:
-        return int(weight_count * _USUAL_BITS / 8)
+        return int(weight_count * (bits + _EXTRA_BITS) / 8)
 
     def get_chunk_size(self, prefix: Bytes, start: int, weight_count: int, update_size: int) -> int:
         if not CHUNK_PREFIX_SIZE < (size := int.from_bytes(prefix, "little")) <= _MAX_CHUNK_SIZE:

@@ -27,7 +27,7 @@ class OuterStep(NamedTuple):
 
     sum_factor: int
     decay_factor: int
-    bits: int = 0  # For each weight. Only the codec of versions 1 and 2 uses it.
+    bits: int = 2  # For each weight.
     momentum: int = 0
 
 

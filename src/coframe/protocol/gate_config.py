@@ -88,7 +88,7 @@ class GateConfig(Message, frozen=True):
     outer_rate: Annotated[int, msgspec.Meta(ge=1, le=2 * Q16_ONE)] = Q16_ONE * 3 // 2
     weight_decay: FractionQ16 = Q16_ONE // 48
     full_rate_revisions: PositiveCount = 16  # The outer rate is scaled by min(1, this / revision number).
-    update_bits: Annotated[int, msgspec.Meta(ge=2, le=16)] = 4  # Per weight of an update before version 3.
+    update_bits: Annotated[int, msgspec.Meta(ge=2, le=16)] = 4  # About this many for each weight of the update.
     # False averages unaligned deltas. It gains nothing and exists as the control in plots; see journal/alignment.md.
     is_aligned: bool = True
     # Version 2 adds the next four fields.

@@ -57,10 +57,11 @@ CPU_CLONES static int32_t quantize_group(const int32_t *restrict sums, const int
         values[index] = clamp_magnitude(shift_right(value, 24), MAX_STEP);
     }
     for (size_t index = 0; index < length; index++) squared_norm += (int64_t)values[index] * values[index];
-    step = squared_norm < (int64_t)length ? 1 : compute_square_root(squared_norm / length);
+    step = compute_square_root(squared_norm / length) >> factors.step_shift;
+    step += step == 0;
     int64_t reciprocal = ((int64_t)1 << 36) / step;
     for (size_t index = 0; index < length; index++) {
-        int32_t code = (uint64_t)(values[index] * reciprocal + ((int64_t)1 << 35)) >> 32; /* Its magnitude is below 2**13. */
+        int32_t code = (uint64_t)(values[index] * reciprocal + ((int64_t)1 << 35)) >> 32; /* Its magnitude is below 2**16. */
         code >>= 4;
         code = code < -MAX_CODE ? -MAX_CODE : code;
         codes[index] = code > MAX_CODE ? MAX_CODE : code;

@@ -12,6 +12,7 @@ typedef struct {
 
 typedef struct {
     int64_t sum, decay, momentum; /* Q24 */
+    int step_shift;               /* A step is the RMS of its group, divided by 2 to this power. */
 } UpdateFactors;
 
 static inline size_t get_chunks_capacity(size_t count) {

@@ -123,11 +123,12 @@ static PyObject *call_encode_chunks(PyObject *module, PyObject *arguments) {
     BUFFER(base);
     BUFFER(previous);
     long long sum_factor, decay_factor, momentum;
-    if (!PyArg_ParseTuple(arguments, "y*y*LLLy*", &sums, &base, &sum_factor, &decay_factor, &momentum, &previous)) return NULL;
-    REQUIRE(sums.len >= base.len);
+    int bits;
+    if (!PyArg_ParseTuple(arguments, "y*y*(LLiL)y*", &sums, &base, &sum_factor, &decay_factor, &bits, &momentum, &previous)) return NULL;
+    REQUIRE(sums.len >= base.len && bits >= 2 && bits <= 5);
     PyObject *output = PyBytes_FromStringAndSize(NULL, get_chunks_capacity(base.len / 4));
     if (!output) return NULL;
-    UpdateFactors factors = {sum_factor, decay_factor, momentum};
+    UpdateFactors factors = {sum_factor, decay_factor, momentum, bits - 2};
     uint8_t *data = (uint8_t *)PyBytes_AS_STRING(output);
     Py_ssize_t size;
     WITHOUT_GIL(size = encode_chunks(sums.buf, base.buf, base.len / 4, factors, (Chunks){previous.buf, previous.len}, data));

@@ -7,6 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets
+from coframe.aggregation.huffman_update import MAX_UPDATE_BITS
 from coframe.aggregation.validation import HORIZON
 from coframe.model.data import Episodes
 from coframe.model.layout import get_parameter_count
@@ -23,9 +24,13 @@ _ROLLOUT_BUDGET = 250 * 10**6
 _MIN_CONTRACTION = Q16_ONE // 100
 
 
+def _is_large(model: ModelConfig) -> bool:
+    return get_parameter_count(model) >= _LARGE_MODEL_WEIGHT_COUNT
+
+
 def get_probe_count(model: ModelConfig) -> int:
     """A node recomputes every probe of every delta, so a large model has fewer."""
-    return _LARGE_MODEL_PROBE_COUNT if get_parameter_count(model) >= _LARGE_MODEL_WEIGHT_COUNT else PROBE_COUNT
+    return _LARGE_MODEL_PROBE_COUNT if _is_large(model) else PROBE_COUNT
 
 
 def convert_assets(model: ModelConfig, assets: PoolAssets) -> PoolAssets:
@@ -42,6 +47,7 @@ def convert_gates(model: ModelConfig, gates: GateConfig) -> GateConfig:
         rollout_count=max(
             gates.rollout_count, min(gates.validation_count, _ROLLOUT_BUDGET // get_parameter_count(model))
         ),
+        update_bits=2 if _is_large(model) else 4,  # A small model is more sensitive to rounding, and cheap to send.
         checked_probe_count=UNSET,
         momentum=DEFAULT_MOMENTUM,
         contraction=IncreaseGate(contraction, contraction // 3),
@@ -52,6 +58,8 @@ def convert_gates(model: ModelConfig, gates: GateConfig) -> GateConfig:
 def check_gates(gates: GateConfig) -> None:
     if gates.checked_probe_count is not UNSET:
         raise ConfigError("gates.checked_probe_count is set, but format version 3 recomputes every probe")
+    if gates.update_bits > MAX_UPDATE_BITS:
+        raise ConfigError(f"gates.update_bits is {gates.update_bits}, expected at most {MAX_UPDATE_BITS}")
     for name in ("review", *ADDED_GATE_FIELDS):
         if getattr(gates, name) is UNSET:
             raise ConfigError(f"gates.{name} is absent, but format version 3 requires it")
