@@ -27,7 +27,7 @@ def derive_upgrade(
 ) -> PoolDefinition:
     """Return the new configuration and assets, and as ``genesis_weights`` what the next round starts from.
 
-    The stem, the recipe's steps, the quorum, the interval and the readers of deltas stay. The audit takes its defaults.
+    The stem, the recipe's steps, the quorum, the interval and the readers of deltas stay.
     """
     if config.version >= FORMAT_VERSION:
         raise CoframeError(f"the pool has format version {config.version}, expected less than {FORMAT_VERSION}")

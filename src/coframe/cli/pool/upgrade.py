@@ -75,10 +75,11 @@ def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: Outdate
         deadline_ms = compute_round_budget(config).deadline_ms
         lines = [
             f"The next round has format version {FORMAT_VERSION}. A round that is open now ends as usual.",
-            "It keeps the weights and the limits of the gates."
+            "It keeps the weights, the limits of the gates and the audit's counts."
             if config.model == previous.model
-            else "It converts the weights to a new model, which must learn the dynamics again. The gates are new.",
-            f"The deadline is {deadline_ms / 1000:g} s, and the audit has its new defaults.",
+            else "It converts the weights to a new model, which must learn the dynamics again. The gates are "
+            "calibrated again, and the audit takes its defaults.",
+            f"The deadline is {deadline_ms / 1000:g} s.",
             "To choose the best revision on episodes that no site can read, run "
             "`coframe pool configure --validation-logs PATH`.",
         ]
