@@ -72,3 +72,17 @@ The width adds 31% to the weights of the preset that every simulation and test t
 choose either in its configuration. `full` has a decoder of width 512, which was not tuned.
 
 Without whitening, the latent's standard deviation is 0.35 at the genesis and 0.23 at revision 32, or 235 steps of Q10.
+
+## Planning in release 0.2.0
+
+`python examples/plan_in_warehouse.py`:
+
+| Success on 338 tasks | Open loop | Closed loop |
+|---|---|---|
+| Random actions | 3.6% | 4.1% |
+| Revision 0 (genesis) | 65.7% | 91.4% |
+| Revision 4 | 69.5% | 92.9% |
+| Revision 16 | 79.6% | 95.9% |
+| Revision 32 | 77.8% | 95.3% |
+
+This is one run. A rate has a standard error of about 2 points.

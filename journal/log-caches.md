@@ -17,6 +17,49 @@ With a pretrained encoder, those take more than a round's deadline on one core, 
 
 A start takes the clips on disk first. They are a random sample of the recordings that existed then, and the refill brings in new ones.
 
+## Measurements
+
+All on a 32-core AMD EPYC at a load of 40 to 150, so wall times are long. `python -m benchmarks.site_restart`, with 8 threads and the pixel stem:
+
+| Episodes | Start | Index, s | To the sample, s | CPU, s | Peak RSS, MB | Cache, MB |
+|---|---|---|---|---|---|---|
+| 1,023 | First | 0.34 | 177.3 | 224.5 | 291 | 15 |
+| 1,023 | Restart | 0.15 | 2.0 | 1.8 | 219 | 15 |
+| 1,023 | Restart | 0.15 | 2.3 | 2.0 | 219 | 15 |
+| 1,023 | Restart | 0.15 | 1.6 | 1.6 | 219 | 15 |
+| 10,044 | New recordings | 1.50 | 2.6 | 2.7 | 221 | 16 |
+| 10,044 | Restart | 0.72 | 2.1 | 2.1 | 221 | 16 |
+| 10,044 | Restart | 0.56 | 1.6 | 1.6 | 224 | 17 |
+| 10,044 | Restart | 0.78 | 2.0 | 2.1 | 220 | 17 |
+
+With ResNet-18:
+
+| Episodes | Start | Index, s | To the sample, s | CPU, s | Peak RSS, MB | Cache, MB |
+|---|---|---|---|---|---|---|
+| 1,023 | First | 0.38 | 431.8 | 1026.4 | 620 | 15 |
+| 1,023 | Restart | 0.10 | 2.4 | 2.3 | 304 | 16 |
+| 1,023 | Restart | 0.12 | 2.4 | 2.3 | 306 | 16 |
+| 1,023 | Restart | 0.12 | 2.3 | 2.2 | 304 | 16 |
+| 10,044 | New recordings | 1.87 | 4.4 | 4.4 | 310 | 17 |
+| 10,044 | Restart | 0.73 | 2.8 | 2.8 | 305 | 17 |
+| 10,044 | Restart | 0.83 | 2.7 | 2.7 | 306 | 17 |
+| 10,044 | Restart | 0.52 | 2.3 | 2.4 | 307 | 17 |
+
+The first starts used only 1.3 and 2.4 cores of 8. The load and Python's lock may both contribute; an idle machine was not measured.
+
+`python -m benchmarks.log_indexing` gives the first and the cached indexing, for three runs:
+
+| Container | 100 recordings | 1,000 recordings |
+|---|---|---|
+| mcap | 1.16 to 1.29 s, then 0.06 to 0.07 s, 95 MB | 9.69 to 11.06 s, then 0.43 to 0.58 s, 99 MB |
+| aloha | 0.32 to 0.46 s, then 0.02 to 0.04 s, 87 MB | 2.88 to 4.60 s, then 0.20 to 0.26 s, 88 MB |
+| lerobot_v3 | 0.21 to 0.23 s, then 0.01 to 0.01 s, 145 MB | 0.27 to 0.30 s, then 0.02 to 0.03 s, 158 MB |
+| mcap-split | 0.62 to 0.71 s, then 0.03 to 0.04 s, 99 MB | 2.18 to 2.87 s, then 0.15 to 0.23 s, 116 MB |
+| rosbag2-sqlite3-none | 1.64 to 2.09 s, then 0.57 to 0.71 s, 98 MB | 14.10 to 15.00 s, then 5.13 to 5.72 s, 102 MB |
+| rosbag2-sqlite3-none | 1.82 to 2.46 s, then 0.05 to 0.13 s, 98 MB | 15.91 to 19.31 s, then 0.62 to 0.77 s, 102 MB |
+
+The first SQLite row showed that a restart still parsed each bag's `metadata.yaml`. The second caches those too.
+
 ## Release 0.2.0, for comparison
 
 All ranges below cover three runs on a 32-core AMD EPYC that other jobs kept at a load of 15 to 70.

@@ -22,6 +22,28 @@ positions is tested on another fifth, also with a random exposure, white balance
 The usual embedding is hardly better than pixels in the original light. A grid of 7 x 7 gains nothing at the latent's width of 64, and triples the projection and the memory of `pool init`.
 Standardizing channels gains nothing, so there is one scale. The output is quantized to the range of a centered pixel, so the fit, the integer projection and the export are those of the pixel stem.
 
+## In a pool
+
+`benchmarks/encoder_probe.py`: four sites, `small`, format version 3, 30 rounds. The two stems' 1-step ratios measure different features, and are not comparable.
+
+| Stem | Seed | Published | 1-step ratio | Probe | Probe, changed lighting |
+|---|---|---|---|---|---|
+| Pixels | 1 | 30 | 0.388 | 0.383 | 0.485 |
+| Pixels | 2 | 30 | 0.399 | 0.414 | 0.534 |
+| Pixels | 3 | 30 | 0.387 | 0.387 | 0.510 |
+| Encoder | 1 | 30 | 0.449 | 0.285 | 0.293 |
+| Encoder | 2 | 30 | 0.450 | 0.284 | 0.291 |
+| Encoder | 3 | 30 | 0.451 | 0.288 | 0.295 |
+
+The latent keeps less than 64 principal components do (0.285 against 0.257). The probe was fitted on other episodes here, so that gap is approximate.
+
+One site with `thread_count = 8` on 8 cores of a loaded host (load 25 to 150) trained `full` against three nodes, at the default interval of 900 s and the default minimum.
+Its logs were 1,023 episodes from `benchmarks/site_restart.py`. It saved its delta 535 s after the first opening, which included encoding 32,000 transitions, and 58 s and 16 s after the
+next two. The next sample was ready 5 minutes after round 2. All three deltas were accepted, replay matched, and the revision exported. This was one run, before the audit of version 3 and the two changes below.
+
+Resizing to 224 x 224 took 7 to 11 ms a frame, in a loop over the output's rows. A loop over the three offsets within a box takes 1.4 ms. Batches of 8 were no
+faster on one core than single frames (19 to 25 ms against 17 to 21 ms), so a CPU takes single frames.
+
 ## Where the file lives
 
 | Option | Result |
