@@ -155,8 +155,8 @@ class EtcdStore(MetadataStore):
             status = await self._gateway.call_once("maintenance/status", {}, STATUS_TIMEOUT_S)
             if has_space_alarm(status):
                 return (
-                    f"etcd's database of {int(status['dbSize']) / 1e6:.1f} MB has exceeded its quota, so etcd refuses "
-                    "every write and no round advances until the nodes have compacted it"
+                    f"a write has exceeded etcd's space quota, so etcd refuses every write until the nodes have "
+                    f"compacted its database, which has {int(status['dbSize']) / 1e6:.1f} MB"
                 )
         return None
 
