@@ -28,7 +28,8 @@ def test_part_of_another_version_is_refused(version, other):
     fields, other_fields = (msgspec.to_builtins(CONFIGS[key]) for key in (version, other))
     check_fields(fields)
     names = ["version", "gates"] if (version, other) != (2, 1) else ["version"]  # Version 2 has optional gates.
-    names += ["audit"] * (fields["audit"] != other_fields["audit"]) + ["model"] * (1 in (version, other))
+    # The counts of version 3 are also a policy of version 2, which has only one more.
+    names += ["audit"] * ((version, other) != (2, 3)) + ["model"] * (1 in (version, other))
     for name in names + ["recipe", "delta_access"] * (version == 1):
         with pytest.raises(CoframeError, match="format version"):
             check_fields(fields | {name: other_fields[name]})
