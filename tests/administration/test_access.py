@@ -54,6 +54,8 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/admin/settings"): STATUS_READERS,
     ("GET", "/v1/status"): STATUS_READERS,
     ("GET", "/v1/status/members"): STATUS_READERS,
+    ("GET", "/v1/status/error-reports"): STATUS_READERS,
+    ("PUT", "/v1/error-report"): SITE,
     ("PUT", "/v1/admin/members"): ADMINISTRATOR,
     ("PUT", "/v1/admin/settings"): ADMINISTRATOR,
     ("PUT", "/v1/admin/config"): ADMINISTRATOR,

@@ -105,6 +105,7 @@ async def test_late_delta_is_in_the_same_round_on_every_page(listing_round: int,
         AsyncMock(side_effect=reports.get),
         AsyncMock(return_value=[]),
         AsyncMock(return_value=[]),
+        AsyncMock(return_value=[]),
     )
     index = RoundIndex(tmp_path / "index")
     for report in reports.values():

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from coframe.protocol.api import JoinRequest, RosterEntry, RoundStatus
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
+from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
@@ -39,6 +40,7 @@ class MockNode:
         self.revision_count_limit: int | None = None
         self.uploads: dict[int, bytearray] = defaultdict(bytearray)
         self.targets: list[str] = []
+        self.error_reports: list[Signed[ErrorReport]] | None = []  # None imitates a node without that endpoint.
         # Awaited with the name of each point in a request: commitment, upload, saved, answer, outcome, download.
         self.on_point: Callable[[str, web.Request], Awaitable[None]] | None = None
 
@@ -54,6 +56,7 @@ class MockNode:
                 web.get("/v1/member/certificate", self._get_certificate),
                 web.get("/v1/restore", self._get_restore_status),
                 web.get("/v1/readers", self._list_readers),
+                web.put("/v1/error-report", self._receive_error_report),
                 web.get("/v1/capacity", self._get_capacity),
                 web.get("/v1/rounds/{round}/roster-entry", self._get_roster_entry),
                 web.get("/v1/rounds/{round}/proof", self._get_proof),
@@ -130,6 +133,12 @@ class MockNode:
     async def _get_readiness(self, _: web.Request) -> web.Response:
         await wait_until(lambda: not self.is_paused)
         return web.Response(status=503 if self.is_cut_off else 200)
+
+    async def _receive_error_report(self, request: web.Request) -> web.Response:
+        if self.error_reports is None:
+            return build_reply(Refusal(Reason.NOT_FOUND, "there is no endpoint"), 404)
+        self.error_reports.append(decode_message(await request.read(), Signed[ErrorReport]))
+        return build_reply(None)
 
     async def _join_pool(self, request: web.Request) -> web.Response:
         decode_message(await request.read(), JoinRequest)

@@ -19,7 +19,7 @@ from coframe.protocol.rounds import Revision
 from coframe.replay.bundle import Bundle
 from coframe.replay.history_checks import check_chain
 from coframe.site.transport import PoolClient
-from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, write_output_file
+from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 
 class Export(NamedTuple):
@@ -35,7 +35,7 @@ def export_revision(
         content, metadata = run_with_client(source, lambda client: _export_from_pool(client, revision))
     else:
         content, metadata = asyncio.run(_export_from_bundle(source, revision))
-    write_output_file(output_path, content, MODEL_EXPORT_SIGNATURE, 0o644)
+    write_output_file(output_path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
     if as_json:
         print_json({**metadata, "revision": int(metadata["revision"]), "path": output_path})
     else:

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 import safetensors.numpy
+from numpy.typing import NDArray
 
 from coframe.model.formats import ACTIVATION_BITS, WEIGHT_BITS, Int32Array, quantize_weights
 from coframe.model.layout import list_layers, split_layers
@@ -15,15 +16,25 @@ EXPORT_FORMAT = "coframe world model 2"
 ENCODER_EXPORT_FORMAT = "coframe world model 3"  # A reader of format 2 would take the embeddings for pixels.
 
 
-def export_model(model: ModelConfig, stem: Stem, weights: Int32Array, metadata: Mapping[str, str]) -> bytes:
-    """Return the stem and the forward weights. Each weight is [outputs, inputs], as in a PyTorch linear layer."""
+def export_model(
+    model: ModelConfig,
+    stem: Stem,
+    weights: Int32Array,
+    metadata: Mapping[str, str],
+    action_map: NDArray[np.float64] | None = None,
+) -> bytes:
+    """Return the stem and the forward weights. Each weight is [outputs, inputs], as in a PyTorch linear layer.
+
+    `action_map` [action feature, action feature] is folded into the stem's action projection.
+    """
+    action_projection = stem.action_projection if action_map is None else stem.action_projection @ action_map
     frame_unit = 2.0 ** -(ACTIVATION_BITS + FRAME_PROJECTION_SHIFT)
     tensors = {
         "stem.frame.weight": np.moveaxis(stem.frame_projection, -1, 0) * frame_unit,
         "stem.frame.bias": stem.frame_bias * frame_unit,
         "stem.action.center": stem.action_center,
         "stem.action.scale": stem.action_scale,
-        "stem.action.weight": stem.action_projection.T * 2.0**-ACTIVATION_BITS,
+        "stem.action.weight": action_projection.T * 2.0**-ACTIVATION_BITS,
     }
     if stem.state is not None:
         tensors["stem.state.center"], tensors["stem.state.scale"] = stem.state.center, stem.state.scale

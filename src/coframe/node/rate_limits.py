@@ -14,6 +14,8 @@ REQUESTS_PER_S = {Role.SITE: 50, Role.AUDITOR: 1000, Role.ADMINISTRATOR: 1000}
 CONCURRENT_REQUESTS = {Role.SITE: 16, Role.AUDITOR: 64, Role.ADMINISTRATOR: 64}
 BURST_S = 4
 PACED_REQUESTS_PER_S = 4  # Commitments and status requests. A site needs one a round, and one for each retry.
+ERROR_REPORTS_PER_S = 0.2  # A site needs one for each revision.
+ERROR_REPORT_BURST = 16
 LARGE_DOWNLOAD_SIZE = 16 << 20
 CONCURRENT_LARGE_DOWNLOADS = 2
 CONCURRENT_SMALL_DOWNLOADS = 6
@@ -33,6 +35,10 @@ class TokenBucket:
             message = f"{subject} exceed the limit of {self._rate_per_s:g} a second, in bursts of {self._capacity:g}"
             raise RefusalError(Reason.RATE_LIMITED, message)
         self._token_count -= 1
+
+
+def create_error_report_buckets() -> dict[str, TokenBucket]:
+    return defaultdict(lambda: TokenBucket(ERROR_REPORTS_PER_S, ERROR_REPORT_BURST))
 
 
 class RequestPacer:

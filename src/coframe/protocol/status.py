@@ -9,6 +9,7 @@ from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import RefusedAttempt
+from coframe.protocol.site_errors import SiteErrorSummary
 
 STATUS_PATH = "/v1/status"
 MEMBER_STATUS_PATH = "/v1/status/members"
@@ -184,3 +185,4 @@ class PoolStatus(Struct, frozen=True):
     pending_attempts: list[RefusedAttempt]  # Refused before a receipt, and in no report yet.
     format_version: int | None = None  # Of the next round.
     release_counts: dict[str, int] = {}  # Of the enrolled sites.
+    site_errors: SiteErrorSummary = SiteErrorSummary()  # Of the head revision, as the sites report them.

@@ -12,6 +12,7 @@ from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import MIN_ACTION_GAP, Q16_ONE, Ratios
 from coframe.protocol.rounds import RoundReport, select_accepted
+from coframe.protocol.site_errors import SiteError, assess_reports
 from coframe.protocol.status import RoundSummary
 from coframe.replay.contributions import Contribution
 from coframe.replay.contributions import list_contributions as list_contributions
@@ -37,6 +38,7 @@ class Explanation(Struct, frozen=True):
     absent_sites: list[str]  # On the roster, and neither saved a delta nor were refused.
     notes: list[str]  # Facts that are no cause.
     coalition: list[str]  # The sites whose deltas the spectral filter singles out as a group.
+    site_errors: list[SiteError]  # Of the head after the round, as the sites report them.
 
     @property
     def causes_heading(self) -> str:
@@ -108,8 +110,17 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     outliers = {cause.site for cause in causes if cause.kind == "site"}
     contributions.sort(key=lambda item: item.site not in outliers)
     notes = _list_notes(facts.report, summary)
+    head = facts.report.record.parent_revision if summary.revision is None else summary.revision
+    site_errors = assess_reports(facts.error_reports, head)
     return Explanation(
-        summary, "estimated" if effects is None else "recomputed", causes, contributions, absent_sites, notes, coalition
+        summary,
+        "estimated" if effects is None else "recomputed",
+        causes,
+        contributions,
+        absent_sites,
+        notes,
+        coalition,
+        site_errors,
     )
 
 

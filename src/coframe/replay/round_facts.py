@@ -5,11 +5,13 @@ from typing import NamedTuple, Protocol, TypeVar
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Message
+from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import list_changes
 from coframe.protocol.rounds import RefusedAttempt, Revision, RoundReport
+from coframe.protocol.signatures import Signed
 from coframe.protocol.status import MemberState, MemberStatus
 from coframe.replay.contributions import MAX_LATE_ROUND_COUNT, Contribution, assign_attempts
 
@@ -26,6 +28,7 @@ class RecordSource(NamedTuple):
     read_report: Callable[[int], Awaitable[RoundReport | None]]  # None if the round has not ended.
     list_pending_attempts: Callable[[], Awaitable[Sequence[RefusedAttempt]]]  # Those that no report lists yet.
     list_members: Callable[[], Awaitable[Sequence[MemberStatus]]]
+    list_error_reports: Callable[[], Awaitable[Sequence[Signed[ErrorReport]]]]
 
 
 class RoundFacts(NamedTuple):
@@ -35,6 +38,7 @@ class RoundFacts(NamedTuple):
     roster: Collection[str] = ()
     attempts: Sequence[Contribution] = ()  # Refused before a receipt.
     member_states: Mapping[str, MemberState] = {}  # The present ones. Only for a round below its quorum.
+    error_reports: Sequence[ErrorReport] = ()  # The present ones, which cover only recent revisions.
 
 
 async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundFacts:
@@ -55,4 +59,5 @@ async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundF
         (await source.read_message(record.roster, Roster)).public_keys,
         [item for round_number, item in attempts if round_number == number],
         {member.name: member.state for member in await source.list_members()} if is_below_quorum else {},
+        [signed.message for signed in await source.list_error_reports()],
     )

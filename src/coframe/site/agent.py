@@ -1,79 +1,38 @@
 """The daemon behind ``coframe site run``: it takes part in every round until it is stopped."""
 
 import asyncio
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 import structlog
 
-from coframe.alignment.frames import fold_rotation
-from coframe.model.export import export_model
-from coframe.protocol.encoding import Bytes, hash_message
+from coframe.protocol.config_files import ConfigError
+from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
-from coframe.site.advice import ACCEPTED_CODE, get_advice, summarize_entry
+from coframe.site.advice import ACCEPTED_CODE, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.client import SiteClient
-from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.evidence import ForkError
 from coframe.site.key_recovery import recover_key, save_certificate
-from coframe.site.local_gates import predict_refusal
+from coframe.site.log_contributor import LogContributor
 from coframe.site.network_settings import build_client_options
 from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
+from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
-from coframe.site.site_frame import align_to_site_frame
-from coframe.site.site_logs import SiteLogs
 from coframe.site.state import HistoryEntry
 from coframe.site.transport import ClientOptions, Exchange, PoolClient
-from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_file, write_output_file
+from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path, write_output_file
 
 MIN_ERROR_DELAY_S = 1.0
 MAX_ERROR_DELAY_S = 60.0
 POLL_INTERVAL_S = 15.0
 
 logger = structlog.get_logger()
-
-
-@dataclass(frozen=True)
-class _PrioritizedResponder:
-    """Answers an audit without competition from the background decoding."""
-
-    responder: AuditResponder
-    logs: SiteLogs
-
-    def answer(self, exchange_index: int, seed: bytes) -> Bytes:
-        with self.logs.suspend_refill():
-            return self.responder.answer(exchange_index, seed)
-
-
-class LogContributor(Contributor):
-    """Trains on the site's logs, in its fixed frame if it has one, and predicts the gates' verdict."""
-
-    def __init__(self, directory: Path, settings: SiteSettings) -> None:
-        self.logs = SiteLogs(directory, settings)
-        self._frame_directory = directory if settings.fixed_frame else None
-        super().__init__(self.logs, thread_count=settings.thread_count)
-
-    def build_contribution(self, job: TrainingJob) -> Contribution:
-        self.logs.select_stem(job.assets.stem, job.config)
-        self.logs.reference = job.assets.validation
-        if self._frame_directory is not None:
-            alignment = align_to_site_frame(self._frame_directory, job.config.model, job.assets, job.base_weights)
-            self.frame = alignment.rotation
-        with self.logs.suspend_refill():
-            contribution = super().build_contribution(job)
-            warning = predict_refusal(job, contribution.payload)
-        if warning is not None:
-            advice = get_advice(warning.reason)
-            logger.warning("a refusal is likely", round=job.record.round_number, cause=warning.message, advice=advice)
-        return replace(contribution, warning=warning)
-
-    def create_prover(self, directory: Path) -> AuditResponder:
-        return _PrioritizedResponder(super().create_prover(directory), self.logs)
 
 
 async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
@@ -89,6 +48,14 @@ async def poll_pool(credentials: Credentials, directory: Path, options: ClientOp
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
+def check_export_paths(settings: SiteSettings) -> None:
+    paths = [path for path in (settings.export_path, settings.tuned_export_path) if path is not None]
+    if len({path.resolve() for path in paths}) < len(paths):
+        raise ConfigError(f"export_path and tuned_export_path are both {paths[0]}, expected two files")
+    for path in paths:
+        check_output_path(path, MODEL_EXPORT_SIGNATURE)
+
+
 class SiteAgent:
     """Killing the process at any instant is a valid way to stop it. ``round_count`` of None never returns."""
 
@@ -97,12 +64,12 @@ class SiteAgent:
         self._settings = settings
         self._remaining_round_count = round_count
         self._exported_revision: int | None = None
+        self._revision_jobs = RevisionJobs()
         self._error_delay_s = MIN_ERROR_DELAY_S
 
     async def run(self) -> None:
         load_credentials(self._directory)  # Fails before the logs are indexed, which can take long.
-        if self._settings.export_path is not None:
-            check_output_file(self._settings.export_path, MODEL_EXPORT_SIGNATURE)
+        check_export_paths(self._settings)
         contributor = await asyncio.to_thread(LogContributor, self._directory, self._settings)
         try:
             while True:
@@ -110,7 +77,8 @@ class SiteAgent:
                 options = build_client_options(self._settings.network, credentials.identity, retry_timeout_s=None)
                 poller = asyncio.create_task(poll_pool(credentials, self._directory, options))
                 try:
-                    return await self._run_rounds(credentials, options, contributor)
+                    await self._run_rounds(credentials, options, contributor)
+                    return await self._revision_jobs.wait_for_jobs()
                 except RefusalError as error:
                     # The key may have been rotated, or the member may be reinstated or restored later.
                     await self._wait_after_error(error)
@@ -118,7 +86,8 @@ class SiteAgent:
                     poller.cancel()
                     await asyncio.wait([poller])
         finally:
-            contributor.logs.close()
+            self._revision_jobs.cancel_jobs()
+            contributor.close()
 
     async def _wait_after_error(self, error: Exception) -> None:
         logger.error("retrying after an error", cause=str(error), delay_s=self._error_delay_s)
@@ -155,7 +124,7 @@ class SiteAgent:
             while self._remaining_round_count != 0:
                 try:
                     self._record_entry(await site.run_round())
-                    await self._export_revision(site)
+                    await self._process_revision(site, contributor)
                     await asyncio.to_thread(contributor.logs.rescan_if_due)
                     self._error_delay_s = MIN_ERROR_DELAY_S
                 except (CoframeError, OSError) as error:
@@ -173,25 +142,19 @@ class SiteAgent:
         if self._remaining_round_count is not None and not is_nonparticipant:
             self._remaining_round_count -= 1
 
-    async def _export_revision(self, site: SiteClient) -> None:
-        path, head = self._settings.export_path, site.get_head()
-        if path is None or head.number == self._exported_revision or site.weights.digest != head.weights.digest:
+    async def _process_revision(self, site: SiteClient, contributor: LogContributor) -> None:
+        """Export a new revision, and start its background jobs."""
+        head, pool_key = site.get_head(), site.pool.credentials.identity.public_key
+        if head.number == self._exported_revision or site.weights.digest != head.weights.digest:
             return
         config = await site.options.cache.get_config(site.pool, head.config)
         assets = await site.options.cache.get_assets(site.pool, config.assets)
-
-        def write_export() -> None:
-            weights = site.weights.get_weights()
-            metadata = {
-                "pool": site.pool.credentials.identity.public_key,
-                "revision": str(head.number),
-                "revision_hash": hash_message(head),
-                "frame": "pool",
-            }
-            if self._settings.fixed_frame:
-                alignment = align_to_site_frame(self._directory, config.model, assets, weights)
-                weights, metadata["frame"] = fold_rotation(config.model, weights, alignment.rotation), "site"
-            write_output_file(path, export_model(config.model, assets.stem, weights, metadata), MODEL_EXPORT_SIGNATURE)
-
-        await asyncio.to_thread(write_export)
+        weights = await asyncio.to_thread(site.weights.get_weights().copy)  # The next update changes them in place.
+        model = await asyncio.to_thread(contributor.create_model, config, assets, head.number, weights)
+        self._revision_jobs.submit_revision(
+            replace(model, on_step=contributor.gate.wait_while_suspended), pool_key, hash_message(head)
+        )
+        if (path := self._settings.export_path) is not None:
+            content = await asyncio.to_thread(model.encode_export, pool_key, hash_message(head))
+            await asyncio.to_thread(write_output_file, path, content, MODEL_EXPORT_SIGNATURE)
         self._exported_revision = head.number

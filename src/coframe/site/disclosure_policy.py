@@ -28,6 +28,7 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
     min_transition_count: Count = DEFAULT_EXAMPLE_COUNT  # A model memorizes transitions that it trains on repeatedly.
     max_step_size: Count = 2 * Recipe().step_size  # Larger steps memorize the last batches.
     allow_relu: bool = False
+    report_errors: bool = True  # Whether administrators and auditors get each revision's held-out ratios.
 
     @property
     def is_trial(self) -> bool:

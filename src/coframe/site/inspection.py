@@ -1,36 +1,30 @@
-"""Read-only reports for a site's operator. They work while the daemon runs, and send nothing but read requests."""
+"""What a site would disclose. It works while the daemon runs, and sends nothing but read requests."""
 
 import secrets
 import tempfile
-from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
 from coframe.aggregation.payload import get_delta_offset
-from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
 from coframe.formats import get_round_format
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.api import DeltaReader
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.protocol.encoding import hash_message
+from coframe.protocol.error_reports import MAX_REPORT_SIZE, MAX_SCORE_COUNT
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.rounds import Commitment, derive_trace_context
-from coframe.site.agent import LogContributor
 from coframe.site.contributor import TrainingJob
 from coframe.site.disclosure_policy import check_round_disclosure, get_required_transition_count
-from coframe.site.logs import LogSource
+from coframe.site.log_contributor import LogContributor
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
-from coframe.site.site_logs import open_site_logs
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
-
-EVALUATION_WINDOW_COUNT = 1024
 
 
 @dataclass(frozen=True)
@@ -61,17 +55,6 @@ class DisclosureReport:
     has_open_deltas: bool  # Whether every site may read the payloads and answers.
     readers: list[DeltaReader]
     node_urls: tuple[str, ...]  # The nodes read everything too.
-
-
-@dataclass(frozen=True)
-class RevisionScore:
-    revision: int
-    revision_hash: str
-    one_step_ratio: float
-    five_step_ratio: float
-    shuffled_ratio: float  # The 1-step ratio with the actions of other transitions.
-    ignores_actions: bool
-    measure: str  # "feature", or "latent" for a model without a decoder.
 
 
 def describe_revision_disclosure(quorum: int) -> str:
@@ -116,6 +99,12 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
             for index, content in enumerate(answer_contents)
         ),
     ]
+    if policy.report_errors:
+        content = (
+            f"Signed: the held-out ratios of up to {MAX_SCORE_COUNT} revisions, also with the action rotation, if any. "
+            "Only administrators and auditors read it. `report_errors = false` under [disclosure] stops it."
+        )
+        items.append(DisclosedItem("error report", MAX_REPORT_SIZE, content))
     counts = [
         DisclosedCount(name, maximum, getattr(policy, name, None))
         for name, maximum in describe_disclosure(*audit_arguments).items()
@@ -166,32 +155,5 @@ async def write_sample_submission(
             for index, path in enumerate(answer_paths):
                 write_file_atomically(path, prover.answer(index, secrets.token_bytes(32)), PRIVATE_FILE_MODE)
     finally:
-        contributor.logs.close()
+        contributor.close()
     return paths
-
-
-async def evaluate_revisions(
-    pool: PoolClient, directory: Path, settings: SiteSettings, numbers: Sequence[int]
-) -> list[RevisionScore]:
-    """Score revisions on one sample of the site's logs. No ``numbers`` means the genesis and the newest two."""
-    logs, cache = open_site_logs(directory, settings), PoolCache()
-    head = (await pool.get_head()).message
-    if unknown := [number for number in numbers if not 0 <= number <= head.number]:
-        raise CoframeError(f"revision {unknown[0]} does not exist; the pool has revisions 0 to {head.number}")
-    scores, episodes_by_assets = [], {}
-    for number in sorted(set(numbers or (0, max(0, head.number - 1), head.number))):
-        revision = head if number == head.number else (await pool.list_revisions(number, 1))[0].message
-        config = await cache.get_config(pool, revision.config)
-        if config.assets not in episodes_by_assets:
-            source = LogSource(logs, (await cache.get_assets(pool, config.assets)).stem)
-            try:
-                episodes_by_assets[config.assets] = source.sample_episodes(
-                    EVALUATION_WINDOW_COUNT, HORIZON, b"evaluate"
-                )
-            finally:
-                source.close()
-        weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
-        ratios = measure_held_out_ratios(config.model, weights, episodes_by_assets[config.assets])
-        measure = "feature" if config.model.has_decoder else "latent"
-        scores.append(RevisionScore(number, hash_message(revision), *ratios, ratios.ignores_actions, measure))
-    return scores

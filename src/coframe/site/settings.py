@@ -24,7 +24,11 @@ class SiteSettings(msgspec.Struct, frozen=True):
     max_submissions_per_day: PositiveCount = 200  # About twice what the default schedule asks for.
     rescan_interval_h: PositiveNumber = 24.0
     fixed_frame: bool = False
+    action_rotation: bool = True
     export_path: Path | None = None
+    # Off by default: it costs up to 16 rounds of training for each revision, and gains little where the camera is like
+    # the pool's. Set it where `site status` reports a poor fit (journal/site-adaptation.md).
+    tuned_export_path: Path | None = None
     logs: LogOptions = msgspec.field(default_factory=LogOptions)
     network: NetworkSettings = NetworkSettings()
     disclosure: DisclosurePolicy = msgspec.field(default_factory=DisclosurePolicy)
@@ -44,6 +48,7 @@ def load_settings(directory: Path) -> SiteSettings:
         disclosure=replace(settings.disclosure, **limits),
         data=settings.data and directory / settings.data,
         export_path=settings.export_path and directory / settings.export_path,
+        tuned_export_path=settings.tuned_export_path and directory / settings.tuned_export_path,
     )
 
 

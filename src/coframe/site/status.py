@@ -9,9 +9,11 @@ from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.signatures import Signed
+from coframe.protocol.site_errors import SiteError, assess_scores
 from coframe.site.advice import DISK_FULL_ADVICE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import is_pool_full
 from coframe.site.credentials import load_credentials
+from coframe.site.evaluation_files import ScoreHistory, load_record
 from coframe.site.evidence import load_evidence
 from coframe.site.state import (
     HistoryEntry,
@@ -48,6 +50,8 @@ class SiteStatus:
     rounds: list[RoundSummary]
     evidence: dict[str, str]  # The description of each proof, by path.
     notices: list[str]  # What keeps the site from taking part now, each with its remedy.
+    model_error: SiteError | None  # Of the newest revision that the daemon has scored.
+    lacks_held_out_episodes: bool
 
 
 def read_status(directory: Path, round_count: int) -> SiteStatus:
@@ -56,6 +60,7 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
     if state.pending is not None and all(entry.round != state.pending.record.message.round_number for entry in rounds):
         rounds.append(_summarize_pending_round(state.pending))
     head = None if state.head is None else state.head.message
+    history = load_record(directory, ScoreHistory)
     return SiteStatus(
         credentials.name,
         credentials.identity.public_key,
@@ -65,6 +70,8 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
         rounds[-round_count:],
         {str(path): evidence.description for path, evidence in load_evidence(directory).items()},
         _list_notices(directory, state),
+        assess_scores(credentials.name, history.scores) if history and history.scores else None,
+        history is not None and not history.scores,
     )
 
 

@@ -1,5 +1,6 @@
 """Files whose path the user chooses. A command replaces only an earlier output of the same kind."""
 
+import os
 from pathlib import Path
 
 from coframe.protocol.encoding import Bytes
@@ -8,6 +9,7 @@ from coframe.storage.files import write_file_atomically
 
 SIGNATURE_SEARCH_SIZE = 1 << 20
 MODEL_EXPORT_SIGNATURE = b'"coframe_format":"coframe world model'
+MODEL_EXPORT_MODE = 0o644
 
 
 def check_output_file(path: Path, signature: bytes) -> None:
@@ -19,6 +21,17 @@ def check_output_file(path: Path, signature: bytes) -> None:
             raise CoframeError(
                 f"{path} exists and is not an earlier output of this command; delete it or choose another path"
             )
+
+
+def check_output_path(path: Path, signature: bytes) -> None:
+    """Raise ``CoframeError`` now, before a long computation, if ``write_output_file`` would fail afterwards."""
+    check_output_file(path, signature)
+    if path.is_dir():
+        raise CoframeError(f"{path} is a directory, expected the path of a file")
+    if not (path.is_char_device() or path.is_fifo()):
+        ancestor = next(parent for parent in path.resolve().parents if parent.exists())
+        if not ancestor.is_dir() or not os.access(ancestor, os.W_OK | os.X_OK):
+            raise CoframeError(f"{path} cannot be written, because {ancestor} is not a writable directory")
 
 
 def write_output_file(path: Path, data: Bytes, signature: bytes, mode: int = 0o666) -> None:

@@ -9,8 +9,11 @@ from msgspec.structs import astuple
 from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
 from coframe.cli.progress import show_progress
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.error_reports import ERROR_REPORTS_PATH, ErrorReport
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import RefusedAttempt, RoundReport
+from coframe.protocol.signatures import Signed
+from coframe.protocol.site_errors import SiteError, summarize_site_errors
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.contributions import Contribution
 from coframe.replay.explanation import Explanation, explain_round, format_names
@@ -55,10 +58,23 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
     async def list_members() -> list[MemberStatus]:
         return await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus])
 
+    async def list_error_reports() -> list[Signed[ErrorReport]]:
+        try:
+            return await client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]])
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:  # A node of release 0.2.0 has no such endpoint.
+                raise
+            return []
+
     if (report := await read_report(round_number)) is None:
         raise CoframeError(f"round {round_number} has not ended")
     source = RecordSource(
-        client.download_message, partial(fetch_revision, client), read_report, list_pending_attempts, list_members
+        client.download_message,
+        partial(fetch_revision, client),
+        read_report,
+        list_pending_attempts,
+        list_members,
+        list_error_reports,
     )
     facts = await fetch_round_facts(source, report)
     effects = None
@@ -70,6 +86,20 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
         with Recomputer(client.download_blob) as recomputer, show_progress("Removing each delta") as on_progress:
             effects = await measure_removal_effects(recomputer, report, on_progress)
     return explain_round(facts, effects)
+
+
+def _print_site_errors(errors: list[SiteError]) -> None:
+    if not errors:
+        return
+    summary, findings = summarize_site_errors(errors), [error for error in errors if error.finding]
+    click.echo(
+        f"\nHeld-out 1-step error at {summary.reporting_count} sites, by their own reports: median "
+        f"{format_number(summary.median_ratio)}, largest {format_number(summary.max_ratio)}."
+    )
+    for error in findings:
+        click.echo(f"  {error.site}: {error.description}.")
+    for remedy in dict.fromkeys(error.remedy for error in findings):
+        click.echo(f"  What to do: {remedy}.")
 
 
 def _print_explanation(explanation: Explanation) -> None:
@@ -100,6 +130,7 @@ def _print_explanation(explanation: Explanation) -> None:
     for rank, cause in enumerate(explanation.causes, 1):
         click.echo(f"  {rank}. {f'{cause.site}: ' if cause.site else ''}{cause.description}")
 
+    _print_site_errors(explanation.site_errors)
     click.echo()
     accepted_rows = [
         (

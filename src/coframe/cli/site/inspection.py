@@ -1,6 +1,5 @@
-"""``coframe site disclosure`` and ``evaluate``."""
+"""``coframe site disclosure``."""
 
-from collections.abc import Sequence
 from pathlib import Path
 
 import click
@@ -8,7 +7,7 @@ import click
 from coframe.cli.client import run_with_client
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.cli.site.settings import load_site_settings
-from coframe.site.inspection import build_disclosure_report, evaluate_revisions, write_sample_submission
+from coframe.site.inspection import build_disclosure_report, write_sample_submission
 
 
 def show_disclosure(directory: Path, data: Path | None, output_directory: Path | None, as_json: bool) -> None:
@@ -44,32 +43,3 @@ def show_disclosure(directory: Path, data: Path | None, output_directory: Path |
             directory, lambda pool: write_sample_submission(pool, directory, settings, output_directory)
         ):
             click.echo(f"Wrote {path} ({path.stat().st_size:,} bytes)", err=True)
-
-
-def compare_revisions(
-    revisions: Sequence[int], directory: Path, data: Path | None, episodes: str | None, as_json: bool
-) -> None:
-    settings = load_site_settings(directory, data, episodes)
-    scores = run_with_client(directory, lambda pool: evaluate_revisions(pool, directory, settings, revisions))
-    if as_json:
-        print_json(scores)
-        return
-    rows = [
-        (
-            score.revision,
-            score.revision_hash[:16],
-            score.measure,
-            *map(format_number, (score.one_step_ratio, score.five_step_ratio, score.shuffled_ratio)),
-        )
-        for score in scores
-    ]
-    print_table([">revision", "hash", "measure", ">1-step ratio", ">5-step ratio", ">shuffled actions"], rows)
-    click.echo("A ratio is the prediction error divided by the error of predicting no change. Lower is better.")
-    if any(score.measure == "latent" for score in scores):
-        click.echo("A latent ratio belongs to a model without a decoder, and is not comparable with a feature ratio.")
-    if revisions := [score.revision for score in scores if score.ignores_actions]:
-        click.echo(
-            f"warning: revisions {', '.join(map(str, revisions))} predict as well with shuffled actions; check with "
-            "`coframe data preview` that the actions are paired with their frames",
-            err=True,
-        )

@@ -38,6 +38,14 @@ def show_status(directory: Path, round_count: int, as_json: bool) -> None:
             click.echo(f"Round {entry.round}: the local gates warned that {entry.warning}")
         if entry.advice and last_round_by_advice[entry.advice] == entry.round:
             click.echo(f"  What to do: {entry.advice}")
+    if (error := status.model_error) is not None:
+        click.echo(f"Model: {error.description}.")
+        if error.remedy:
+            click.echo(f"  What to do: {error.remedy}")
+    if status.lacks_held_out_episodes:
+        click.echo(
+            "Model: its error here is unknown, because the logs are too small to hold episodes out. Record more."
+        )
     for path, description in status.evidence.items():
         click.echo(f"The pool broke a promise: {description}. Proof: {path}")
     for notice in status.notices:

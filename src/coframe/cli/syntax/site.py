@@ -61,7 +61,7 @@ _COMMANDS = (
     LazyCommand(
         "status",
         "site.status:show_status",
-        "Show each round's receipt and verdict, and what to do about it. Needs no network.",
+        "Show each round's receipt and verdict, the model's error here, and what to do about them. Needs no network.",
         _DIRECTORY_OPTION,
         Option(["--rounds", "round_count"], type=POSITIVE_COUNT, default=10, help="How many recent rounds to show."),
         JSON_OPTION,
@@ -81,14 +81,24 @@ _COMMANDS = (
     ),
     LazyCommand(
         "evaluate",
-        "site.inspection:compare_revisions",
-        "Compare revisions on the site's own logs. The result stays on this machine.",
+        "site.revisions:compare_revisions",
+        "Compare revisions on the site's held-out episodes, or on the logs that the options select. Nothing is sent.",
         Argument(
             ["revisions"], type=COUNT, nargs=-1, help="Revision numbers. By default, the genesis and the newest two."
         ),
         _DIRECTORY_OPTION,
         _DATA_OPTION,
         EPISODES_OPTION,
+        JSON_OPTION,
+    ),
+    LazyCommand(
+        "finetune",
+        "site.revisions:fine_tune_revision",
+        "Adapt a revision to the site's logs, and write it as float32 safetensors. The result stays on this machine.",
+        Argument(["output_path"], metavar="OUTPUT", type=FILE, help="The file to write."),
+        _DIRECTORY_OPTION,
+        _DATA_OPTION,
+        Option(["--revision"], type=COUNT, show_default="the newest"),
         JSON_OPTION,
     ),
     LazyCommand(

@@ -8,7 +8,15 @@ from functools import partial
 import structlog
 from aiohttp import web
 
-from coframe.node.api import chain_routes, member_routes, node_routes, proof_routes, restore_routes, submission_routes
+from coframe.node.api import (
+    chain_routes,
+    error_report_routes,
+    member_routes,
+    node_routes,
+    proof_routes,
+    restore_routes,
+    submission_routes,
+)
 from coframe.node.api.bodies import close_bypassed_connection
 from coframe.node.api.calls import Call, Route
 from coframe.node.api.connections import ConnectionGuard
@@ -25,6 +33,7 @@ from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 ROUTES = [
     *submission_routes.ROUTES,
     *chain_routes.ROUTES,
+    *error_report_routes.ROUTES,
     *member_routes.ROUTES,
     *node_routes.ROUTES,
     *proof_routes.ROUTES,

@@ -8,6 +8,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from coframe.node.state.ledger import PHASES
 from coframe.protocol.releases import RELEASE
+from coframe.protocol.site_errors import SiteErrorSummary
 from coframe.protocol.status import LiveRound, MaintenanceStatus, MemberState, NodeHealth, PoolStatus, RoundSummary
 
 
@@ -85,10 +86,22 @@ def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     yield _build_gauges("sites", "Enrolled sites.", "state", site_counts)
     yield _build_gauges("sites_by_release", "Sites that have joined.", "release", status.release_counts)
     yield _build_gauge("format_version", "The format version of the next round.", status.format_version or 0)
+    yield from _list_site_error_metrics(status.site_errors)
     if status.round is not None:
         yield from _list_live_round_metrics(status.round)
     if status.last_ended_round is not None:
         yield from _list_ended_round_metrics(status.last_ended_round)
+
+
+def _list_site_error_metrics(summary: SiteErrorSummary) -> Iterator[Metric]:
+    yield _build_gauge("sites_reporting_error", "Sites that scored a recent revision.", summary.reporting_count)
+    counts: dict[str, int] = dict(summary.finding_counts.items())
+    description = (
+        "Sites where the model fails, fits poorly or got worse. `coframe pool explain` has names and remedies."
+    )
+    yield _build_gauges("sites_with_model_finding", description, "finding", counts)
+    ratios = {"median": summary.median_ratio, "max": summary.max_ratio}
+    yield _build_gauges("site_held_out_ratio", "The 1-step ratios that the sites report.", "statistic", ratios)
 
 
 def _list_live_round_metrics(live: LiveRound) -> Iterator[Metric]:

@@ -14,6 +14,7 @@ from coframe.node.dashboard.round_index import WINDOW_ROUNDS, RoundIndex, SiteTo
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
+from coframe.protocol.site_errors import SiteError
 from coframe.protocol.status import LiveRound, MemberState, MemberStatus, PoolStatus, RoundSummary
 from coframe.replay.contributions import Contribution
 from coframe.replay.explanation import Explanation
@@ -127,7 +128,14 @@ class Pages:
         title, remedy = ERROR_TEXTS.get(refusal.reason, UNAVAILABLE_TEXTS)
         return self._render_template("error.html", title=title, refusal=refusal, remedy=remedy)
 
-    def render_sites(self, members: Sequence[MemberStatus], open_round: OpenRound, search: str, order: str) -> str:
+    def render_sites(
+        self,
+        members: Sequence[MemberStatus],
+        open_round: OpenRound,
+        search: str,
+        order: str,
+        errors: Sequence[SiteError] = (),
+    ) -> str:
         totals, order = self._index.get_site_totals(), order if order in SITE_ORDERS else "refused"
         for item in open_round.contributions:
             totals[item.site] = totals.get(item.site, SiteTotals()).add_contribution(open_round.number, item)
@@ -137,9 +145,17 @@ class Pages:
             if member.role == Role.SITE and search.strip().casefold() in member.name.casefold()
         ]
         sites.sort(key=lambda site: (SITE_ORDERS[order](*site), site[0].name.casefold()))
-        return self._render_template("sites.html", sites=sites, window_rounds=WINDOW_ROUNDS, search=search, order=order)
+        names = {member.name for member, _ in sites}
+        return self._render_template(
+            "sites.html",
+            sites=sites,
+            window_rounds=WINDOW_ROUNDS,
+            search=search,
+            order=order,
+            errors=[error for error in errors if error.site in names],
+        )
 
-    def render_site(self, member: MemberStatus, open_round: OpenRound) -> str:
+    def render_site(self, member: MemberStatus, open_round: OpenRound, errors: Sequence[SiteError] = ()) -> str:
         history = self._index.get_site_history(member.name)
         history.update((open_round.number, item) for item in open_round.contributions if item.site == member.name)
         items = history.items()
@@ -152,7 +168,7 @@ class Pages:
             build_chart("Weight in the average", {"weight": [(number, item.weight) for number, item in items]}),
             build_chart("Alignment", {"residual": [(number, item.residual) for number, item in items]}),
         ]
-        return self._render_template("site.html", member=member, history=history, charts=site_charts)
+        return self._render_template("site.html", member=member, history=history, charts=site_charts, errors=errors)
 
     def _render_template(self, template_name: str, **values: object) -> str:
         return self._templates.get_template(template_name).render(values)

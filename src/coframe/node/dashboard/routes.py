@@ -14,6 +14,7 @@ from coframe.node.api.application import MAX_MEMBERSHIP_AGE_S, build_refusal
 from coframe.node.api.calls import ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
+from coframe.node.api.error_report_routes import read_error_reports
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.health import fetch_health
 from coframe.node.dashboard.metrics import render_metrics
@@ -25,6 +26,7 @@ from coframe.node.dashboard.status import (
     read_live_contributions,
     read_members,
     read_nodes,
+    read_site_errors,
     read_status,
 )
 from coframe.node.rounds.progress import fetch_routing
@@ -220,22 +222,24 @@ class Dashboard:
             self._read_report,
             ledger.list_attempts,
             partial(read_members, context),
+            partial(read_error_reports, context),
         )
         facts = await fetch_round_facts(source, report)
         return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts)))
 
     async def _render_sites(self, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")
-        return await asyncio.to_thread(
-            self._pages.render_sites, await read_members(self._context), await self._read_open_round(), search, order
-        )
+        members, errors = await read_members(self._context), await read_site_errors(self._context)
+        open_round = await self._read_open_round()
+        return await asyncio.to_thread(self._pages.render_sites, members, open_round, search, order, errors)
 
     async def _render_site(self, request: web.Request) -> str:
         name, state = request.query.get("name", ""), self._context.view.state
         if (member := await self._context.ledger.get_member(name)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name[:200]!r}")
         status = describe_member(member, await self._context.records.get_standings(state), state)
-        return await asyncio.to_thread(self._pages.render_site, status, await self._read_open_round())
+        errors = [error for error in await read_site_errors(self._context) if error.site == name]
+        return await asyncio.to_thread(self._pages.render_site, status, await self._read_open_round(), errors)
 
     async def _read_open_round(self) -> OpenRound:
         number, attempts = self._context.view.state.ended_round_number + 1, await self._context.ledger.list_attempts()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from coframe.formats import get_round_format
 from coframe.node.api.context import ApiContext
+from coframe.node.api.error_report_routes import read_error_reports
 from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
@@ -26,6 +27,7 @@ from coframe.protocol.releases import (
     get_release_order,
 )
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
+from coframe.protocol.site_errors import FINDING_TEXTS, SiteError, assess_reports, summarize_site_errors
 from coframe.protocol.standings import is_suspended
 from coframe.protocol.status import (
     ENROLLED_STATES,
@@ -36,7 +38,7 @@ from coframe.protocol.status import (
     PoolStatus,
 )
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
-from coframe.replay.explanation import summarize_round
+from coframe.replay.explanation import format_names, summarize_round
 from coframe.storage.clock import format_time
 
 
@@ -101,6 +103,8 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         notices.append(f"The pool is read-only: {reason}")
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step) is not None:
         notices.append(f"A change of the nodes is pending: {step}.")
+    site_errors = await read_site_errors(context)
+    notices += _list_model_notices(site_errors)
     failure_limit = await fetch_failure_limit(context.runtime, nodes)
     live_round = None
     if state.record is not None:
@@ -124,7 +128,21 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         pending_attempts=attempts,
         format_version=config.version,
         release_counts=dict(Counter(item.release or "unknown" for item in sites if item.state in ENROLLED_STATES)),
+        site_errors=summarize_site_errors(site_errors),
     )
+
+
+async def read_site_errors(context: ApiContext) -> list[SiteError]:
+    reports = [signed.message for signed in await read_error_reports(context)]
+    return assess_reports(reports, context.view.state.head.number)
+
+
+def _list_model_notices(site_errors: Sequence[SiteError]) -> list[str]:
+    return [
+        f"The model {text.summary} at {format_names(names)}, by the sites' own reports. Remedy: {text.remedy}."
+        for finding, text in FINDING_TEXTS.items()
+        if (names := [error.site for error in site_errors if error.finding == finding])
+    ]
 
 
 def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes: Sequence[NodeStatus]) -> list[str]:

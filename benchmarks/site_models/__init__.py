@@ -1,0 +1,1 @@
+"""How the model does at sites with other cameras. Run ``python -m benchmarks.site_models --help``."""

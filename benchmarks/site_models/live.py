@@ -1,0 +1,127 @@
+"""Which sites a running pool names, with one `coframe site run` process for each site; and the commands' times."""
+
+import json
+import resource
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+from benchmarks.site_models import views
+
+SITE_COUNT = len(views.REAL_ANGLES)
+SYNTHETIC_EPISODE_COUNT = 1000
+COMMAND = sys.executable, "-m", "coframe"
+
+
+def run_command(*arguments: object) -> str:
+    result = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, check=False)
+    if result.returncode:
+        raise RuntimeError(f"coframe {arguments} failed: {result.stderr}")
+    return result.stdout
+
+
+@contextmanager
+def start_command(log_path: Path, *arguments: object) -> Iterator[subprocess.Popen[bytes]]:
+    with (
+        log_path.open("a") as log,
+        subprocess.Popen([*COMMAND, *map(str, arguments)], stdout=log, stderr=log) as process,
+    ):
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def join_site(directory: Path, name: str, logs: Path) -> Path:
+    options = "--credentials", directory / "pool/admin", "--output-directory", directory / "invitations", "--json"
+    (enrollment,) = json.loads(run_command("pool", "enroll", name, *options))
+    options = "-d", directory / name, "--data", logs, "--min-transition-count", 0, "--json"
+    run_command("site", "join", enrollment["invitation"], *options)
+    return directory / name
+
+
+@contextmanager
+def start_pool(directory: Path, *init_options: object) -> Iterator[None]:
+    options = "--nodes", 1, "--interval-s", 0, *init_options
+    run_command("pool", "init", directory / "pool", *options)
+    with start_command(directory / "cluster.log", "cluster", "up", directory / "pool"):
+        run_command("pool", "status", "--credentials", directory / "pool/admin")
+        yield
+
+
+def measure_naming(real_logs: Path | None, output_directory: Path, seed: int, degrees: float, round_count: int) -> None:
+    """The last site's camera is rotated by ``degrees``. Prints each round's ratios, with * for a named site."""
+    directory = output_directory / f"naming-{seed}-{degrees:g}-{'real' if real_logs else 'synthetic'}"
+    directory.mkdir()
+    init_options: tuple[object, ...] = "--quorum", 3
+    if real_logs:
+        public, parts = views.split_real_episodes(views.decode_real_logs(real_logs, output_directory), seed)
+        init_options += "--public-logs", views.write_logs(directory / "public.hdf5", public)
+    else:
+        view = views.build_view_matrix(0, 1)
+        raws = (views.generate_view(view, 100 * seed + index, SYNTHETIC_EPISODE_COUNT) for index in range(SITE_COUNT))
+        parts = list(map(views.list_episodes, raws))
+    with start_pool(directory, *init_options), ExitStack() as stack:
+        sites = [
+            join_site(
+                directory, f"site-{i}", views.write_logs(directory / f"{i}.hdf5", part, degrees * (part is parts[-1]))
+            )
+            for i, part in enumerate(parts)
+        ]
+        daemons = [
+            stack.enter_context(start_command(site / "log", "site", "run", "-d", site, "--rounds", round_count))
+            for site in sites
+        ]
+        scores: dict[tuple[int, str], Any] = {}
+        is_running, number = True, 1
+        while is_running:  # The nodes keep only the newest scores, so they are collected during the run.
+            is_running = any(daemon.poll() is None for daemon in daemons)
+            options = "--credentials", directory / "pool/admin", "--json"
+            ended = json.loads(run_command("pool", "status", *options))["last_ended_round"]
+            while ended and number <= ended["round"] - 2 * is_running:
+                for error in json.loads(run_command("pool", "explain", "--round", number, *options))["site_errors"]:
+                    scores[number, error["site"]] = error
+                number += 1
+            time.sleep(2)
+    for index in range(1, number):
+        errors = [error for (key, _), error in sorted(scores.items()) if key == index]
+        cells = [f"{error['one_step_ratio']:.2f}{'*' if error['finding'] else ' '}" for error in errors]
+        public_ratio = f"{errors[0]['public_ratio']:.2f}" if errors else "-"
+        print(f"round {index:2}: public {public_ratio}, sites {' '.join(cells)}", flush=True)
+    shutil.rmtree(directory)
+
+
+def measure_times(real_logs: Path | None, output_directory: Path, preset: str) -> None:
+    """Time each command twice, with empty and with filled caches, on a small and on a large input."""
+    directory = output_directory / "times"
+    directory.mkdir()
+    options: tuple[object, ...] = "--preset", preset
+    if real_logs:
+        options += "--public-logs", real_logs, "--episodes", "1?"
+        inputs = {"all": real_logs}
+    else:
+        raws = {count: views.generate_view(views.build_view_matrix(5, 20), 1, count) for count in (100, 20_000)}
+        inputs = {
+            f"{n}": views.write_logs(directory / f"{n}.hdf5", views.list_episodes(raw)) for n, raw in raws.items()
+        }
+    with start_pool(directory, *options):
+        for name, logs in inputs.items():
+            site = join_site(directory, f"site-{name}", logs)
+            for command in (("evaluate",), ("finetune", site / "tuned.safetensors")):
+                shutil.rmtree(site / ".coframe-cache", ignore_errors=True)
+                for state in ("empty", "filled"):
+                    before, started_at = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
+                    run_command("site", *command, "-d", site)
+                    after = resource.getrusage(resource.RUSAGE_CHILDREN)
+                    cpu_s = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+                    duration_s = time.monotonic() - started_at
+                    print(
+                        f"{name} episodes, {command[0]}, {state} caches: {duration_s:.1f} s, {cpu_s:.1f} CPU-s",
+                        flush=True,
+                    )
+    shutil.rmtree(directory)

@@ -1,0 +1,91 @@
+"""``coframe site evaluate`` and ``finetune``."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import click
+
+from coframe.cli.client import fetch_revision, run_with_client
+from coframe.cli.output import format_number, print_json, print_table
+from coframe.cli.site.settings import load_site_settings
+from coframe.site.logs.held_out import MIN_EPISODE_COUNT
+from coframe.site.revision_commands import TuningResult, evaluate_revisions, write_tuned_revision
+from coframe.site.transport import PoolClient
+from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
+
+
+def compare_revisions(
+    revisions: Sequence[int], directory: Path, data: Path | None, episodes: str | None, as_json: bool
+) -> None:
+    settings = load_site_settings(directory, data, episodes)
+    uses_held_out = data is None and not episodes
+    scores = run_with_client(
+        directory, lambda pool: evaluate_revisions(pool, directory, settings, revisions, uses_held_out)
+    )
+    if uses_held_out and not all(score.is_held_out for score in scores):
+        click.echo(
+            f"warning: the site holds no episode out, which takes {MIN_EPISODE_COUNT} episodes and a tenth more than "
+            "min_transition_count, so these ratios come from its training episodes and are too low; pass --data or "
+            "--episodes for other logs",
+            err=True,
+        )
+    if as_json:
+        print_json(scores)
+        return
+    rows = [
+        (
+            score.revision,
+            score.revision_hash[:16],
+            score.measure,
+            *map(
+                format_number, (score.one_step_ratio, score.five_step_ratio, score.shuffled_ratio, score.rotated_ratio)
+            ),
+        )
+        for score in scores
+    ]
+    columns = [
+        ">revision",
+        "hash",
+        "measure",
+        ">1-step ratio",
+        ">5-step ratio",
+        ">shuffled actions",
+        ">rotated actions",
+    ]
+    print_table(columns, rows)
+    click.echo("A ratio is the prediction error divided by the error of predicting no change. Lower is better.")
+    if any(score.measure == "latent" for score in scores):
+        click.echo("A latent ratio belongs to a model without a decoder, and is not comparable with a feature ratio.")
+    if revisions := [score.revision for score in scores if score.ignores_actions]:
+        click.echo(
+            f"warning: revisions {', '.join(map(str, revisions))} predict as well with shuffled actions; check with "
+            "`coframe data preview` that the actions are paired with their frames",
+            err=True,
+        )
+
+
+def fine_tune_revision(
+    output_path: Path, directory: Path, data: Path | None, revision: int | None, as_json: bool
+) -> None:
+    settings = load_site_settings(directory, data)
+    check_output_path(output_path, MODEL_EXPORT_SIGNATURE)
+
+    async def tune_revision(pool: PoolClient) -> TuningResult:
+        return await write_tuned_revision(pool, directory, settings, await fetch_revision(pool, revision), output_path)
+
+    result = run_with_client(directory, tune_revision)
+    if as_json:
+        print_json(result)
+        return
+    changes = f"{result.step_count:,} steps{' and an action rotation' * result.has_action_rotation}"
+    click.echo(f"Wrote revision {result.revision} to {output_path}, tuned with {changes}.")
+    click.echo(
+        f"1-step ratio on {result.held_out_episode_count} held-out episodes: "
+        f"{result.published_ratio:.3f} as published, {result.tuned_ratio:.3f} tuned."
+    )
+    if result.tuned_ratio >= 1:
+        click.echo(
+            "warning: the tuned model is no better than predicting no change; check the logs with `coframe data "
+            "preview`, or record more episodes",
+            err=True,
+        )

@@ -1,0 +1,47 @@
+"""A site's statement of the model's error on its held-out episodes. No verdict, weight or revision depends on it."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.members import MemberName
+
+ERROR_REPORT_PATH = "/v1/error-report"
+ERROR_REPORTS_PATH = "/v1/status/error-reports"
+MAX_SCORE_COUNT = 8
+MAX_REPORT_SIZE = 2048
+
+Ratio = Annotated[int, Meta(ge=0, le=1000 * Q16_ONE)]  # Q16: the error over that of predicting no change.
+
+
+class HeldOutScore(Message, frozen=True):
+    revision: Count
+    one_step: Ratio  # Of the revision as it is published.
+    five_step: Ratio
+    public: Ratio  # The 1-step ratio on the pool's public episodes, for comparison.
+    rotated: Ratio | None = None  # The 1-step ratio with the site's action rotation, if it uses one.
+
+    @property
+    def effective(self) -> int:
+        """The 1-step ratio of what the site exports."""
+        return self.one_step if self.rotated is None else self.rotated
+
+
+class ErrorReport(Message, frozen=True):
+    """Signed by ``public_key``. All scores come from one sample. They are the newest ones, and the best."""
+
+    pool: Digest
+    site: MemberName
+    public_key: Digest
+    scores: Annotated[tuple[HeldOutScore, ...], Meta(min_length=1, max_length=MAX_SCORE_COUNT)]
+    version: Literal[1] = 1
+
+    def __post_init__(self) -> None:
+        if (revisions := [score.revision for score in self.scores]) != sorted(set(revisions)):
+            raise ValueError(f"the scores have the revisions {revisions}, expected ascending numbers")
+
+    @property
+    def newest_revision(self) -> int:
+        return self.scores[-1].revision

@@ -1,0 +1,101 @@
+"""Where the model fails or got worse, from the sites' scores.
+
+A site's finding depends on its own scores alone, so a false report cannot name or hide another site.
+journal/site-error-reports.md has the measurements behind the margins.
+"""
+
+import statistics
+from collections.abc import Iterable, Sequence
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from coframe.protocol.error_reports import ErrorReport, HeldOutScore
+from coframe.protocol.gate_config import Q16_ONE
+
+MAX_REVISION_LAG = 3  # An older score says nothing about a revision.
+FAILING_MARGIN = 0.15  # Over the public ratio, for a ratio of 1 or more.
+UNLIKE_MARGIN = 0.3  # Over the public ratio, for a lower one.
+WORSE_MARGIN = 0.1  # Over the site's best earlier ratio.
+
+Finding = Literal["failing", "worse", "unlike"]
+
+
+class FindingText(NamedTuple):
+    summary: str
+    remedy: str
+
+
+_ADAPTATION_REMEDY = (
+    "at the site, compare the camera's view and the actions with the pool's (`coframe data preview`), and deploy the "
+    "result of `coframe site finetune`"
+)
+FINDING_TEXTS: dict[Finding, FindingText] = {
+    "failing": FindingText("is worse than predicting no change", _ADAPTATION_REMEDY),
+    "unlike": FindingText("is much worse than on the public episodes", _ADAPTATION_REMEDY),
+    "worse": FindingText(
+        "got worse",
+        "at the site, deploy the better revision (`coframe model export --revision`) or the result of `coframe site "
+        "finetune`; if many sites got worse, find the cause with `coframe pool explain`, and revert",
+    ),
+}
+
+
+class SiteError(Struct, frozen=True):
+    site: str
+    revision: int
+    one_step_ratio: float
+    five_step_ratio: float
+    public_ratio: float
+    rotated_ratio: float | None
+    finding: Finding | None
+    description: str
+    remedy: str  # Empty without a finding.
+
+
+class SiteErrorSummary(Struct, frozen=True):
+    """Names no site."""
+
+    reporting_count: int = 0
+    finding_counts: dict[Finding, int] = {}
+    median_ratio: float | None = None
+    max_ratio: float | None = None
+
+
+def assess_scores(site: str, scores: Sequence[HeldOutScore]) -> SiteError:
+    """Assess the last of ``scores``."""
+    *earlier, score = scores
+    ratio, public = score.one_step / Q16_ONE, score.public / Q16_ONE
+    rotated = None if score.rotated is None else score.rotated / Q16_ONE
+    best = min(earlier, key=lambda item: item.effective, default=score)
+    description = f"revision {score.revision} has a held-out ratio of {ratio:.2f} ({public:.2f} on the public episodes)"
+    finding: Finding | None = None
+    if ratio >= public + (FAILING_MARGIN if ratio >= 1 else UNLIKE_MARGIN):
+        finding = "failing" if ratio >= 1 else "unlike"
+        description += f", which {FINDING_TEXTS[finding].summary}"
+    if rotated is not None:
+        description += f"; with the site's action rotation it has {rotated:.2f}"
+    if score.effective - best.effective >= WORSE_MARGIN * Q16_ONE:
+        finding = finding or "worse"
+        description += f"; it got worse since revision {best.revision}, which had {best.effective / Q16_ONE:.2f}"
+    remedy = FINDING_TEXTS[finding].remedy if finding else ""
+    five_step = score.five_step / Q16_ONE
+    return SiteError(site, score.revision, ratio, five_step, public, rotated, finding, description, remedy)
+
+
+def assess_reports(reports: Iterable[ErrorReport], revision: int) -> list[SiteError]:
+    """Return the sites that scored ``revision`` or one shortly before it: those with a finding first, then by ratio."""
+    errors = []
+    for report in reports:
+        scores = [score for score in report.scores if score.revision <= revision]
+        if scores and scores[-1].revision >= revision - MAX_REVISION_LAG:
+            errors.append(assess_scores(report.site, scores))
+    return sorted(errors, key=lambda error: (error.finding is None, -error.one_step_ratio, error.site))
+
+
+def summarize_site_errors(errors: Sequence[SiteError]) -> SiteErrorSummary:
+    ratios, findings = [error.one_step_ratio for error in errors], [error.finding for error in errors]
+    counts = {finding: findings.count(finding) for finding in FINDING_TEXTS}
+    return SiteErrorSummary(
+        len(ratios), counts, statistics.median(ratios) if ratios else None, max(ratios, default=None)
+    )

@@ -1,0 +1,45 @@
+"""What a site stores of its evaluations. It can all be computed again, so an unreadable file counts as absent."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal, TypeVar
+
+from coframe.protocol.encoding import Count, Digest, Message, encode_message
+from coframe.protocol.error_reports import MAX_SCORE_COUNT, HeldOutScore
+from coframe.protocol.errors import IntegrityError
+from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
+
+
+class ScoreHistory(Message, frozen=True):
+    sample_hash: Digest | None = None  # None if the site has no held-out episodes.
+    scores: tuple[HeldOutScore, ...] = ()
+    version: Literal[1] = 1
+
+    def add_score(self, sample_hash: str, score: HeldOutScore) -> "ScoreHistory":
+        """Keep the newest scores and the best one. Those of another sample are not comparable, and are dropped."""
+        scores = [item for item in self.scores if item.revision < score.revision and sample_hash == self.sample_hash]
+        if len(scores) >= MAX_SCORE_COUNT:
+            del scores[int(scores[0] is min(scores, key=lambda item: item.effective))]
+        return ScoreHistory(sample_hash, (*scores, score))
+
+
+class StoredRotation(Message, frozen=True):
+    projection_hash: Digest  # Of the stem's action projection, which an upgrade of the pool can change.
+    fitted_revision: Count  # That of the latest fit, whether or not its result was kept.
+    sample_hash: Digest  # Of the held-out sample at that fit.
+    rows: tuple[tuple[int, ...], ...] | None  # The Q16 action map, or None if no map helps.
+    version: Literal[1] = 1
+
+
+FILE_NAMES = {ScoreHistory: ".coframe-scores.json", StoredRotation: ".coframe-action-rotation.json"}
+Record = TypeVar("Record", ScoreHistory, StoredRotation)
+
+
+def load_record(directory: Path, record_type: type[Record]) -> Record | None:
+    with suppress(FileNotFoundError, IntegrityError):
+        return read_message_file(directory / FILE_NAMES[record_type], record_type)
+    return None
+
+
+def save_record(directory: Path, record: ScoreHistory | StoredRotation) -> None:
+    write_file_atomically(directory / FILE_NAMES[type(record)], encode_message(record), PRIVATE_FILE_MODE)

@@ -1,0 +1,85 @@
+"""The contributor of a real site, which trains on the site's logs."""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import structlog
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.model.data import Transitions
+from coframe.model.formats import Int32Array
+from coframe.protocol.encoding import Bytes
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.pool_config import PoolConfig
+from coframe.site.action_rotation import map_transitions
+from coframe.site.advice import get_advice
+from coframe.site.background import BackgroundGate
+from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
+from coframe.site.local_gates import predict_refusal
+from coframe.site.settings import SiteSettings
+from coframe.site.site_frame import align_to_site_frame
+from coframe.site.site_logs import SiteLogs
+from coframe.site.site_model import SiteModel
+
+logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class _PrioritizedResponder:
+    """Answers an audit without competition from the background work."""
+
+    responder: AuditResponder
+    suspend_background: Callable[[], AbstractContextManager[None]]
+
+    def answer(self, exchange_index: int, seed: bytes) -> Bytes:
+        with self.suspend_background():
+            return self.responder.answer(exchange_index, seed)
+
+
+class LogContributor(Contributor):
+    """Trains with the site's action rotation and in its fixed frame if it has them, and predicts the gates' verdict."""
+
+    def __init__(self, directory: Path, settings: SiteSettings) -> None:
+        self.logs, self.gate = SiteLogs(directory, settings), BackgroundGate()
+        self._directory, self._settings = directory, settings
+        super().__init__(self.logs, thread_count=settings.thread_count)
+
+    def close(self) -> None:
+        self.gate.close()
+        self.logs.close()
+
+    def create_model(self, config: PoolConfig, assets: PoolAssets, revision: int, weights: Int32Array) -> SiteModel:
+        source = self.logs.select_stem(assets.stem, config)
+        return SiteModel(self._directory, self._settings, source, config, assets, revision, weights)
+
+    def build_contribution(self, job: TrainingJob) -> Contribution:
+        self.logs.select_stem(job.assets.stem, job.config)
+        self.logs.reference = job.assets.validation
+        if self._settings.fixed_frame:
+            self.frame = align_to_site_frame(self._directory, job.config.model, job.assets, job.base_weights).rotation
+        with self._suspend_background():
+            contribution = super().build_contribution(job)
+            warning = predict_refusal(job, contribution.payload)
+        if warning is not None:
+            advice = get_advice(warning.reason)
+            logger.warning("a refusal is likely", round=job.record.round_number, cause=warning.message, advice=advice)
+        return replace(contribution, warning=warning)
+
+    def sample_transitions(self, job: TrainingJob) -> Transitions:
+        transitions = super().sample_transitions(job)
+        model = self.create_model(job.config, job.assets, job.record.base_revision, job.base_weights)
+        try:
+            model.initialize_rotation(transitions)
+        except (CoframeError, OSError) as error:
+            logger.warning("the action rotation was not fitted", cause=str(error))
+        return map_transitions(transitions, model.load_action_map())
+
+    def create_prover(self, directory: Path) -> AuditResponder:
+        return _PrioritizedResponder(super().create_prover(directory), self._suspend_background)
+
+    @contextmanager
+    def _suspend_background(self) -> Iterator[None]:
+        with self.logs.suspend_refill(), self.gate.suspend_work():
+            yield

@@ -1,0 +1,123 @@
+"""``site evaluate`` and ``site finetune``. They work while the daemon runs, and send nothing but read requests."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
+from coframe.model.data import Episodes
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Revision
+from coframe.site.action_rotation import map_episodes
+from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
+from coframe.site.logs import LogSource
+from coframe.site.pool_cache import PoolCache
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import SiteLogs, open_site_logs
+from coframe.site.site_model import EVALUATION_SEED, EVALUATION_WINDOW_COUNT, SiteModel, load_action_map
+from coframe.site.transport import PoolClient
+from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
+
+
+@dataclass(frozen=True)
+class RevisionScore:
+    revision: int
+    revision_hash: str
+    one_step_ratio: float
+    five_step_ratio: float
+    shuffled_ratio: float  # The 1-step ratio with the actions of other transitions.
+    ignores_actions: bool
+    measure: str  # "feature", or "latent" for a model without a decoder.
+    rotated_ratio: float | None  # The 1-step ratio with the site's action rotation, if it uses one.
+    is_held_out: bool  # Whether the sample comes from the site's held-out episodes.
+
+
+@dataclass(frozen=True)
+class TuningResult:
+    path: Path
+    pool: str
+    revision: int
+    revision_hash: str
+    published_ratio: float
+    tuned_ratio: float
+    has_action_rotation: bool
+    step_count: int
+    held_out_episode_count: int
+
+
+async def evaluate_revisions(
+    pool: PoolClient, directory: Path, settings: SiteSettings, numbers: Sequence[int], uses_held_out: bool = True
+) -> list[RevisionScore]:
+    """Score revisions on one sample of the logs. No ``numbers`` means the genesis and the newest two.
+
+    The sample comes from all episodes if ``uses_held_out`` is false, or if the site holds none out.
+    """
+    head = (await pool.get_head()).message
+    if unknown := [number for number in numbers if not 0 <= number <= head.number]:
+        raise CoframeError(f"revision {unknown[0]} does not exist; the pool has revisions 0 to {head.number}")
+
+    def sample_logs(config: PoolConfig, assets: PoolAssets) -> tuple[Episodes, bool]:
+        with ExitStack() as stack:
+            if uses_held_out:
+                source = stack.enter_context(closing(SiteLogs(directory, settings))).select_stem(assets.stem, config)
+            else:
+                logs = open_site_logs(directory, settings)
+                source = stack.enter_context(closing(LogSource(logs, assets.stem, thread_count=settings.thread_count)))
+            sample = source.sample_held_out if source.held_out_episode_count else source.sample_episodes
+            return sample(EVALUATION_WINDOW_COUNT, HORIZON, EVALUATION_SEED), source.held_out_episode_count > 0
+
+    scores, samples, cache = [], {}, PoolCache()
+    for number in sorted(set(numbers or (0, max(0, head.number - 1), head.number))):
+        revision = head if number == head.number else (await pool.list_revisions(number, 1))[0].message
+        config = await cache.get_config(pool, revision.config)
+        assets = await cache.get_assets(pool, config.assets)
+        if config.assets not in samples:
+            samples[config.assets] = sample_logs(config, assets)
+        episodes, is_held_out = samples[config.assets]
+        weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
+        ratios, rotated = measure_held_out_ratios(config.model, weights, episodes), None
+        if (action_map := load_action_map(directory, settings, assets.stem)) is not None:
+            rotated = measure_held_out_ratios(config.model, weights, map_episodes(episodes, action_map)).one_step
+        measure = "feature" if config.model.has_decoder else "latent"
+        scores.append(
+            RevisionScore(
+                number, hash_message(revision), *ratios, ratios.ignores_actions, measure, rotated, is_held_out
+            )
+        )
+    return scores
+
+
+async def write_tuned_revision(
+    pool: PoolClient, directory: Path, settings: SiteSettings, revision: Revision, path: Path
+) -> TuningResult:
+    """Raises ``LogError`` if the site has too few episodes to hold some out."""
+    cache, pool_key = PoolCache(), pool.credentials.identity.public_key
+    config = await cache.get_config(pool, revision.config)
+    assets = await cache.get_assets(pool, config.assets)
+    weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
+    with closing(SiteLogs(directory, settings)) as logs:
+        source = logs.select_stem(assets.stem, config)
+        model = SiteModel(directory, settings, source, config, assets, revision.number, weights)
+        if source.held_out_episode_count:  # Otherwise `fine_tune` fails at once.
+            source.fill_cache(DEFAULT_EXAMPLE_COUNT, b"fine-tuning")
+        with source.suspend_refill():
+            tuned = model.fine_tune()
+    content = model.encode_export(pool_key, hash_message(revision), tuned)
+    write_output_file(path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
+    return TuningResult(
+        path,
+        pool_key,
+        revision.number,
+        hash_message(revision),
+        tuned.published_ratio,
+        tuned.tuned_ratio,
+        tuned.action_map is not None,
+        tuned.step_count,
+        source.held_out_episode_count,
+    )

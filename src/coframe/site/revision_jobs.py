@@ -1,0 +1,91 @@
+"""What the daemon does with each revision in the background: it scores it, reports the score, and fine-tunes it."""
+
+import asyncio
+from functools import partial
+from pathlib import Path
+
+import structlog
+
+from coframe.protocol.error_reports import ERROR_REPORT_PATH, ErrorReport
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.site_errors import assess_scores
+from coframe.site.background import LatestJobRunner
+from coframe.site.credentials import load_credentials
+from coframe.site.evaluation_files import ScoreHistory, load_record, save_record
+from coframe.site.network_settings import build_client_options
+from coframe.site.site_model import SiteModel
+from coframe.site.transport import PoolClient
+from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
+
+REPORT_TIMEOUT_S = 10.0  # The next report repeats the scores of one that failed.
+
+logger = structlog.get_logger()
+
+
+def record_score(model: SiteModel) -> ScoreHistory:
+    """Update the action rotation, and add the revision's score to the stored history."""
+    model.on_step()
+    history = ScoreHistory()
+    if model.source.held_out_episode_count:
+        model.update_rotation()
+        history = (load_record(model.directory, ScoreHistory) or history).add_score(
+            model.sample_hash, model.compute_score()
+        )
+    save_record(model.directory, history)
+    return history
+
+
+class RevisionJobs:
+    """Each kind of job has its own runner, so that neither fine-tuning nor the network delays a score."""
+
+    def __init__(self) -> None:
+        self._scoring = LatestJobRunner("the revision was not scored")
+        self._reporting = LatestJobRunner("the error report was not sent")
+        self._tuning = LatestJobRunner("the tuned export was not updated")
+
+    def submit_revision(self, model: SiteModel, pool_key: str, revision_hash: str) -> None:
+        """``model.weights`` must not change afterwards."""
+        self._scoring.submit_job(partial(self._score_revision, model))
+        if (path := model.settings.tuned_export_path) is not None:
+            self._tuning.submit_job(partial(asyncio.to_thread, _export_tuned, model, pool_key, revision_hash, path))
+
+    async def wait_for_jobs(self) -> None:
+        for runner in (self._scoring, self._reporting, self._tuning):
+            await runner.wait_for_jobs()
+
+    def cancel_jobs(self) -> None:
+        for runner in (self._scoring, self._reporting, self._tuning):
+            runner.cancel_jobs()
+
+    async def _score_revision(self, model: SiteModel) -> None:
+        history = await asyncio.to_thread(record_score, model)
+        if not history.scores:
+            return
+        error = assess_scores("", history.scores)
+        if error.finding is None:
+            logger.info("revision scored", revision=error.revision, ratio=round(error.one_step_ratio, 3))
+        else:
+            logger.warning("the model does poorly here", cause=error.description, advice=error.remedy)
+        if model.settings.disclosure.report_errors:
+            self._reporting.submit_job(partial(_send_report, model, history))
+
+
+async def _send_report(model: SiteModel, history: ScoreHistory) -> None:
+    """Use a client of its own, whose failures do not move the round's requests to another node."""
+    credentials = load_credentials(model.directory)
+    report = ErrorReport(credentials.identity.public_key, credentials.name, credentials.key.public_key, history.scores)
+    options = build_client_options(model.settings.network, credentials.identity, REPORT_TIMEOUT_S)
+    async with PoolClient(credentials, options) as pool:
+        try:
+            await pool.request("PUT", ERROR_REPORT_PATH, object, credentials.key.sign_message(report))
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:  # A node of release 0.2.0 has no such endpoint.
+                raise
+
+
+def _export_tuned(model: SiteModel, pool_key: str, revision_hash: str, path: Path) -> None:
+    model.on_step()
+    tuned = model.fine_tune()
+    content = model.encode_export(pool_key, revision_hash, tuned)
+    write_output_file(path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
+    logger.info("tuned export written", revision=model.revision, ratio=round(tuned.tuned_ratio, 3))

@@ -1,0 +1,181 @@
+"""One revision at one site: its error on the held-out episodes, its adaptation to the site's logs, and its export."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
+from coframe.alignment.frames import fold_rotation
+from coframe.model.data import Episodes, Transitions
+from coframe.model.export import export_model
+from coframe.model.formats import Int32Array
+from coframe.model.stem import Stem
+from coframe.protocol.encoding import derive_bytes, hash_bytes
+from coframe.protocol.error_reports import HeldOutScore
+from coframe.protocol.gate_config import Q16_ONE
+from coframe.protocol.pool_config import PoolConfig
+from coframe.site.action_rotation import (
+    FIT_TRANSITION_COUNT,
+    MIN_RATIO_GAIN,
+    ActionMap,
+    fit_action_map,
+    map_episodes,
+    map_transitions,
+    measure_one_step_ratio,
+    select_action_map,
+)
+from coframe.site.evaluation_files import StoredRotation, load_record, save_record
+from coframe.site.fine_tuning import fine_tune_weights
+from coframe.site.logs import LogSource
+from coframe.site.settings import SiteSettings
+from coframe.site.site_frame import align_to_site_frame
+
+EVALUATION_WINDOW_COUNT = 1024
+EVALUATION_SEED = b"evaluate"
+REFIT_INTERVAL = 8  # In revisions.
+MAX_TUNING_TRANSITION_COUNT = 64_000
+
+
+class TunedModel(NamedTuple):
+    weights: Int32Array
+    action_map: ActionMap | None
+    step_count: int
+    published_ratio: float
+    tuned_ratio: float
+
+
+def _load_rotation(directory: Path, stem: Stem) -> StoredRotation | None:
+    stored = load_record(directory, StoredRotation)
+    return stored if stored and stored.projection_hash == hash_bytes(stem.action_projection.tobytes()) else None
+
+
+def load_action_map(directory: Path, settings: SiteSettings, stem: Stem) -> ActionMap | None:
+    """Return the map that the site trains and exports with."""
+    stored = _load_rotation(directory, stem) if settings.action_rotation else None
+    return None if stored is None or stored.rows is None else np.array(stored.rows) / Q16_ONE
+
+
+@dataclass(frozen=True)
+class SiteModel:
+    """Every method blocks. ``on_step`` is called between pieces of the work, and may wait or raise."""
+
+    directory: Path
+    settings: SiteSettings
+    source: LogSource
+    config: PoolConfig
+    assets: PoolAssets
+    revision: int
+    weights: Int32Array
+    on_step: Callable[[], None] = lambda: None
+
+    @cached_property
+    def held_out(self) -> Episodes:
+        """Raises ``LogError`` if the site has too few episodes to hold some out."""
+        return self.source.sample_held_out(EVALUATION_WINDOW_COUNT, HORIZON, EVALUATION_SEED)
+
+    @cached_property
+    def sample_hash(self) -> str:
+        features = self.held_out.frame_features, self.held_out.action_features
+        return derive_bytes("held-out sample", *(array.tobytes() for array in features)).hex()
+
+    def load_action_map(self) -> ActionMap | None:
+        return load_action_map(self.directory, self.settings, self.assets.stem)
+
+    def initialize_rotation(self, transitions: Transitions) -> None:
+        """Fit the first map before a site's first delta, unless its logs are as predictable as the public ones."""
+        if self._can_rotate() and _load_rotation(self.directory, self.assets.stem) is None:
+            own_ratio, public_ratio = (
+                measure_one_step_ratio(self.config.model, self.weights, episodes)
+                for episodes in (self.held_out, self.assets.validation)
+            )
+            if own_ratio > public_ratio + MIN_RATIO_GAIN:
+                self._save_rotation(self._select_map(transitions), self.revision)
+
+    def update_rotation(self) -> None:
+        """Drop a map that no longer helps. Fit another periodically, and after new recordings."""
+        if not self._can_rotate():
+            return
+        stored = _load_rotation(self.directory, self.assets.stem)
+        if (
+            stored
+            and stored.sample_hash == self.sample_hash
+            and self.revision < stored.fitted_revision + REFIT_INTERVAL
+        ):
+            if stored.rows is not None and self._select_map(None) is None:
+                self._save_rotation(None, stored.fitted_revision)
+        else:
+            self._save_rotation(self._select_map(self._sample_training(FIT_TRANSITION_COUNT)), self.revision)
+
+    def compute_score(self) -> HeldOutScore:
+        def measure_ratios(episodes: Episodes) -> list[int]:
+            self.on_step()
+            ratios = measure_held_out_ratios(self.config.model, self.weights, episodes)
+            return [round(Q16_ONE * ratio) for ratio in (ratios.one_step, ratios.five_step)]
+
+        one_step, five_step = measure_ratios(self.held_out)
+        action_map = self.load_action_map()
+        rotated = None if action_map is None else measure_ratios(map_episodes(self.held_out, action_map))[0]
+        return HeldOutScore(self.revision, one_step, five_step, measure_ratios(self.assets.validation)[0], rotated)
+
+    def fine_tune(self) -> TunedModel:
+        """Train on the transitions that ``source`` has in memory. Nothing is stored."""
+        model = self.config.model
+        published_ratio = measure_held_out_ratios(model, self.weights, self.held_out).one_step
+        training = self._sample_training(MAX_TUNING_TRANSITION_COUNT)
+        action_map = self._select_map(training) if self._can_rotate() else None
+        held_out, training = map_episodes(self.held_out, action_map), map_transitions(training, action_map)
+        weights, step_count = fine_tune_weights(
+            self.config,
+            self.weights,
+            training,
+            held_out,
+            self.assets.validation,
+            self.settings.thread_count,
+            self.on_step,
+        )
+        tuned_ratio = measure_held_out_ratios(model, weights, held_out).one_step
+        if tuned_ratio > published_ratio:  # The checkpoints were compared on a smaller sample.
+            return TunedModel(self.weights, None, 0, published_ratio, published_ratio)
+        return TunedModel(weights, action_map, step_count, published_ratio, tuned_ratio)
+
+    def encode_export(self, pool: str, revision_hash: str, tuned: TunedModel | None = None) -> bytes:
+        """Return the revision, or ``tuned``, with the site's action map and in its fixed frame if it has them."""
+        model, weights = self.config.model, tuned.weights if tuned else self.weights
+        action_map = tuned.action_map if tuned else self.load_action_map()
+        metadata = {"pool": pool, "revision": str(self.revision), "revision_hash": revision_hash, "frame": "pool"}
+        if action_map is not None:
+            metadata["actions"] = "rotated"
+        if tuned:
+            metadata["tuned_step_count"] = str(tuned.step_count)
+        if self.settings.fixed_frame:
+            alignment = align_to_site_frame(self.directory, model, self.assets, weights)
+            weights, metadata["frame"] = fold_rotation(model, weights, alignment.rotation), "site"
+        return export_model(model, self.assets.stem, weights, metadata, action_map)
+
+    def _can_rotate(self) -> bool:
+        return self.settings.action_rotation and self.source.held_out_episode_count > 0
+
+    def _sample_training(self, max_count: int) -> Transitions:
+        self.on_step()
+        seed = self.revision.to_bytes(8)
+        if self.source.fill_cache(0, seed) < FIT_TRANSITION_COUNT:
+            self.source.wait_for_refill()  # Filling would interrupt the preparation of the next round's sample.
+        available_count = self.source.fill_cache(FIT_TRANSITION_COUNT, seed)
+        return self.source.sample_transitions(max(1, min(available_count, max_count)), seed)
+
+    def _select_map(self, training: Transitions | None) -> ActionMap | None:
+        model, fitted = self.config.model, None
+        if training is not None:
+            fitted = fit_action_map(model, self.assets.stem, self.weights, training, self.on_step)
+        self.on_step()
+        return select_action_map(model, self.weights, self.held_out, self.load_action_map(), fitted)
+
+    def _save_rotation(self, action_map: ActionMap | None, fitted_revision: int) -> None:
+        rows = None if action_map is None else tuple(map(tuple, np.rint(action_map * Q16_ONE).astype(int).tolist()))
+        projection_hash = hash_bytes(self.assets.stem.action_projection.tobytes())
+        save_record(self.directory, StoredRotation(projection_hash, fitted_revision, self.sample_hash, rows))
