@@ -9,7 +9,8 @@ from blake3 import blake3
 
 from coframe.audit.commitment import TrainedDelta, train_and_commit
 from coframe.audit.prover import Prover
-from coframe.audit.scheme import AUDIT_SCHEMES, AuditScheme
+from coframe.audit.scheme import AuditScheme
+from coframe.formats import get_round_format
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.layout import initialize_weights, split_layers
@@ -52,7 +53,7 @@ class Run:
 
     @property
     def scheme(self) -> AuditScheme:
-        return AUDIT_SCHEMES[self.policy.version]
+        return get_round_format(self.policy.version).audit
 
     @property
     def recipe(self) -> Recipe:

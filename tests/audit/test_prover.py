@@ -96,28 +96,34 @@ def test_changed_step_records_raise_integrity_error_before_any_column_is_opened(
         prover.answer(1, SEEDS[1])
 
 
+def check_policy(
+    model: ModelConfig, recipe: Recipe, policy: AuditPolicy, limits: DisclosureLimits | None = None
+) -> None:
+    check_disclosure_limits(compute_audit_bounds(model, recipe, policy), recipe, limits)
+
+
 @pytest.mark.parametrize("preset", MODEL_PRESETS)
 def test_the_default_policy_is_within_the_default_limits(preset: str) -> None:
-    check_disclosure_limits(MODEL_PRESETS[preset], Recipe(), AuditPolicy())
+    check_policy(MODEL_PRESETS[preset], Recipe(), AuditPolicy())
     with pytest.raises(DisclosureError, match=r"\d+ gradient_cells_per_step, limit 143"):
-        check_disclosure_limits(MODEL_PRESETS[preset], Recipe(), AuditPolicy(), DisclosureLimits(143))
+        check_policy(MODEL_PRESETS[preset], Recipe(), AuditPolicy(), DisclosureLimits(143))
 
 
 def test_the_deepest_network_is_within_the_default_limits_and_passes_its_audit(tmp_path: Path) -> None:
     run = Run(tmp_path, 2, ModelConfig(1024, 16, 64, Architecture(MAX_DEPTH, MAX_DEPTH, MAX_DEPTH)))
-    check_disclosure_limits(run.model, Recipe(), AuditPolicy())
+    check_policy(run.model, Recipe(), AuditPolicy())
     run.verify(SEEDS, run.answer_all(SEEDS))
 
 
 @pytest.mark.parametrize("field", msgspec.to_builtins(AuditPolicy()))
 def test_any_inflated_policy_count_is_refused(field: str) -> None:
     with pytest.raises(DisclosureError, match="limit"):
-        check_disclosure_limits(MODEL_PRESETS["small"], Recipe(), AuditPolicy(**{field: 1 << 16}))
+        check_policy(MODEL_PRESETS["small"], Recipe(), AuditPolicy(**{field: 1 << 16}))
 
 
 def test_a_recipe_with_too_few_steps_is_refused() -> None:
     with pytest.raises(DisclosureError, match="has 1 local_steps, min_local_steps is 100"):
-        check_disclosure_limits(MODEL_PRESETS["small"], Recipe(1), AuditPolicy(), DisclosureLimits(min_local_steps=100))
+        check_policy(MODEL_PRESETS["small"], Recipe(1), AuditPolicy(), DisclosureLimits(min_local_steps=100))
 
 
 def test_the_disclosed_values_do_not_depend_on_the_order_of_a_batch(tmp_path: Path) -> None:

@@ -319,3 +319,9 @@ async def test_node_stores_no_mixed_configuration(pool):
         ):
             with expect_refusal(Reason.MALFORMED_REQUEST, expected):
                 await client.request("PUT", "/v1/admin/config", object, msgspec.to_builtins(config) | changes)
+
+
+async def test_site_commands_work_before_the_upgrade(pool):
+    async with LocalCluster(pool.directory / "pool"):
+        for command, expected in (("disclosure", "audit answer 2"), ("status", "pending")):
+            assert expected in await asyncio.to_thread(invoke_command, "site", command, "-d", pool.directory / "site")

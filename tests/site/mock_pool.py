@@ -11,7 +11,6 @@ from coframe.aggregation.payload import parse_payload
 from coframe.aggregation.update import OuterStep
 from coframe.alignment.frames import fold_layers
 from coframe.alignment.procrustes import IDENTITY
-from coframe.audit.scheme import AUDIT_SCHEMES
 from coframe.formats import get_round_format
 from coframe.model.layout import split_layers
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
@@ -160,7 +159,7 @@ class MockPool:
     def verify_audit(self, round_number: int, frame: np.ndarray = IDENTITY) -> None:
         """Raise unless the round's transcript proves training from its base weights in ``frame``."""
         config, record, slot = self.config, self.records[round_number - 1], self.slots[round_number]
-        AUDIT_SCHEMES[config.version].verify_transcript(
+        get_round_format(config.version).audit.verify_transcript(
             config.model,
             config.recipe,
             config.audit,

@@ -4,12 +4,11 @@ Whatever the policy and the seeds, no answer opens a cell of a per-example tenso
 and sums over a whole batch, and a site caps their number.
 """
 
-from coframe.audit.scheme import AUDIT_SCHEMES
 from coframe.audit.trace_directory import DisclosureError as DisclosureError
+from coframe.audit.transcript import AuditBounds
 from coframe.model.layout import LATENT_WIDTH
-from coframe.protocol.audit_policy import CheckCounts
 from coframe.protocol.encoding import Count, Message
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import Recipe
 
 
 class DisclosureLimits(Message, frozen=True):
@@ -23,9 +22,8 @@ class DisclosureLimits(Message, frozen=True):
     min_local_steps: Count = 1
 
 
-def describe_disclosure(model: ModelConfig, recipe: Recipe, policy: CheckCounts) -> dict[str, int]:
+def describe_disclosure(bounds: AuditBounds) -> dict[str, int]:
     """Return upper bounds on what the three answers of one audit disclose."""
-    bounds = AUDIT_SCHEMES[policy.version].compute_bounds(model, recipe, policy)
     return {
         "example_cells": 0,
         "gradient_cells_per_step": bounds.history_cell_count,
@@ -35,11 +33,9 @@ def describe_disclosure(model: ModelConfig, recipe: Recipe, policy: CheckCounts)
     }
 
 
-def check_disclosure_limits(
-    model: ModelConfig, recipe: Recipe, policy: CheckCounts, limits: DisclosureLimits | None = None
-) -> None:
-    """Raise `DisclosureError` if an audit under `policy` can exceed `limits` (by default, the default limits)."""
-    disclosure, limits = describe_disclosure(model, recipe, policy), limits or DisclosureLimits()
+def check_disclosure_limits(bounds: AuditBounds, recipe: Recipe, limits: DisclosureLimits | None = None) -> None:
+    """Raise `DisclosureError` if an audit with `bounds` can exceed `limits` (by default, the default limits)."""
+    disclosure, limits = describe_disclosure(bounds), limits or DisclosureLimits()
     for name, count in disclosure.items():
         if count > (limit := getattr(limits, name, 0)):
             raise DisclosureError(f"the pool's audit policy discloses up to {count} {name}, limit {limit}")

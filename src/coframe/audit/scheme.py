@@ -42,5 +42,3 @@ VERSION_2_AUDIT = AuditScheme(
 VERSION_3_AUDIT = AuditScheme(
     verify_transcript=verify_transcript, compute_bounds=compute_audit_bounds, prover=_PROVER, warmup_steps=WARMUP_STEPS
 )
-AUDIT_SCHEMES = {2: VERSION_2_AUDIT, 3: VERSION_3_AUDIT}
-"""By the `version` of a policy, for callers that have no round."""

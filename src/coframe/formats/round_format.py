@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from coframe.aggregation.rules import CombiningRules
 from coframe.audit.scheme import AuditScheme, ProverScheme
+from coframe.audit.transcript import AuditBounds
 from coframe.protocol.encoding import RoundVersion
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
@@ -53,6 +54,9 @@ class RoundFormat:
         """Return the size of an exact payload, or the limit on the size of a compact one."""
         return self.combining.get_payload_size(config.model, config.recipe)
 
+    def compute_audit_bounds(self, config: PoolConfig) -> AuditBounds:
+        return self.audit.compute_bounds(config.model, config.recipe, config.audit)
+
     def get_answer_size_limits(self, config: PoolConfig) -> tuple[int, ...]:
         """Return the limit on the size of each audit answer."""
-        return self.audit.compute_bounds(config.model, config.recipe, config.audit).answer_sizes
+        return self.compute_audit_bounds(config).answer_sizes

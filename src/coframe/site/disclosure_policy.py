@@ -115,7 +115,7 @@ def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePo
         get_round_format(config.version).check_config(config)  # Such as the warm-up, which hides the first batches.
     except ConfigError as error:
         raise DisclosureError(f"the pool's configuration is invalid: {error}") from error
-    check_disclosure_limits(config.model, config.recipe, config.audit, policy)
+    check_disclosure_limits(get_round_format(config.version).compute_audit_bounds(config), config.recipe, policy)
     _check_training(config.model, config.recipe, policy)
     if quorum < policy.min_quorum:
         raise DisclosureError(f"the round's quorum is {quorum}, min_quorum is {policy.min_quorum}")

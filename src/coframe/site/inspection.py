@@ -72,13 +72,12 @@ def describe_revision_disclosure(quorum: int) -> str:
 async def build_disclosure_report(pool: PoolClient, directory: Path, settings: SiteSettings) -> DisclosureReport:
     config, _ = await PoolCache().get_current_config(pool)
     policy, quorum = pin_disclosure_policy(directory, settings.disclosure, config), config.rounds.quorum
-    audit_arguments = config.model, config.recipe, config.audit
+    bounds = get_round_format(config.version).compute_audit_bounds(config)
     parameter_count = get_parameter_count(config.model)
     rules = get_round_format(config.version).combining
     probe_count = rules.get_probe_count(config.model)
     frame_bytes, embedding_bytes = 4 * LATENT_WIDTH**2, 2 * probe_count * LATENT_WIDTH
     header_bytes = get_delta_offset(probe_count) - frame_bytes - embedding_bytes
-    answer_limits = get_round_format(config.version).get_answer_size_limits(config)
     answer_contents = (
         "Gradient histories of sampled weights, each summed over a batch, and digests.",
         "Sampled weight gradients, the bit length of the largest sampled accumulators, masked terms and digests.",
@@ -95,7 +94,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
             f"The change of {parameter_count:,} weights over {config.recipe.local_steps} steps on the site's logs.",
         ),
         *(
-            DisclosedItem(f"audit answer {index}", answer_limits[index], content)
+            DisclosedItem(f"audit answer {index}", bounds.answer_sizes[index], content)
             for index, content in enumerate(answer_contents)
         ),
     ]
@@ -107,7 +106,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         items.append(DisclosedItem("error report", MAX_REPORT_SIZE, content))
     counts = [
         DisclosedCount(name, maximum, getattr(policy, name, None))
-        for name, maximum in describe_disclosure(*audit_arguments).items()
+        for name, maximum in describe_disclosure(bounds).items()
     ]
     exceeded_limit = None
     try:
