@@ -325,3 +325,23 @@ async def test_site_commands_work_before_the_upgrade(pool):
     async with LocalCluster(pool.directory / "pool"):
         for command, expected in (("disclosure", "audit answer 2"), ("status", "pending")):
             assert expected in await asyncio.to_thread(invoke_command, "site", command, "-d", pool.directory / "site")
+
+
+async def test_backup_of_the_previous_release_is_restored_and_upgraded(tmp_path):
+    extract_archive("v2", tmp_path)
+    move_to_free_ports(tmp_path)
+    admin_directory = tmp_path / "pool" / "admin"
+    async with PoolClient(load_credentials(admin_directory)) as client, AsyncExitStack() as stack:
+        pool = StoredPool(tmp_path, client, stack)
+        await pool.upgrade_site()
+        async with LocalCluster(tmp_path / "pool", await asyncio.to_thread(build_release, "0.2.0")):
+            assert (await pool.site.run_round()).verdict.refusal is None  # A new site works with the old nodes.
+            await run_release("0.2.0", "-m", "coframe", "pool", "backup", tmp_path / "backup", "-c", admin_directory)
+        async with await pool.restore_cluster():
+            assert await report_head(pool.site.pool, tmp_path / "site")
+            await attempt_reconciliation(client)
+            await pool.upgrade()
+            old_head = pool.site.get_head()
+            assert (await pool.publish_round(3)).version == 3
+            assert (await client.get_round()).record.message.base_weights == old_head.weights
+            assert tuple(await pool.run_replay("-c", admin_directory))[:3] == REVISION_HASHES["v2"]
