@@ -31,3 +31,8 @@ on the known fields. Nodes stay strict, and so does a site's decoding of the con
 
 `tests/release/test_rolling_upgrade.py` builds 0.2.0 from the git history. It restarts a follower first and the leader second, so each release
 directs a reduction in which the other takes part. Its quorum is the number of sites, so one blocked site fails it.
+On a loaded machine it takes about 3 minutes and 290 CPU-seconds. Halving the sites' steps saved only an eighth of that, so they stay at 200.
+
+One further run, which is not in the suite, killed all three nodes during a round, three times, and restarted one, two and then three of
+them with 0.3.0. Its sites were two of 0.3.0 and one of 0.2.0. `--force` then shut out the old site, which logged both releases and joined
+the same round after its upgrade. All 9 rounds published, nobody was penalized, and the replay matched.
