@@ -8,7 +8,7 @@ import pytest
 from coframe.audit.bounds import compute_column_bound, compute_outlier_step_bound, compute_weight_bound
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.testbed.forgers.delta_forgeries import SteeredDelta
+from coframe.testbed.forgers.delta_forgeries import PeriodicSteering, SteeredDelta
 from coframe.testbed.forgers.detection import measure_detection
 from coframe.testbed.forgers.operation_forgeries import LossTensorJump, ScaledTensor
 from coframe.testbed.forgers.pattern_search import PatternSearch
@@ -43,6 +43,19 @@ def test_no_pattern_is_refused_less_often_than_its_bound() -> None:
 def test_an_outlier_step_is_refused_in_every_group() -> None:
     search = PatternSearch(MODEL_PRESETS["small"], Recipe(40), POLICY, 60, outlier_step=7)
     assert_above_bound(search.search_step(7), compute_outlier_step_bound(POLICY), 60)
+
+
+def test_false_gradients_in_the_steps_that_share_the_trees_of_an_outlier_meet_their_bound() -> None:
+    run, forgery = Run(Path(), 128), PeriodicSteering(row_count=60, period=64)
+    result = measure_detection(*run.arguments[:5], forgery, 200, 1)
+    bound = compute_weight_bound(POLICY, 60 * MODEL.hidden_width / len(run.start_weights), 1 / 128)
+    assert result.refused_count >= 200 * bound > 10
+    assert set(result.failed_checks) == {"gradient"}
+
+
+def test_a_forged_step_is_refused_despite_valid_large_gradients_at_the_end() -> None:
+    forgery = ScaledTensor(name="gradient2", step_fraction=0, single_step=40, scale=16, decoy_steps=range(180, 200))
+    assert measure_detection(*Run(Path(), 200).arguments[:5], forgery, 40, 1).refused_count >= 38
 
 
 @pytest.mark.parametrize("kind", PATTERN_KINDS)

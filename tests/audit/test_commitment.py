@@ -12,7 +12,7 @@ from coframe.audit.masks import assign_tree_ranges
 from coframe.audit.reference import ReferenceCommitter
 from coframe.model.reference import compute_step
 from coframe.model.trainer import train
-from coframe.protocol.audit_policy import Version2AuditPolicy
+from coframe.protocol.audit_policy import AuditPolicy, CheckCounts, Version2AuditPolicy
 from coframe.protocol.encoding import derive_bytes, hash_bytes
 from coframe.protocol.model_config import Architecture, ModelConfig
 from tests.audit.runs import CONTEXT, MODEL, SECRET, Run, derive_seeds
@@ -43,14 +43,18 @@ def test_step_root_matches_the_reference(
     assert np.array_equal(trained.delta, weights - run.start_weights)
 
 
-def test_vector(tmp_path: Path) -> None:
-    run = Run(tmp_path, policy=Version2AuditPolicy(), has_step_records=True)
-    answers = run.answer_all(derive_seeds("vector"))
-    actual = {"trace_root": run.trained.trace_root}
-    actual |= {f"answer_{index}": hash_bytes(answer) for index, answer in enumerate(answers)}
-    actual |= {path.name: hash_bytes(path.read_bytes()) for path in tmp_path.glob("*.bin") if path.stem != "delta"}
-    assert actual == dict(line.split() for line in read_block("audit-2", "digests").decode().splitlines())
-    assert (tmp_path / "trace.json").read_bytes() == read_block("audit-2", "trace.json").strip()
+@pytest.mark.parametrize(
+    ("policy", "page", "prefix"), [(Version2AuditPolicy(), "version-2", "audit "), (AuditPolicy(), "audit", "")]
+)
+def test_vector(tmp_path: Path, simd_level: int, policy: CheckCounts, page: str, prefix: str) -> None:
+    run = Run(tmp_path, policy=policy, has_step_records=True)
+    actual = {f"answer_{index}": hash_bytes(data) for index, data in enumerate(run.answer_all(derive_seeds("vector")))}
+    actual |= {path.name: hash_bytes(path.read_bytes()) for path in tmp_path.glob("*.bin")}
+    actual["trace_root"] = run.trained.trace_root
+    expected = dict(line.split() for line in read_block(page, f"{prefix}digests").decode().splitlines())
+    assert len(expected) > 4
+    assert {name: actual[name] for name in expected} == expected
+    assert (tmp_path / "trace.json").read_bytes() == read_block(page, f"{prefix}trace.json").strip()
 
 
 @pytest.mark.parametrize("field", ["secret", "context"])

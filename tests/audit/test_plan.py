@@ -49,6 +49,22 @@ def test_an_outlier_step_attracts_the_outlier_draws_and_no_others() -> None:
     assert with_outlier.drawn_steps.tolist() == [*ordinary.drawn_steps, *[123] * POLICY.outlier_draw_count]
 
 
+def test_claimed_outliers_add_checks_but_move_none() -> None:
+    for seeds in map(derive_seeds, range(4)):
+        plans = [build_plan(MODEL, 500, seeds, outlier_step) for outlier_step in (None, 499)]
+        ordinary, steered = (set(zip(plan.history_cells, plan.history_steps, strict=True)) for plan in plans)
+        assert ordinary < steered
+        for group, checks in plans[0].unit_checks.items():
+            assert np.array_equal(plans[1].unit_checks[group].trees[: POLICY.step_draw_count], checks.trees)
+
+
+def test_large_gradients_in_other_steps_do_not_hide_a_spike() -> None:
+    challenge = Challenge(MODEL, Recipe(), POLICY, bytes(32))
+    histories = np.full((500, len(challenge.cells.layers)), 1000, np.int32)
+    histories[50], histories[450:] = 16_000, 1_000_000
+    assert np.count_nonzero(StepSample(challenge, histories).outlier_steps == 50) >= POLICY.outlier_draw_count
+
+
 @pytest.mark.parametrize("step_count", [8, 500])
 @pytest.mark.parametrize("preset", MODEL_PRESETS)
 def test_no_check_is_dropped_for_lack_of_seed_trees(preset: str, step_count: int) -> None:

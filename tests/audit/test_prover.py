@@ -121,6 +121,20 @@ def test_any_inflated_policy_count_is_refused(field: str) -> None:
         check_policy(MODEL_PRESETS["small"], Recipe(), AuditPolicy(**{field: 1 << 16}))
 
 
+@pytest.mark.parametrize(("step_count", "warmup_count"), [(500, 16), (100, 12), (7, 0)])
+def test_no_strip_differs_from_the_starting_weights_before_the_warm_up_has_ended(
+    step_count: int, warmup_count: int
+) -> None:
+    run, changed_steps = Run(Path(), step_count), []
+
+    def observe_step(trainer: Trainer) -> None:
+        if not np.array_equal(trainer.weights, run.start_weights):
+            changed_steps.append(trainer.step)
+
+    train(run.model, run.recipe, run.start_weights, run.transitions, observe_step)
+    assert changed_steps[0] == warmup_count + 1
+
+
 def test_a_recipe_with_too_few_steps_is_refused() -> None:
     with pytest.raises(DisclosureError, match="has 1 local_steps, min_local_steps is 100"):
         check_policy(MODEL_PRESETS["small"], Recipe(1), AuditPolicy(), DisclosureLimits(min_local_steps=100))
