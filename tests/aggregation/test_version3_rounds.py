@@ -15,6 +15,7 @@ from coframe.alignment import IDENTITY
 from coframe.formats import get_round_format
 from coframe.formats.loading import ContextLoader, create_round_context
 from coframe.model.data import Episodes, EpisodeSource
+from coframe.model.rounding import get_rounding_grid
 from coframe.protocol.audit_policy import Version2AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import ConfigError
@@ -24,7 +25,12 @@ from coframe.protocol.gate_config import Q16_ONE, GateHistory, GateMedians, Incr
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
-from coframe.simulation.genesis import build_withheld_blob, create_pool_definition, get_cache_directory
+from coframe.simulation.genesis import (
+    build_withheld_blob,
+    create_open_config,
+    create_pool_definition,
+    get_cache_directory,
+)
 from coframe.simulation.warehouse import generate_episodes
 from tests.administration.synthetic_reports import build_report
 
@@ -194,3 +200,11 @@ def test_each_version_refuses_the_settings_of_the_other(definition):
         get_round_format(3).check_config(replace(config, gates=replace(config.gates, momentum=UNSET)))
     with pytest.raises(ConfigError, match="format version 2 has no such setting"):
         get_round_format(2).check_config(replace(config, version=2, audit=Version2AuditPolicy()))
+
+
+@pytest.mark.parametrize(("site_count", "format_version", "code_limit"), [(99, 3, 8), (100, 3, 4), (100, 2, 8)])
+def test_large_pool_rounds_its_large_layers_more_coarsely(site_count, format_version, code_limit):
+    config = create_open_config(MODEL_PRESETS["full"], Recipe(), b"", format_version, site_count)
+    get_round_format(format_version).check_config(config)
+    limits = get_rounding_grid(config.model, config.recipe).code_limits
+    assert limits[1] == code_limit and limits[2] > 16

@@ -40,6 +40,7 @@ class CombiningRules:
 
     get_probe_count: Callable[[ModelConfig], int]
     build_payload: Callable[[PoolConfig, PoolAssets, Rotation, Weights, Weights], memoryview] = payload.build_payload
+    choose_rounding_quarters: Callable[[ModelConfig, int], int | UnsetType]  # For an expected number of sites.
     convert_gates: Callable[[ModelConfig, GateConfig], GateConfig]  # From a configuration of version 2.
     withholds_episodes: bool
     gates_type: type[Gates]
@@ -86,6 +87,7 @@ class CombiningRules:
 
 VERSION_2_COMBINING = CombiningRules(
     get_probe_count=lambda _: PROBE_COUNT,
+    choose_rounding_quarters=lambda *_: UNSET,
     convert_gates=lambda _, gates: gates,
     withholds_episodes=False,
     gates_type=Gates,
@@ -98,6 +100,7 @@ VERSION_2_COMBINING = CombiningRules(
 )
 VERSION_3_COMBINING = CombiningRules(
     get_probe_count=version3_config.get_probe_count,
+    choose_rounding_quarters=version3_config.choose_rounding_quarters,
     convert_gates=version3_config.convert_gates,
     withholds_episodes=True,
     gates_type=Version3Gates,

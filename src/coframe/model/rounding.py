@@ -55,9 +55,9 @@ def split_delta(model: ModelConfig, recipe: Recipe, codes: Codes) -> list[DeltaL
 
 @cache
 def get_rounding_grid(model: ModelConfig, recipe: Recipe) -> RoundingGrid:
-    steps, code_limits = [], []
+    steps, code_limits, coarse_quarters = [], [], recipe.rounding_quarters or COARSE_STEP_QUARTERS
     for shape, step_sizes in zip(get_layer_shapes(model), get_step_sizes(model, recipe).tolist(), strict=True):
-        quarters = COARSE_STEP_QUARTERS if math.prod(shape) >= MIN_COARSE_WEIGHT_COUNT else FINE_STEP_QUARTERS
+        quarters = coarse_quarters if math.prod(shape) >= MIN_COARSE_WEIGHT_COUNT else FINE_STEP_QUARTERS
         target_step = max(1, math.isqrt(sum(size * size for size in step_sizes)) * quarters // 4)
         reach = min(sum(step_sizes), 2 * MASTER_LIMIT)
         code_limits.append(min(MAX_CODE, -(-reach // target_step)))

@@ -1,7 +1,8 @@
 """The description of a pool's network, and the local training recipe."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
+import msgspec
 from msgspec import UNSET, UnsetType
 
 from coframe.protocol.encoding import Count, Message, PositiveCount
@@ -94,6 +95,8 @@ class Recipe(Message, frozen=True):
     step_size: PositiveCount = 8192  # Q24; layers with many inputs use a fraction of it.
     delta_encoding: DeltaEncoding | UnsetType = UNSET  # Absent in format version 1, where it is "exact".
     warmup_steps: Count | UnsetType = UNSET  # Absent before format version 3, where it is 0.
+    # The step of a compact delta in large layers; see ``model/rounding.py``. Absent before version 3, where it is 10.
+    rounding_quarters: Annotated[int, msgspec.Meta(ge=4, le=40)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         _check_range("local_steps", self.local_steps, 1, MAX_LOCAL_STEPS)

@@ -33,6 +33,7 @@ SETTINGS: dict[str, dict[str, Setting]] = {
     "recipe": {
         "local_steps": Setting(("recipe", "local_steps")),
         "step_size": Setting(("recipe", "step_size"), Q24_ONE),
+        "rounding_step": Setting(("recipe", "rounding_quarters"), 4),
         "delta_encoding": Setting(("recipe", "delta_encoding"), choices=DeltaEncoding),
     },
     "gates": {

@@ -88,11 +88,15 @@ def get_cache_directory() -> Path:
 
 
 def create_open_config(
-    model: ModelConfig, recipe: Recipe, assets_bytes: bytes = b"", format_version: RoundVersion = DEFAULT_FORMAT_VERSION
+    model: ModelConfig,
+    recipe: Recipe,
+    assets_bytes: bytes = b"",
+    format_version: RoundVersion = DEFAULT_FORMAT_VERSION,
+    site_count: int = 1,
 ) -> PoolConfig:
     """Return a configuration before calibration: gates without limits, and a quorum of 1.
 
-    An architecture or a delta encoding that is UNSET takes its default.
+    An architecture, a delta encoding or a rounding step that is UNSET takes its default for ``site_count`` sites.
     """
     try:
         model = replace(model, architecture=model.architecture or Architecture())
@@ -100,6 +104,10 @@ def create_open_config(
         raise CoframeError(f"invalid model: {error}") from error
     warmup_steps = get_round_format(format_version).audit.warmup_steps
     recipe = replace(recipe, delta_encoding=recipe.delta_encoding or "compact", warmup_steps=warmup_steps)
+    quarters = recipe.rounding_quarters or get_round_format(format_version).combining.choose_rounding_quarters(
+        model, site_count
+    )
+    recipe = replace(recipe, rounding_quarters=quarters)
     assets, gates = describe_blob(BlobKind.RECORD, 0, assets_bytes), create_open_gates(model, recipe, format_version)
     return PoolConfig(
         model,
@@ -215,6 +223,7 @@ def create_pool_definition(
     require_improvement: bool = True,
     format_version: RoundVersion = DEFAULT_FORMAT_VERSION,
     withheld: Episodes | None = None,
+    site_count: int = 0,
 ) -> PoolDefinition:
     """Pre-train a genesis and calibrate the gates on ``public``, or on synthetic warehouses if it is None.
 
@@ -225,7 +234,7 @@ def create_pool_definition(
     withholds_episodes = get_round_format(format_version).combining.withholds_episodes
     if withheld is not None and not withholds_episodes:
         raise CoframeError(f"format version {format_version} has no withheld validation episodes, expected version 3")
-    requested = create_open_config(model, recipe, format_version=format_version)
+    requested = create_open_config(model, recipe, b"", format_version, max(site_count, round_policy.quorum))
     request = _Request(
         requested.model,
         requested.recipe,

@@ -65,6 +65,7 @@ def create_workload_pool(
         cache_directory=get_cache_directory(),
         require_improvement=False,
         format_version=spec.format_version or DEFAULT_FORMAT_VERSION,
+        site_count=workload.run.participant_count,
     )
     gates = convert_config({**msgspec.to_builtins(definition.config.gates), **spec.gates}, GateConfig, "pool.gates")
     definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))

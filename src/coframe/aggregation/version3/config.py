@@ -11,10 +11,12 @@ from coframe.aggregation.huffman_update import MAX_UPDATE_BITS
 from coframe.aggregation.validation import HORIZON
 from coframe.model.data import Episodes
 from coframe.model.layout import get_parameter_count
+from coframe.model.rounding import COARSE_STEP_QUARTERS
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.gate_config import Q16_ONE, CoalitionPolicy, GateConfig, IncreaseGate
 from coframe.protocol.model_config import ModelConfig
 
+LARGE_POOL_SITE_COUNT = 100
 DEFAULT_MOMENTUM = Q16_ONE // 2
 ADDED_GATE_FIELDS = ("momentum", "contraction", "coalitions")
 MIN_WITHHELD_EPISODE_COUNT = 8
@@ -31,6 +33,11 @@ def _is_large(model: ModelConfig) -> bool:
 def get_probe_count(model: ModelConfig) -> int:
     """A node recomputes every probe of every delta, so a large model has fewer."""
     return _LARGE_MODEL_PROBE_COUNT if _is_large(model) else PROBE_COUNT
+
+
+def choose_rounding_quarters(model: ModelConfig, site_count: int) -> int:
+    """Twice the step saves over a third of the upload. Its noise costs 8 sites 1% to 2%, and averages out over more."""
+    return COARSE_STEP_QUARTERS * (2 if _is_large(model) and site_count >= LARGE_POOL_SITE_COUNT else 1)
 
 
 def convert_assets(model: ModelConfig, assets: PoolAssets) -> PoolAssets:

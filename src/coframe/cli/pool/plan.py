@@ -107,7 +107,9 @@ def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
     model = plan.model or MODEL_PRESETS[plan.preset]
     # Validates every table before the slow part starts.
     config = create_open_config(model, Recipe(), format_version=plan.format_version or DEFAULT_FORMAT_VERSION)
-    requested = plan.apply_tables(replace(config, rounds=RoundPolicy(DEFAULT_QUORUM)))
+    rounds = plan.apply_tables(replace(config, rounds=RoundPolicy(DEFAULT_QUORUM))).rounds
+    config = create_open_config(model, Recipe(), b"", config.version, plan.site_count or rounds.quorum)
+    requested = plan.apply_tables(replace(config, rounds=rounds))
     public = withheld = None
     if plan.public_logs is not None:
         model, public, withheld = _read_logs(plan, plan.public_logs, requested, progress)
