@@ -60,7 +60,8 @@ def get_rounding_grid(model: ModelConfig, recipe: Recipe) -> RoundingGrid:
         quarters = coarse_quarters if math.prod(shape) >= MIN_COARSE_WEIGHT_COUNT else FINE_STEP_QUARTERS
         target_step = max(1, math.isqrt(sum(size * size for size in step_sizes)) * quarters // 4)
         reach = min(sum(step_sizes), 2 * MASTER_LIMIT)
-        code_limits.append(min(MAX_CODE, -(-reach // target_step)))
+        # A Huffman code has two symbols, even for a layer that cannot move. Version 2 refuses such a payload.
+        code_limits.append(min(MAX_CODE, max(-(-reach // target_step), 1 if recipe.rounding_quarters else 0)))
         steps.append(max(1, reach // max(1, code_limits[-1])))
     return RoundingGrid(np.array(steps, np.int32), np.array(code_limits, np.int32))
 
