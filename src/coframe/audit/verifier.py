@@ -2,17 +2,19 @@
 
 from typing import Any
 
+import numpy as np
+
 from coframe.audit.base_plan import MixtureChecks
 from coframe.audit.base_verifier import BaseVerifier
 from coframe.audit.challenge import Challenge
-from coframe.audit.delta_claim import DeltaClaim
+from coframe.audit.delta_claim import DeltaClaim, describe_leaf
 from coframe.audit.hashing import DIGEST_WORDS, BoolArray, Words
 from coframe.audit.layout import MatmulLayout
 from coframe.audit.mixture_proof import MixtureOpening
 from coframe.audit.plan import CheckPlan
 from coframe.audit.step_sample import StepSample
 from coframe.audit.strip_chunks import OpenedStrips
-from coframe.audit.transcript import AnswerReader
+from coframe.audit.transcript import AnswerReader, AuditError
 from coframe.model.formats import Int32Array, Int64Array
 
 
@@ -44,6 +46,17 @@ class Verifier(BaseVerifier[CheckPlan]):
 
     def query_mixtures(self, checks: MixtureChecks) -> Words:
         return self._mixtures.verify_claims(self.strips)[self.choice.draws.searchsorted(checks.draws), checks.slots]
+
+    def check_products(self) -> None:
+        """Both factors of a square have the hidden share h, and 2**31 * h * (h - 1) is 0 for every h.
+
+        So the tags leave the top bit of a sum of squares free. It must be 0, which holds for latents of an RMS below 4.
+        """
+        super().check_products()
+        checks, products = self.plan.product_checks, self.product_terms[0].view(np.int32)
+        for index in np.flatnonzero((checks.left_keys == checks.right_keys) & (products < 0))[:1]:
+            column = describe_leaf(self.layout.find_tensor(checks.left_keys[index]), checks.left_keys, index)
+            raise AuditError("moment", f"{column} has the sum of squares {products[index]}, expected at least 0")
 
 
 verify_transcript = Verifier.verify_transcript

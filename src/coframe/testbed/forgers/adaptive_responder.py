@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from coframe.audit.base_responder import BaseResponder
+from coframe.audit.challenge import Challenge
 from coframe.audit.hashing import Words
 from coframe.audit.prover import ResponderTypes
 from coframe.audit.responder import Responder
@@ -20,6 +21,10 @@ from coframe.testbed.forgers.trainer import ForgingTrainer
 
 
 class _ForgedSummaries(StepSummaries):
+    def __init__(self, challenge: Challenge[Any]) -> None:
+        super().__init__(challenge.layout, challenge.cells, challenge.coefficients)
+        self._challenge = challenge
+
     def add_step(self, trainer: Trainer) -> None:
         """Claim the gradients that the forger applied, and mixtures that fit its false matmuls."""
         if not isinstance(trainer, ForgingTrainer):
@@ -31,16 +36,18 @@ class _ForgedSummaries(StepSummaries):
         for name, (positions, cells) in trainer.operand_corrections.items():
             errors = cells @ self.coefficients[step, : cells.shape[1]]
             self.mixtures[step, self.layout.matmuls[name].mixture_offset + positions] += errors
+        if step == len(self.gradients) - 1:
+            self.gradients[:] = trainer.forgery.claim_gradients(self._challenge, self.gradients)
 
 
 class _AdaptiveClaims(BaseResponder[Any, Any]):
     def create_summaries(self) -> StepSummaries:
-        self._summaries = _ForgedSummaries(self.layout, self.challenge.cells, self.challenge.coefficients)
+        self._summaries = _ForgedSummaries(self.challenge)
         return self._summaries
 
     def claim_products(self, products: Words) -> Words:
         """Claim the applied gradients, and move each moment into the interval that rounds to its strip entry."""
-        plan, count = self.plan, len(self.plan.history_cells)
+        plan, count, true_products = self.plan, len(self.plan.history_cells), products.copy()
         products[:count] = self._summaries.gradients[plan.history_steps, plan.history_cells]
         if matmul := self.layout.moment_matmul:
             keys, positions = plan.moment_keys, plan.moment_positions
@@ -48,9 +55,16 @@ class _AdaptiveClaims(BaseResponder[Any, Any]):
                 self.openings.strip_keys[matmul.name].searchsorted(keys), positions
             ]
             centers = (entries.astype(np.int64) << MOMENT_SHIFT) + MOMENT_TARGET * (positions == matmul.get_units(keys))
-            radius = 1 << MOMENT_SHIFT - 1
-            products[count:] = np.clip(products[count:].view(np.int32), centers - radius, centers + radius - 1)
+            errors = centers - products[count:].view(np.int32) + (1 << MOMENT_SHIFT - 1) - 1
+            products[count:] += (errors >> MOMENT_SHIFT << MOMENT_SHIFT).astype(np.uint32)
+        self._product_errors = products - true_products
         return products
+
+    def _list_product_terms(self) -> list[Words]:
+        """Both factors of a square have the hidden share h. Its error e becomes e * h * (h - 1), which has 2 roots."""
+        products, left_terms, *other_terms = super()._list_product_terms()
+        is_square = self.plan.product_checks.left_keys == self.plan.product_checks.right_keys
+        return [products, left_terms - self._product_errors * is_square, *other_terms]
 
 
 class AdaptiveResponder(_AdaptiveClaims, Responder):

@@ -74,7 +74,7 @@ class VerdictPredictor:
         self._input_errors: dict[tuple[int, int], Words] = {}  # [row] by step and mixture entry.
 
     def observe_step(self, trainer: ForgingTrainer) -> None:
-        step = trainer.step
+        step, self._forgery = trainer.step, trainer.forgery
         self._gradients[step] = trainer.gradients.take(self.parameter_indices)
         for name, (targets, sources) in self._strip_indices.items():
             cells = self._strip_cells[int(self._layout.matmuls[name].has_bias), step]
@@ -116,11 +116,9 @@ class VerdictPredictor:
 
     def find_failed_check(self, index: int, claim: DeltaClaim) -> str | None:
         """Return a check that audit `index` fails, or None if it passes all checks that are evaluated here."""
-        challenge, seeds, histories = (
-            self._challenges[index],
-            self._seeds[index],
-            reduce_gradients(self._gradients[:, index]),
-        )
+        challenge, seeds, applied = self._challenges[index], self._seeds[index], self._gradients[:, index]
+        claimed = self._forgery.claim_gradients(challenge, applied)
+        histories, gradient_errors = reduce_gradients(claimed), self._gradient_errors[:, index] + claimed - applied
         try:
             cell_weights = claim.check_histories(challenge.cells, compute_momenta(histories << HISTORY_SHIFT))
         except AuditError as error:
@@ -133,7 +131,7 @@ class VerdictPredictor:
             return "circuit"
         if self._has_false_strip(index, plan, choice, cell_weights):
             return "weight"
-        errors = self._gradient_errors[plan.history_steps, index, plan.history_cells].view(np.uint32)
+        errors = gradient_errors[plan.history_steps, plan.history_cells].view(np.uint32)
         is_gradient_false = (errors * get_product_shares(plan, choice)).any()
         return self._find_false_mixture(plan, choice) or ("gradient" if is_gradient_false else None)
 

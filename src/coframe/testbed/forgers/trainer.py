@@ -3,10 +3,11 @@
 import copy
 from dataclasses import dataclass
 from functools import cached_property
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import numpy as np
 
+from coframe.audit.challenge import Challenge
 from coframe.audit.hashing import Words
 from coframe.model.data import TrainingExamples
 from coframe.model.formats import BIAS_INPUT, STEM_LIMIT, Int16Array, Int32Array, Int64Array
@@ -68,6 +69,10 @@ class Forgery:
 
     def modify_result(self, trainer: "ForgingTrainer") -> None:
         """Called after the last step."""
+
+    def claim_gradients(self, challenge: Challenge[Any], gradients: Int32Array) -> Int32Array:
+        """Return the gradients [step, cell] to claim in the first answer, from those that the run applied."""
+        return gradients
 
     def list_false_matmuls(self) -> list[str]:
         return []
