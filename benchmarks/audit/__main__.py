@@ -10,20 +10,22 @@ import msgspec
 import psutil
 from rich.progress import track
 
-from benchmarks.audit import costs, detection, honest, patterns
+from benchmarks.audit import costs, detection, early_strips, honest, patterns
 from benchmarks.audit.inputs import get_honest_delta
 from benchmarks.audit.report import write_report
 from coframe.concurrency.resources import count_available_cores
 
 # The slowest tasks come first.
-SECTIONS = ["detection-full-500", "costs", "patterns", "detection-full", "detection-small", "honest"]
-_WORKER_BYTES = 3 << 30
+SECTIONS = ["detection-full-500", "costs", "patterns", "detection-full", "detection-small", "early-strips", "honest"]
+_WORKER_BYTES = 4 << 30
 
 
 def list_calls(section: str, pattern: str, sample_size: int) -> list[tuple]:
     """Return a function and its arguments for each task. It returns a row, or a list of rows."""
     if section == "honest":
         return [(honest.audit_honest_site, index) for index in range(honest.SITE_COUNT)]
+    if section == "early-strips":
+        return [(early_strips.attack_early_strips, index) for index in range(early_strips.SITE_COUNT)]
     if section == "patterns":
         return [(patterns.search_patterns, name) for name in ("small", "full-500")]
     if section == "costs":

@@ -4,22 +4,22 @@ import tempfile
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from benchmarks.audit.detection import SETTINGS
-from benchmarks.audit.inputs import get_start_weights, get_transitions
+from benchmarks.audit.inputs import create_recipe, get_start_weights, get_transitions
 from coframe.audit.base_responder import Fields
-from coframe.audit.commitment import train_and_commit
+from coframe.audit.commitment import encode_delta, train_and_commit
+from coframe.audit.memory_trace import MemoryTrace, estimate_complete_memory_trace_size
 from coframe.audit.prover import Prover
 from coframe.audit.responder import Responder
 from coframe.audit.verifier import verify_transcript
 from coframe.model.layout import split_layers
-from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
-from coframe.protocol.encoding import derive_bytes
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
-from coframe.testbed.forgers.detection import round_delta
+from coframe.protocol.audit_policy import AuditPolicy
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.testbed.forgers.detection import derive_audit_seeds
 
 AUDIT_COUNT = 5
 
@@ -31,19 +31,23 @@ class CostRow(msgspec.Struct):
 
     setting: str
     train_and_commit_s: float
-    trace_bytes: int
+    memory_bytes: int
+    directory_bytes: int
+    restarted_answers_s: float
     answers_s: list[float]
     verify_s: list[float]
     transcript_bytes: list[int]
     field_bytes: dict[str, int]  # The sum over the audits.
 
 
-def time_call(function: Callable[..., T], *arguments: object) -> tuple[T, float]:
+def time_call(function: Callable[..., T], *arguments: Any, **options: Any) -> tuple[T, float]:
     start = time.thread_time()
-    return function(*arguments), time.thread_time() - start
+    return function(*arguments, **options), time.thread_time() - start
 
 
-def answer_audit(directory: Path, seeds: list[bytes], field_bytes: dict[str, int]) -> list[bytes]:
+def answer_audit(
+    directory: Path, memory_trace: MemoryTrace | None, seeds: list[bytes], field_bytes: dict[str, int]
+) -> list[bytes]:
     class MeasuringResponder(Responder):
         def compute_fields(self, seeds: Sequence[bytes]) -> Fields:
             fields = super().compute_fields(seeds)
@@ -51,35 +55,28 @@ def answer_audit(directory: Path, seeds: list[bytes], field_bytes: dict[str, int
                 field_bytes[name] = field_bytes.get(name, 0) + sum(memoryview(part).nbytes for part in parts)
             return fields
 
-    prover = Prover(directory, responder_types={3: MeasuringResponder})
+    for path in directory.glob("seed-*"):
+        path.unlink()  # The data is synthetic, so one commitment may answer several audits.
+    prover = Prover(directory, 1, memory_trace, responder_types={3: MeasuringResponder})
     return [prover.answer(index, seed) for index, seed in enumerate(seeds)]
 
 
 def measure_costs(name: str) -> CostRow:
     preset, step_count, _ = SETTINGS[name]
-    pool, context = (MODEL_PRESETS[preset], Recipe(step_count, delta_encoding="compact"), AuditPolicy()), bytes(32)
-    start_weights, transitions = get_start_weights(preset), get_transitions(preset, step_count)
+    model, recipe, context = MODEL_PRESETS[preset], create_recipe(step_count), bytes(32)
+    pool, start_weights = (model, recipe, AuditPolicy()), get_start_weights(preset)
+    inputs = start_weights, get_transitions(preset, step_count), b"secret", context
     with tempfile.TemporaryDirectory(prefix="coframe-audit-") as directory_name:
-        directory = Path(directory_name)
-        trained, duration = time_call(
-            train_and_commit, *pool, start_weights, transitions, b"secret", context, directory
-        )
-        trace_bytes = sum(path.stat().st_size for path in directory.iterdir())
-        row = CostRow(name, duration, trace_bytes, [], [], [], {})
+        directory, budget = Path(directory_name), estimate_complete_memory_trace_size(model, recipe)
+        trained, duration = time_call(train_and_commit, *pool, *inputs, directory, memory_budget=budget)
+        sizes = trained.memory_trace.size, sum(path.stat().st_size for path in directory.iterdir())
+        _, restarted_duration = time_call(answer_audit, directory, None, derive_audit_seeds(b"restart", 0), {})
+        row = CostRow(name, duration, *sizes, restarted_duration, [], [], [], {})
+        claim = split_layers(model, start_weights), encode_delta(model, recipe, trained.delta), trained.trace_root
         for audit_index in range(AUDIT_COUNT):
-            for path in directory.glob("seed-*"):
-                path.unlink()  # The data is synthetic, so one commitment may answer several audits.
-            seeds = [derive_bytes("cost seed", bytes([audit_index, index])) for index in range(EXCHANGE_COUNT)]
-            answers, duration = time_call(answer_audit, directory, seeds, row.field_bytes)
+            seeds = derive_audit_seeds(b"costs", audit_index)
+            answers, duration = time_call(answer_audit, directory, trained.memory_trace, seeds, row.field_bytes)
             row.answers_s.append(duration)
             row.transcript_bytes.append(sum(map(len, answers)))
-            arguments = (
-                split_layers(pool[0], start_weights),
-                round_delta(*pool[:2], trained.delta),
-                trained.trace_root,
-                context,
-                seeds,
-                answers,
-            )
-            row.verify_s.append(time_call(verify_transcript, *pool, *arguments)[1])
+            row.verify_s.append(time_call(verify_transcript, *pool, *claim, context, seeds, answers)[1])
     return row

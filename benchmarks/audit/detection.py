@@ -25,6 +25,7 @@ class Setting(NamedTuple):
 # A forgery takes minutes on `full`. These leave out variants that differ only in a layer of the same shape.
 _FULL_PATTERNS = (
     r"^(narrow|weights 2%)",
+    r"^decoy .*(16|noise): the last tenth",
     r"^weights 5%.*(chosen: (columns|rows)|few false)",
     r"^delta (?!.*(8 RMS|x 2,|random,))",
     r"^25% (?!.*: ((forward|backward|hidden|gradient|layer )[034567]|backward1)$)",
@@ -32,8 +33,8 @@ _FULL_PATTERNS = (
 )
 _LONG_RUN_PATTERNS = (
     r"^weights 2%.*chosen: columns",
-    r"^one step latent",
-    r"^25%.*(fitted: forward2|halved: hidden1)$",
+    r"^one step latent.*warm-up",
+    r"^25%.*(fitted|forged): forward2$",
 )
 SETTINGS = {
     "small": Setting("small", 500),

@@ -35,7 +35,7 @@ def search_patterns(name: str) -> list[PatternRow]:
     ]
     results += [
         (
-            "one tensor in the outlier step",
+            "one tensor in the only spike",
             compute_outlier_step_bound(policy),
             outlier_search.search_step(_OUTLIER_STEP),
         )

@@ -11,6 +11,7 @@ from matplotlib.figure import Figure
 
 from benchmarks.audit.costs import CostRow
 from benchmarks.audit.detection import SETTINGS, DetectionRow, list_tasks
+from benchmarks.audit.early_strips import StripRow
 from benchmarks.audit.honest import HonestRow
 from benchmarks.audit.patterns import PatternRow
 
@@ -62,9 +63,10 @@ def format_detection(directory: Path) -> list[str]:
     counts = {name: load_counts(directory, name) for name in SETTINGS}
     operations = {f"`{name}`, 25%": group_by_family(counts[name], "25%") for name in SETTINGS}
     operations |= {f"`small`, {section}": group_by_family(counts["small"], section) for section in STEP_SECTIONS[1:]}
-    narrow = [
-        [*key[1:], count, counts["full"].get(key, "")] for key, count in counts["small"].items() if key[0] == "narrow"
-    ]
+    narrow, decoys = (
+        [[*key[1:], count, counts["full"].get(key, "")] for key, count in counts["small"].items() if key[0] == section]
+        for section in ("narrow", "decoy")
+    )
     return [
         *(
             format_families({f"`{name}`": group_by_family(counts[name], section) for name in SETTINGS})
@@ -72,6 +74,7 @@ def format_detection(directory: Path) -> list[str]:
         ),
         format_families(operations),
         format_table(["Forgery", "Variant", "`small`", "`full`"], narrow),
+        format_table(["Forgery", "Decoy steps", "`small`", "`full`"], decoys),
     ]
 
 
@@ -92,15 +95,26 @@ def format_honest(directory: Path) -> str:
     return format_table(["Honest deltas", "Real audits", "Refused"], [totals])
 
 
+def format_early_strips(directory: Path) -> str:
+    totals = defaultdict(lambda: [0, 0, 0])
+    for row in load_rows(directory, "early-strips", StripRow):
+        key, counts = (row.warmup_steps, row.move_count), msgspec.structs.astuple(row)[2:]
+        totals[key] = [total + count for total, count in zip(totals[key], counts, strict=True)]
+    header = ["Warm-up steps", "Moves", "Strips", "Training matches", "Unused matches"]
+    return format_table(header, ([*key, *counts] for key, counts in sorted(totals.items())))
+
+
 def format_costs(directory: Path) -> list[str]:
     costs = sorted(load_rows(directory, "costs", CostRow), key=lambda row: list(SETTINGS).index(row.setting))
-    header = ["Setting", "Train and commit, s", "Trace, MB", "Three answers, s", "Verify, ms", "Answers, MB"]
+    header = ["Setting", "Train and commit, s", "Trace in memory / on disk, MB", "Three answers, s"]
+    header += ["After a restart, s", "Verify, ms", "Answers, MB"]
     rows = [
         [
             f"`{row.setting}`",
             f"{row.train_and_commit_s:.2f}",
-            f"{row.trace_bytes / 1e6:.0f}",
+            f"{row.memory_bytes / 1e6:.0f} / {row.directory_bytes / 1e6:.0f}",
             format_range(row.answers_s, ".2f"),
+            f"{row.restarted_answers_s:.1f}",
             format_range([1000 * duration for duration in row.verify_s], ".0f"),
             format_range([size / 1e6 for size in row.transcript_bytes], ".2f"),
         ]
@@ -130,7 +144,13 @@ def write_report(directory: Path) -> str:
     if load_counts(directory, "small"):
         plot_detection(directory)
     tables = "\n\n".join(
-        [format_patterns(directory), *format_detection(directory), format_honest(directory), *format_costs(directory)]
+        [
+            format_patterns(directory),
+            *format_detection(directory),
+            format_honest(directory),
+            format_early_strips(directory),
+            *format_costs(directory),
+        ]
     )
     (directory / "audit-tables.md").write_text(tables + "\n")
     return tables

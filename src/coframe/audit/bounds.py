@@ -18,6 +18,8 @@ def compute_weight_bound(
 ) -> float:
     """Bound a forgery of `weight_share` of the weights, each with `false_entry_share` of its history false.
 
+    The prover chooses its histories after it has seen the cells, so a false delta implies only one false entry each.
+
     The scattered cells come from disjoint intervals of at most 1 / `scattered_cell_count` of the weights, so their
     probabilities of being forged sum to at least that count times `weight_share`. Each is checked in a uniform step,
     unless an earlier uniform check has one of its seed trees, which is so for less than half of the steps.
@@ -27,7 +29,10 @@ def compute_weight_bound(
 
 
 def compute_column_bound(policy: CheckCounts, column_share: float, detection: float = COLUMN_DETECTION) -> float:
-    """Bound a forgery of one operation in `column_share` of all (step, unit) pairs. Half of the draws are opened."""
+    """Bound a forgery of one operation in `column_share` of all (step, unit) pairs, in a run of at least 4 steps.
+
+    For a matmul, that is the share of the fewest false input or output columns that explain its result.
+    """
     return 1 - (1 - column_share * detection / 2) ** policy.step_draw_count
 
 

@@ -80,7 +80,7 @@ def check_history(observations: Observations, state: FinalState) -> list[Violati
     violations += [
         Violation("site_verification", item.round, f"{item.client}: {item.message}") for item in observations.failures
     ]
-    violations += [Violation("refusal", None, message) for message in _check_sampled_refusals(state.rounds, profiles)]
+    violations += [Violation("refusal", None, message) for message in check_sampled_refusals(state.rounds, profiles)]
     ended_numbers = {ended.result.round_number for ended in state.rounds}
     for number, observed in sorted(observations.rounds.items()):
         if number >= observations.start.first_round and number not in ended_numbers:
@@ -224,7 +224,7 @@ def compute_tail_probability(probabilities: Sequence[float], count: int) -> floa
     return float(distribution[count:].sum())
 
 
-def _check_sampled_refusals(rounds: Sequence[EndedRound], profiles: dict[str, SiteProfile]) -> Iterator[str]:
+def check_sampled_refusals(rounds: Sequence[EndedRound], profiles: dict[str, SiteProfile]) -> Iterator[str]:
     """Promise 4 for the forgeries that pass an audit by chance: no more of them pass than their bound explains."""
     audits: dict[str, list[tuple[float, bool]]] = defaultdict(list)
     for ended in rounds:
