@@ -50,7 +50,7 @@ def start_pool(directory: Path, *init_options: object) -> Iterator[None]:
     options = "--nodes", 1, "--interval-s", 0, *init_options
     run_command("pool", "init", directory / "pool", *options)
     with start_command(directory / "cluster.log", "cluster", "up", directory / "pool"):
-        run_command("pool", "status", "--credentials", directory / "pool/admin")
+        run_command("pool", "pause", "--credentials", directory / "pool/admin")
         yield
 
 
@@ -77,6 +77,7 @@ def measure_naming(real_logs: Path | None, output_directory: Path, seed: int, de
             stack.enter_context(start_command(site / "log", "site", "run", "-d", site, "--rounds", round_count))
             for site in sites
         ]
+        run_command("pool", "resume", "--credentials", directory / "pool/admin")
         scores: dict[tuple[int, str], Any] = {}
         is_running, number = True, 1
         while is_running:  # The nodes keep only the newest scores, so they are collected during the run.

@@ -22,8 +22,10 @@ from coframe.protocol.api import format_blob_target
 from coframe.protocol.authorization import RequestClaim, build_authorization
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.encoding import encode_message, hash_bytes, hash_message
+from coframe.protocol.error_reports import ERROR_REPORT_PATH, ERROR_REPORTS_PATH, ErrorReport, HeldOutScore
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import RoundReport
+from coframe.protocol.signatures import Signed
 from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH
 from coframe.site.contributor import Contributor, TrainingJob
 from coframe.site.transport import PoolClient
@@ -41,6 +43,7 @@ pytestmark = pytest.mark.xdist_group("site_anonymity")
 OBSERVER = "m-observer"
 COPIERS = ("a-copier", "z-copier")
 OTHER_SITES = (*COPIERS, "b-forger", "c-honest", "d-honest", "x-honest", "y-absent")
+REPORTED_RATIO = 61_803_398
 DASHBOARD_PATHS = ("/", "/dashboard", "/dashboard/rounds", "/dashboard/rounds/1", "/dashboard/sites", "/metrics")
 OTHER_PATHS = ("/health", "/ready", "/v1/capacity", "/dashboard/site?name=x", STATUS_PATH, MEMBER_STATUS_PATH)
 
@@ -120,6 +123,13 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
     return Snapshot(replies, list(reports), secrets)
 
 
+def send_error_report(pool: LivePool, name: str) -> None:
+    client = pool.sites[name].pool
+    key, score = client.credentials.key, HeldOutScore(0, REPORTED_RATIO, REPORTED_RATIO, 0)
+    report = ErrorReport(client.credentials.identity.public_key, name, key.public_key, (score,))
+    pool.run_coroutine(client.request("PUT", ERROR_REPORT_PATH, object, key.sign_message(report)))
+
+
 def open_gates(pool: LivePool) -> None:
     pool.run_command("configure", *(option for option in OPEN_GATES if "max_penalty" not in option))
 
@@ -131,6 +141,7 @@ def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
         contributors["b-forger"] = WrongRootContributor(pool.create_source(2))
         for name in (OBSERVER, *OTHER_SITES):
             pool.add_site(name, contributors.get(name))
+            send_error_report(pool, name)
         open_gates(pool)
         yield pool
 
@@ -195,6 +206,16 @@ def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Sn
     record, revision = snapshot.reports[3].record, snapshot.reports[2].revision
     public = encode_message([record, revision, hash_message(revision)]) + snapshot.replies["GET /v1/member"]
     assert {token for token in third & fourth if token not in public} == set()
+
+
+@pytest.mark.parametrize("stage", ["version 2", "version 3"])
+def test_no_reply_has_an_error_report(pool: LivePool, snapshots: dict[str, Snapshot], stage: str) -> None:
+    reports = pool.call_api(lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]))
+    assert {signed.message.site for signed in reports} == {OBSERVER, *OTHER_SITES}
+    replies = snapshots[stage].replies
+    assert b'"forbidden"' in replies[f"GET {ERROR_REPORTS_PATH}"]
+    tokens = [b"%d" % REPORTED_RATIO, b"site_errors", *(signed.signature.encode() for signed in reports)]
+    assert not [request for request, body in replies.items() if any(token in body for token in tokens)]
 
 
 def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
