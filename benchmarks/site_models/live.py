@@ -55,7 +55,7 @@ def start_pool(directory: Path, *init_options: object) -> Iterator[None]:
 
 
 def measure_naming(real_logs: Path | None, output_directory: Path, seed: int, degrees: float, round_count: int) -> None:
-    """The last site's camera is rotated by ``degrees``. Prints each round's ratios, with * for a named site."""
+    """The last site's camera is rotated by ``degrees``. Prints held-out/training ratios, with * for a named site."""
     directory = output_directory / f"naming-{seed}-{degrees:g}-{'real' if real_logs else 'synthetic'}"
     directory.mkdir()
     init_options: tuple[object, ...] = "--quorum", 3
@@ -91,7 +91,10 @@ def measure_naming(real_logs: Path | None, output_directory: Path, seed: int, de
             time.sleep(2)
     for index in range(1, number):
         errors = [error for (key, _), error in sorted(scores.items()) if key == index]
-        cells = [f"{error['one_step_ratio']:.2f}{'*' if error['finding'] else ' '}" for error in errors]
+        cells = [
+            f"{error['one_step_ratio']:.2f}/{error['training_ratio']:.2f}{'*' if error['finding'] else ' '}"
+            for error in errors
+        ]
         public_ratio = f"{errors[0]['public_ratio']:.2f}" if errors else "-"
         print(f"round {index:2}: public {public_ratio}, sites {' '.join(cells)}", flush=True)
     shutil.rmtree(directory)

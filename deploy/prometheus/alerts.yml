@@ -87,6 +87,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The validation error is higher than a day ago. Run `coframe pool explain`.
+      - alert: CoframeModelFailsAtSites
+        expr: sum(max by (finding) (coframe_sites_with_model_finding)) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Sites report that the model fails or got worse. `coframe pool explain` names them, with the remedy.
       - alert: CoframeModelIgnoresActions
         expr: max(coframe_shuffled_ratio) - max(coframe_validation_ratio{steps="1"}) < 0.05
         labels: {severity: warning}

@@ -125,7 +125,7 @@ def take_snapshot(pool: LivePool, reports: list[RoundReport]) -> Snapshot:
 
 def send_error_report(pool: LivePool, name: str) -> None:
     client = pool.sites[name].pool
-    key, score = client.credentials.key, HeldOutScore(0, REPORTED_RATIO, REPORTED_RATIO, 0)
+    key, score = client.credentials.key, HeldOutScore(0, REPORTED_RATIO, REPORTED_RATIO, 0, 0)
     report = ErrorReport(client.credentials.identity.public_key, name, key.public_key, (score,))
     pool.run_coroutine(client.request("PUT", ERROR_REPORT_PATH, object, key.sign_message(report)))
 

@@ -122,7 +122,7 @@ def test_fine_tuned_export_beats_the_rotation_alone_in_the_fixed_frame(sites: di
 
 
 def test_invalid_reports_are_refused_and_a_flood_is_limited(pool: LivePool, sites: dict[str, Path]) -> None:
-    stored, score = list_reports(pool), HeldOutScore(1, 0, 0, 0)
+    stored, score = list_reports(pool), HeldOutScore(1, 0, 0, 0, 0)
     for changes, expected in (
         ({"site": "south"}, "forbidden"),
         ({"pool": "0" * 64}, "forbidden"),
@@ -142,7 +142,7 @@ def test_false_reports_change_no_verdict_or_revision_and_name_no_other_site(
 ) -> None:
     names = "boaster", "complainer"
     for name, ratio in zip(names, (0, 1000 * Q16_ONE), strict=True):
-        assert put_report(pool, pool.add_site(name), HeldOutScore(1, ratio, ratio, 0))[0] < 300
+        assert put_report(pool, pool.add_site(name), HeldOutScore(1, ratio, ratio, ratio, 0))[0] < 300
     pool.run_command("revoke", *sites)
     report = pool.run_round(names)
     findings = {error["site"]: error["finding"] for error in pool.run_json_command("explain")["site_errors"]}

@@ -17,6 +17,7 @@ from coframe.protocol.audit_policy import Version1AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Message, encode_message, hash_message
+from coframe.protocol.error_reports import ErrorReport, HeldOutScore
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateConfig, GateHistory, IncreaseGate, Measurements, RoundReview
 from coframe.protocol.members import KeyCertificate, KeyChange, Member, PoolIdentity, Role, Roster, Standing
@@ -43,6 +44,7 @@ from coframe.replay.bundle import BundleManifest
 from coframe.replay.pool_history import PoolHistory
 from coframe.simulation.genesis import create_open_config
 from coframe.site.disclosure_policy import PinnedLimits
+from coframe.site.evaluation_files import ScoreHistory, StoredRotation
 from coframe.site.invitations import Invitation
 
 FORMATS_DIRECTORY = Path(__file__).parents[2] / "docs" / "formats"
@@ -113,6 +115,8 @@ RESULT_3 = VERSION_3_RECORDS.build_result(
     REPORT_3, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT_3)), REVISION_3
 )
 
+SCORES = HeldOutScore(6, 85000, 99000, 84000, 33000), HeldOutScore(7, 86000, 99000, 85000, 32768, 30000)
+
 # By page and name. The files with a reader and a writer of their own are in test_format_vectors.py.
 MESSAGES: dict[tuple[str, str], Message] = {
     ("version-1", "RoundRecord"): KEY.sign_message(RECORD),
@@ -150,6 +154,11 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ),
     ("proofs", "KeyCertificate"): KEY.sign_message(
         KeyCertificate("north", KEY.public_key, KeyChange(1_800_000_000_000, 1))
+    ),
+    ("error-reports", "ErrorReport"): KEY.sign_message(ErrorReport(KEY.public_key, "north", KEY.public_key, SCORES)),
+    ("error-reports", ".coframe-scores.json"): ScoreHistory("77" * 32, SCORES[:1]),
+    ("error-reports", ".coframe-action-rotation.json"): StoredRotation(
+        "88" * 32, 7, "77" * 32, ((0, 65536), (-65536, 0))
     ),
     ("site-state", ".coframe-limits.json"): PinnedLimits(),
 }

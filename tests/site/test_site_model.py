@@ -38,8 +38,8 @@ from tests.site.test_commands import run_command
 from tests.site.view_logs import measure_export, write_view_logs
 
 
-def build_score(revision, ratio, public=0.5, rotated=None):
-    ratios = [value and round(value * Q16_ONE) for value in (ratio, ratio, public, rotated)]
+def build_score(revision, ratio, public=0.5, rotated=None, training=None):
+    ratios = [value and round(value * Q16_ONE) for value in (ratio, ratio, training or ratio, public, rotated)]
     return HeldOutScore(revision, *ratios)
 
 
@@ -53,9 +53,12 @@ def list_reports(nodes):
         ([build_score(1, 0.6)], None),
         ([build_score(1, 1.05, public=1.0)], None),
         ([build_score(1, 1.4, rotated=0.5)], "failing"),
+        ([build_score(1, 1.25, training=0.7)], None),
         ([build_score(1, 0.95)], "unlike"),
         ([build_score(1, 0.4), build_score(2, 0.45), build_score(3, 0.55)], "worse"),
-        ([build_score(1, 0.5, rotated=0.45), build_score(2, 0.65, rotated=0.4)], None),
+        ([build_score(1, 0.5, rotated=0.45), build_score(2, 0.62, rotated=0.4)], None),
+        ([build_score(1, 0.75)], None),
+        ([build_score(1, 0.75, rotated=0.5)], "unlike"),
     ],
 )
 def test_finding_depends_on_the_public_ratio_and_the_best_earlier_one(scores, expected):

@@ -20,7 +20,8 @@ class HeldOutScore(Message, frozen=True):
     revision: Count
     one_step: Ratio  # Of the revision as it is published.
     five_step: Ratio
-    public: Ratio  # The 1-step ratio on the pool's public episodes, for comparison.
+    training: Ratio  # The 1-step ratio on the site's training episodes, which are more.
+    public: Ratio  # The 1-step ratio on the pool's public episodes.
     rotated: Ratio | None = None  # The 1-step ratio with the site's action rotation, if it uses one.
 
     @property

@@ -14,8 +14,8 @@ from coframe.protocol.error_reports import ErrorReport, HeldOutScore
 from coframe.protocol.gate_config import Q16_ONE
 
 MAX_REVISION_LAG = 3  # An older score says nothing about a revision.
-FAILING_MARGIN = 0.15  # Over the public ratio, for a ratio of 1 or more.
-UNLIKE_MARGIN = 0.3  # Over the public ratio, for a lower one.
+WIDE_MARGIN = 0.3  # Over the public ratio. Sites with equal cameras reach 0.18.
+NARROW_MARGIN = 0.15  # The same, if the ratio is 1 or more, or if an action rotation helps.
 WORSE_MARGIN = 0.1  # Over the site's best earlier ratio.
 
 Finding = Literal["failing", "worse", "unlike"]
@@ -46,6 +46,7 @@ class SiteError(Struct, frozen=True):
     revision: int
     one_step_ratio: float
     five_step_ratio: float
+    training_ratio: float
     public_ratio: float
     rotated_ratio: float | None
     finding: Finding | None
@@ -62,17 +63,26 @@ class SiteErrorSummary(Struct, frozen=True):
     max_ratio: float | None = None
 
 
+def _exceeds_public_ratio(ratio: float, public_ratio: float, has_rotation: bool) -> bool:
+    return ratio >= public_ratio + (NARROW_MARGIN if ratio >= 1 or has_rotation else WIDE_MARGIN)
+
+
 def assess_scores(site: str, scores: Sequence[HeldOutScore]) -> SiteError:
-    """Assess the last of ``scores``."""
+    """Assess the last of ``scores``.
+
+    One unusual episode can dominate a few held-out ones, so the training episodes must confirm a high ratio.
+    """
     *earlier, score = scores
-    ratio, public = score.one_step / Q16_ONE, score.public / Q16_ONE
+    ratio, training, public = (value / Q16_ONE for value in (score.one_step, score.training, score.public))
     rotated = None if score.rotated is None else score.rotated / Q16_ONE
     best = min(earlier, key=lambda item: item.effective, default=score)
     description = f"revision {score.revision} has a held-out ratio of {ratio:.2f} ({public:.2f} on the public episodes)"
     finding: Finding | None = None
-    if ratio >= public + (FAILING_MARGIN if ratio >= 1 else UNLIKE_MARGIN):
+    if _exceeds_public_ratio(min(ratio, training), public, rotated is not None):
         finding = "failing" if ratio >= 1 else "unlike"
         description += f", which {FINDING_TEXTS[finding].summary}"
+    elif _exceeds_public_ratio(ratio, public, rotated is not None):
+        description += f"; the training episodes have {training:.2f}, so the held-out ones may be unusual"
     if rotated is not None:
         description += f"; with the site's action rotation it has {rotated:.2f}"
     if score.effective - best.effective >= WORSE_MARGIN * Q16_ONE:
@@ -80,7 +90,7 @@ def assess_scores(site: str, scores: Sequence[HeldOutScore]) -> SiteError:
         description += f"; it got worse since revision {best.revision}, which had {best.effective / Q16_ONE:.2f}"
     remedy = FINDING_TEXTS[finding].remedy if finding else ""
     five_step = score.five_step / Q16_ONE
-    return SiteError(site, score.revision, ratio, five_step, public, rotated, finding, description, remedy)
+    return SiteError(site, score.revision, ratio, five_step, training, public, rotated, finding, description, remedy)
 
 
 def assess_reports(reports: Iterable[ErrorReport], revision: int) -> list[SiteError]:

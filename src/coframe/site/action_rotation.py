@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.networks import borrow_network
-from coframe.aggregation.validation import draw_validation_sample, measure_weights
+from coframe.aggregation.validation import ValidationSample, draw_validation_sample, measure_weights
 from coframe.model.data import Episodes, Transitions
 from coframe.model.formats import STEM_LIMIT, Int16Array, Int32Array
 from coframe.model.stem import Stem
@@ -21,7 +21,7 @@ from coframe.protocol.model_config import ModelConfig
 FIT_TRANSITION_COUNT = 4096  # With 512, the sign of one axis was wrong at 4 of 40 sites.
 MIN_RATIO_GAIN = 0.05  # Of a new map. A smaller gain can be the noise of a few held-out episodes.
 _PERTURBATION_LEVELS = 48  # For the central difference.
-_RATIO_SAMPLE_COUNT = 2048
+RATIO_SAMPLE_COUNT = 2048
 _MIN_SINGULAR_VALUE_SHARE = 1e-3
 
 ActionMap = NDArray[np.float64]
@@ -42,9 +42,13 @@ def map_transitions(transitions: Transitions, action_map: ActionMap | None) -> T
     return replace(transitions, actions=_map_features(transitions.actions, action_map))
 
 
-def measure_one_step_ratio(model: ModelConfig, weights: Int32Array, episodes: Episodes) -> float:
-    """Return the 1-step ratio on a fixed sample, at a fifth of the cost of ``measure_held_out_ratios``."""
-    sample = draw_validation_sample(episodes, b"site selection", _RATIO_SAMPLE_COUNT, 1)
+def measure_one_step_ratio(model: ModelConfig, weights: Int32Array, examples: Episodes | Transitions) -> float:
+    """Return the 1-step ratio on transitions, or on a fixed sample of episodes. It runs no rollout."""
+    if isinstance(examples, Episodes):
+        sample = draw_validation_sample(examples, b"site selection", RATIO_SAMPLE_COUNT, 1)
+    else:
+        no_actions = examples.actions[None][:0]
+        sample = ValidationSample(examples.current, examples.next, examples.next[:1], examples.actions, no_actions)
     return measure_weights(model, sample, weights).ratios.one_step / Q16_ONE
 
 

@@ -100,7 +100,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     ]
     if policy.report_errors:
         content = (
-            f"Signed: the held-out ratios of up to {MAX_SCORE_COUNT} revisions, also with the action rotation, if any. "
+            f"Signed: the ratios of up to {MAX_SCORE_COUNT} revisions on held-out, training and public episodes. "
             "Only administrators and auditors read it. `report_errors = false` under [disclosure] stops it."
         )
         items.append(DisclosedItem("error report", MAX_REPORT_SIZE, content))

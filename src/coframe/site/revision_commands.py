@@ -106,8 +106,7 @@ async def write_tuned_revision(
         model = SiteModel(directory, settings, source, config, assets, revision.number, weights)
         if source.held_out_episode_count:  # Otherwise `fine_tune` fails at once.
             source.fill_cache(DEFAULT_EXAMPLE_COUNT, b"fine-tuning")
-        with source.suspend_refill():
-            tuned = model.fine_tune()
+        tuned = model.fine_tune()
     content = model.encode_export(pool_key, hash_message(revision), tuned)
     write_output_file(path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
     return TuningResult(

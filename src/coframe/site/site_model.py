@@ -22,6 +22,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.site.action_rotation import (
     FIT_TRANSITION_COUNT,
     MIN_RATIO_GAIN,
+    RATIO_SAMPLE_COUNT,
     ActionMap,
     fit_action_map,
     map_episodes,
@@ -120,7 +121,11 @@ class SiteModel:
         one_step, five_step = measure_ratios(self.held_out)
         action_map = self.load_action_map()
         rotated = None if action_map is None else measure_ratios(map_episodes(self.held_out, action_map))[0]
-        return HeldOutScore(self.revision, one_step, five_step, measure_ratios(self.assets.validation)[0], rotated)
+        training, public = (
+            round(Q16_ONE * measure_one_step_ratio(self.config.model, self.weights, examples))
+            for examples in (self._sample_training(RATIO_SAMPLE_COUNT), self.assets.validation)
+        )
+        return HeldOutScore(self.revision, one_step, five_step, training, public, rotated)
 
     def fine_tune(self) -> TunedModel:
         """Train on the transitions that ``source`` has in memory. Nothing is stored."""
@@ -162,11 +167,7 @@ class SiteModel:
 
     def _sample_training(self, max_count: int) -> Transitions:
         self.on_step()
-        seed = self.revision.to_bytes(8)
-        if self.source.fill_cache(0, seed) < FIT_TRANSITION_COUNT:
-            self.source.wait_for_refill()  # Filling would interrupt the preparation of the next round's sample.
-        available_count = self.source.fill_cache(FIT_TRANSITION_COUNT, seed)
-        return self.source.sample_transitions(max(1, min(available_count, max_count)), seed)
+        return self.source.sample_buffered(max_count, self.revision.to_bytes(8))
 
     def _select_map(self, training: Transitions | None) -> ActionMap | None:
         model, fitted = self.config.model, None

@@ -107,6 +107,15 @@ class LogSource:
                 self._start_refill(partial(self._load_clips, indices, count, None))
         return transitions
 
+    def sample_buffered(self, max_count: int, seed: bytes) -> Transitions:
+        """Return up to `max_count` distinct transitions, and leave the refills to `sample_transitions`."""
+        if self.fill_cache(0, seed) < min(max_count, MINIMUM_TRANSITION_COUNT):
+            self.wait_for_refill()  # Filling would interrupt the preparation of the next round's sample.
+        if self.fill_cache(min(max_count, MINIMUM_TRANSITION_COUNT), seed) == 0:
+            raise self._features.reader.create_empty_error()
+        with self._buffer_lock:
+            return self._buffer.sample_transitions(min(max_count, len(self._buffer)), create_generator(seed))
+
     def sample_episodes(self, count: int, transition_count: int, seed: bytes) -> Episodes:
         """Return up to `count` distinct windows of `transition_count` steps from the training episodes."""
         return self._sample_windows(self._create_reader(transition_count, is_held_out=False), count, seed)
