@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 from blake3 import blake3
 
-from .formats import apply_update, derive_digest, hash_accepted, hash_message, is_signed_by
+from .formats import apply_chunked_update, apply_update, derive_digest, hash_accepted, hash_message, is_signed_by
 from .pieces import is_recoverable_after_minority_loss
 from .record import Record, list_accepted, list_accepted_hashes, list_submission_blobs, summarize_report
 
@@ -161,7 +161,9 @@ def check_revisions(record: Record) -> Iterator[str]:
                 yield f"round {number}: accepted_hash does not cover exactly the accepted commitments"
             base, update = record.read_blob(report["record"]["base_weights"]), record.read_blob(revision["update"])
             bit_count = record.read_json(report["record"]["config"])["gates"]["update_bits"]
-            if blake3(apply_update(base, update, bit_count)).hexdigest() != revision["weights"]["digest"]:
+            is_chunked = revision["version"] >= 3
+            weights = apply_chunked_update(base, update) if is_chunked else apply_update(base, update, bit_count)
+            if blake3(weights).hexdigest() != revision["weights"]["digest"]:
                 yield f"round {number}: the weights are not the base plus the update"
 
 

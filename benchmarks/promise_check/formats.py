@@ -1,6 +1,7 @@
 """Hashes, signatures and the outer step, as ``docs/formats`` specifies them."""
 
 import json
+import re
 from typing import Any
 
 import numpy as np
@@ -81,3 +82,28 @@ def apply_update(base_weights: bytes, update: bytes, bit_count: int) -> bytes:
         codes[:, position // bit_count] |= (words[:, position // 32] >> position % 32 & 1) << position % bit_count
     steps = (codes.reshape(len(blocks), -1) - (2 ** (bit_count - 1) - 1)) * blocks[:, :1]
     return bytes(np.clip(base + steps.ravel()[: len(base)], -MAX_WEIGHT, MAX_WEIGHT).astype("<i4"))
+
+
+def _decode_section(section: bytes, count: int) -> list[int]:
+    codewords: dict[str, int] = {}
+    value, previous_length = -1, 0
+    for length, symbol in sorted((length, symbol) for symbol, length in enumerate(section[:256]) if length):
+        value, previous_length = value + 1 << length - previous_length, length
+        codewords[f"{value:0{length}b}"] = (symbol + 128) % 256 - 128
+    codes, offset, pattern = [], 272, re.compile("|".join(codewords))
+    for size in np.frombuffer(section, "<u4", 4, 256).tolist():
+        bits = np.unpackbits(np.frombuffer(section, np.uint8, size, offset), bitorder="little") + ord("0")
+        codes += [codewords[word] for word in pattern.findall(bits.tobytes().decode())[: -(-count // 4)]]
+        offset += size
+    return codes[:count]
+
+
+def apply_chunked_update(base_weights: bytes, update: bytes) -> bytes:
+    """The update of format version 3."""
+    weights, offset = np.frombuffer(base_weights, "<i4").astype(np.int64), 0
+    for part in np.split(weights, range(1 << 17, len(weights), 1 << 17)):
+        size, *steps = np.frombuffer(update, "<u4", 1 - (-len(part) >> 14), offset).tolist()
+        codes = _decode_section(update[offset + 4 + 4 * len(steps) : offset + size], len(part))
+        part += np.repeat(steps, 1 << 14)[: len(part)] * codes
+        offset += size
+    return bytes(np.clip(weights, -MAX_WEIGHT, MAX_WEIGHT).astype("<i4"))

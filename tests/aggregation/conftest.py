@@ -8,8 +8,8 @@ from coframe.simulation.genesis import create_pool_definition, get_cache_directo
 from coframe.simulation.warehouse import generate_episodes
 
 
-@pytest.fixture(scope="session")
-def definition():
+@pytest.fixture(scope="session", params=[2, 3], ids="v{}".format)
+def definition(request):
     model, recipe = ModelConfig(64, 16, 64), Recipe(local_steps=32, delta_encoding="exact")  # Tests edit the deltas.
     return create_pool_definition(
         model,
@@ -18,7 +18,7 @@ def definition():
         1,
         cache_directory=get_cache_directory(),
         require_improvement=False,
-        format_version=2,
+        format_version=request.param,
     )
 
 

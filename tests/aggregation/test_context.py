@@ -86,7 +86,7 @@ def test_revision_is_independent_of_order_placement_and_stripes(context, submiss
 def test_revision_is_independent_of_the_parts_of_a_stripe(context, submissions, accepted, monkeypatch):
     partial_sums = [sum_submissions(context, part) for part in (submissions[:1], submissions[1:])]
     expected, _ = combine_sums(context, partial_sums, accepted)
-    monkeypatch.setattr("coframe.aggregation.partial_sum._PART_LENGTH", 768)
+    monkeypatch.setattr("coframe.aggregation.partial_sum._PART_LENGTH", 3 * context.rules.update_codec.stripe_multiple)
     assert combine_sums(context, partial_sums, accepted, stripe_count=2)[0] == expected
 
 
@@ -97,7 +97,7 @@ def test_single_delta_in_any_frame_gives_the_same_revision(context, submissions)
         replace(
             context.config,
             recipe=Recipe(1000, delta_encoding="exact"),
-            gates=replace(context.config.gates, update_bits=16),
+            gates=replace(context.config.gates, update_bits={2: 16, 3: 5}[context.config.version]),
         ),
         *(context.assets, context.record, context.secret, context.base_weights, context.base_weights),
     )

@@ -94,6 +94,7 @@ def test_frame_prior_keeps_alignment_from_lengthening_a_delta(definition, contex
     assert 1.5 * with_prior < without_prior
 
 
+@pytest.mark.parametrize("definition", [2], indirect=True)  # Version 3 recomputes every probe.
 def test_sampled_probe_check_finds_an_influential_forgery(definition, sources):
     context = open_round(definition, checked_probe_count=48)
     delta = train_weights(context, sources[0]) - context.base_weights

@@ -73,6 +73,20 @@ def test_contribution_and_checksum_match_the_specification(factor, shift):
     assert np.array_equal(add_exports(stripe, [partial_sum.export_stripe(stripe)])[:COUNT], expected)
 
 
+def test_codes_contribute_exactly_as_their_values():
+    generator, stripe = np.random.default_rng(0), Stripe(0, 300)
+    codes = np.resize(np.arange(-128, 128), 300).astype(np.int8)
+    for _ in range(3000):  # About one factor in a thousand has no exact 32-bit form.
+        layer = DeltaLayer(codes, int(2 ** generator.uniform(0, 23)))
+        factors = int(generator.integers(2**24)), int(generator.integers(24, 41)), 7, int(generator.choice([1, -1]))
+        results = []
+        for entry in (layer, DeltaLayer(layer.decode_values())):
+            partial_sum = PartialSum(len(codes))
+            checksum = add_contribution(Contribution([entry], *factors), partial_sum)
+            results.append((checksum, bytes(partial_sum.export_stripe(stripe))))
+        assert results[0] == results[1]
+
+
 def test_segments_and_threads_do_not_change_a_contribution():
     delta = np.resize(generate_values(0, 2**17), 2 * SEGMENT_LENGTH + 300)
     partial_sum, stripe = PartialSum(len(delta)), Stripe(0, len(delta))

@@ -4,7 +4,7 @@
 
 #include "alignment/native/dispatch.h"
 
-enum { PREFETCH_LENGTH = 4 * BLOCK_LENGTH, SPAN_LENGTH = 16 * BLOCK_LENGTH, FRACTION_BITS = 23 };
+enum { PREFETCH_LENGTH = 4 * BLOCK_LENGTH, FRACTION_BITS = 23 };
 
 static inline size_t get_block_length(size_t start, size_t count) {
     return count - start < BLOCK_LENGTH ? count - start : BLOCK_LENGTH;
@@ -60,36 +60,7 @@ static inline uint32_t get_checksum_multiplier(uint32_t index, uint32_t key) {
     return (mixed ^ (mixed >> 15)) * 0x85EBCA6Bu | 1;
 }
 
-/* In 32-bit lanes: 256 products of a code and 15 bits of a weight sum to at most 2**30. */
-static inline __attribute__((always_inline)) Extent measure_codes(const int8_t *codes, int32_t step, const int32_t *weights, size_t count) {
-    int64_t squared_norm = 0;
-    __int128 dot_product = 0;
-    int8_t minimum = 0, maximum = 0;
-    for (size_t start = 0; start < count; start += SPAN_LENGTH) {
-        size_t length = count - start < SPAN_LENGTH ? count - start : SPAN_LENGTH;
-        int32_t span_norm = 0;
-        for (size_t index = start; index < start + length; index++) {
-            minimum = codes[index] < minimum ? codes[index] : minimum;
-            maximum = codes[index] > maximum ? codes[index] : maximum;
-            span_norm += (int16_t)codes[index] * (int16_t)codes[index];
-        }
-        squared_norm += span_norm;
-        for (size_t block = start; block < start + length; block += BLOCK_LENGTH) {
-            int32_t low = 0, high = 0;
-            prefetch_later_block(weights + block);
-            for (size_t index = block, end = block + get_block_length(block, count); index < end; index++) {
-                low += codes[index] * (weights[index] & 0x7fff);
-                high += codes[index] * (weights[index] >> 15);
-            }
-            dot_product += (int64_t)high * 0x8000 + low;
-        }
-    }
-    int64_t magnitude = -minimum > maximum ? -minimum : maximum;
-    return (Extent){magnitude * step, (unsigned __int128)squared_norm * step * step, dot_product * step};
-}
-
 CPU_CLONES Extent measure_values(Delta delta, const int32_t *weights, size_t count) {
-    if (delta.item_size == 1) return measure_codes((const int8_t *)delta.data, delta.step, weights, count);
     Extent extent = {0, 0, 0};
     for (size_t start = 0; start < count; start += BLOCK_LENGTH) {
         size_t length = get_block_length(start, count);
