@@ -6,6 +6,7 @@
 
 /* A leaf's secrets are four unused words, the salt, and the blinding rows. */
 enum { SALT_OFFSET = SEED_WORDS, BLINDING_OFFSET = 2 * SEED_WORDS, SECRET_WORDS = 16 };
+enum { STRIP_PREFETCH_DISTANCE = 32 }; /* In words of a strip, each of which is in another cache line. */
 
 static const lanes_t LANE_INDICES = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
@@ -34,6 +35,7 @@ ALWAYS_INLINE void hash_strips(const commit_state_t *state, const commit_job_t *
         for (int32_t word = first; word < first + count; word++) {
             const uint32_t *restrict source = pairs + (size_t)word * PANEL_WIDTH;
             uint32_t *restrict target = (uint32_t *)(message + word - first);
+            __builtin_prefetch(source + STRIP_PREFETCH_DISTANCE * PANEL_WIDTH);
             uint32_t low = operand_blinding[2 * word], high = operand_blinding[2 * word + 1];
             FOR_EACH_LANE {
                 uint32_t pair = target[lane] = source[lane];
