@@ -6,6 +6,7 @@ from coframe.aggregation.assets import decode_assets, encode_assets
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.formats import get_round_format
 from coframe.formats.budget import describe_shortening
+from coframe.formats.upgrade import check_upgrade
 from coframe.formats.version1.conversion import convert_weights
 from coframe.model.data import Episodes
 from coframe.model.layout import initialize_weights
@@ -16,7 +17,7 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import derive_bytes, hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateConfig
-from coframe.protocol.model_config import ModelConfig, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
 from coframe.simulation import calibration
 from coframe.simulation.federation import Federation, TrainingSite
@@ -66,6 +67,16 @@ def test_upgrade_from_version_2_keeps_the_weights_and_the_chosen_settings(vector
     assert (actual.version, actual.gates.residual_limit, actual.recipe.delta_encoding) == (3, 123, "exact")
     config = replace(config, rounds=RoundPolicy(7, deadline_ms=600_000, extension_ms=60_000))
     assert derive_upgrade(config, assets_bytes, weights).config.rounds == RoundPolicy(7)
+
+
+@pytest.mark.parametrize(("site_count", "rounding_quarters"), [(99, 10), (400, 20)])
+def test_upgraded_large_model_has_the_probes_and_rounding_of_a_new_pool(vector_assets, site_count, rounding_quarters):
+    model, assets_bytes = replace(MODEL_PRESETS["full"], feature_width=64), encode_assets(vector_assets)
+    config = create_open_config(model, Recipe(), assets_bytes, 2)
+    upgraded = derive_upgrade(config, assets_bytes, np.zeros(1, np.int32), site_count=site_count)
+    check_upgrade(config, upgraded.config, decode_assets(upgraded.assets_bytes))
+    assert upgraded.config.assets == describe_blob(BlobKind.RECORD, 0, upgraded.assets_bytes) != config.assets
+    assert upgraded.config.recipe.rounding_quarters == rounding_quarters
 
 
 @pytest.fixture(scope="module")

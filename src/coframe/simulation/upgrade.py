@@ -23,11 +23,16 @@ from coframe.simulation.warehouse import create_stem
 
 
 def derive_upgrade(
-    config: PoolConfig, assets_bytes: bytes, head_weights: Weights, progress: StageCallback | None = None
+    config: PoolConfig,
+    assets_bytes: bytes,
+    head_weights: Weights,
+    progress: StageCallback | None = None,
+    site_count: int = 0,
 ) -> PoolDefinition:
     """Return the new configuration and assets, and as ``genesis_weights`` what the next round starts from.
 
     The stem, the recipe's steps, the quorum, the interval and the readers of deltas stay.
+    ``site_count`` selects the rounding of deltas, as in a new pool.
     """
     if config.version >= FORMAT_VERSION:
         raise CoframeError(f"the pool has format version {config.version}, expected less than {FORMAT_VERSION}")
@@ -35,7 +40,9 @@ def derive_upgrade(
         definition = _keep_model(config, assets_bytes, head_weights)
     else:
         definition = _convert_model(config, decode_assets(assets_bytes), head_weights, progress or (lambda *_: None))
-    upgraded = replace(definition.config, rounds=upgrade_round_policy(config))
+    quarters = get_round_format(FORMAT_VERSION).combining.choose_rounding_quarters(definition.config.model, site_count)
+    recipe = replace(definition.config.recipe, rounding_quarters=quarters)
+    upgraded = replace(definition.config, recipe=recipe, rounds=upgrade_round_policy(config))
     return dataclasses.replace(definition, config=replace(upgraded, delta_access=config.delta_access or "restricted"))
 
 

@@ -55,8 +55,9 @@ def _store_upgrade(credentials: Path) -> PoolConfig:
         # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
         base = await fetch_revision(client, settings.revert_to)
         weights = np.frombuffer(await client.download_blob(base.weights), np.int32)
+        site_count = sum(member.is_active_site for member in await client.list_members())
         with show_stages() as on_progress:
-            definition = await asyncio.to_thread(derive_upgrade, config, assets, weights, on_progress)
+            definition = await asyncio.to_thread(derive_upgrade, config, assets, weights, on_progress, site_count)
         if definition.config.assets != config.assets:
             await client.put_assets(definition.assets_bytes)
         configs.append(definition.config)
