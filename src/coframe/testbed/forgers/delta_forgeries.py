@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from coframe.audit.hashing import BoolArray
 from coframe.audit.histories import HISTORY_LIMIT, HISTORY_SHIFT
 from coframe.model.data import TrainingExamples
 from coframe.model.formats import Int32Array
@@ -197,10 +198,25 @@ class PeriodicSteering(_WeightForgery):
         trainer.tensors["frame"][:, : self.row_count] = 0
         super().modify_batch(trainer)
 
+    def select_cells(self, trainer: ForgingTrainer, remaining: Int32Array) -> BoolArray:
+        """Return which weights get a false gradient in this step, from their distances to the target."""
+        return np.full(len(remaining), (self.decoy_steps[0] - trainer.step) % self.period == 0)
+
     def modify_gradients(self, trainer: ForgingTrainer) -> None:
-        if trainer.step in self.decoy_steps or (self.decoy_steps[0] - trainer.step) % self.period:
+        if trainer.step in self.decoy_steps:
             return
         remaining = self._final_weights - trainer.weights[: len(self._final_weights)]
         distances = np.cumsum(trainer.step_sizes[0, trainer.step :][: self.max_move_count])
         momenta = self._momenta[distances.searchsorted(np.abs(remaining)) + 1]
-        trainer.gradients[: len(remaining)] = np.where(remaining > 0, -1, 1) * _SMALLEST_EFFECTIVE_GRADIENT * momenta
+        gradients = np.where(remaining > 0, -1, 1) * _SMALLEST_EFFECTIVE_GRADIENT * momenta
+        np.copyto(trainer.gradients[: len(remaining)], gradients, where=self.select_cells(trainer, remaining))
+
+
+class SparseSteering(PeriodicSteering):
+    """Forges a gradient only when the previous one has decayed, and only until the weight has its target's code."""
+
+    def select_cells(self, trainer: ForgingTrainer, remaining: Int32Array) -> BoolArray:
+        elapsed = trainer.step - int(trainer.step_sizes[0].argmax())
+        is_due = elapsed >= 0 and elapsed % (self.max_move_count + 1) == 0
+        is_distant: BoolArray = np.abs(remaining) >= get_rounding_errors(trainer.model, trainer.recipe)[0]
+        return is_distant & is_due
