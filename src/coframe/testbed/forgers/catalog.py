@@ -7,10 +7,12 @@ from typing import NamedTuple
 from coframe.model.layout import get_parameter_count, list_layers
 from coframe.model.step_table import STEM_NAMES, build_step_table
 from coframe.protocol.model_config import ModelConfig
+from coframe.testbed.forgers.claim_forgeries import HiddenSpike, ShiftedMixtureEntry
 from coframe.testbed.forgers.delta_forgeries import (
     PeriodicSteering,
     RandomGradient,
     ReplacedDelta,
+    SparseSteering,
     SteeredDelta,
     WeightJump,
     WrappedGradient,
@@ -194,3 +196,28 @@ def list_decoy_forgeries(model: ModelConfig, step_count: int) -> list[CatalogEnt
         for share in (0.02, 0.05)
         if (count := math.ceil(share * rows)) < model.feature_width
     ]
+
+
+def list_adaptive_forgeries(model: ModelConfig, step_count: int) -> list[CatalogEntry]:
+    """Forgeries that exploit a limit of a bound: false claims in the answers, or the fewest false values."""
+    step, row_count = step_count // 10, math.ceil(0.02 * get_parameter_count(model) / model.hidden_width)
+    wrapped = WrappedGradient(pattern=WeightPattern("columns", 0.02), decoy_steps=range(step_count - 10, step_count))
+    one_unit = ScaledTensor(name="hidden1", scale=1, offset=30_000, unit_fraction=0)
+    entries = [
+        CatalogEntry("one input of forward2 + 29", "false unit", one_unit),
+        CatalogEntry(
+            "one input of forward2 + 29", "false mixture entry", ShiftedMixtureEntry(name="forward2", offset=30_000)
+        ),
+        CatalogEntry("2% of weights, 2^31 added to every gradient", "10 decoy steps", wrapped),
+        *(
+            CatalogEntry(
+                f"gradient0 x {scale} in one step",
+                "false histories",
+                HiddenSpike(name="gradient0", scale=scale, single_step=step),
+            )
+            for scale in (8, 16)
+        ),
+    ]
+    if row_count < model.feature_width:
+        entries.append(CatalogEntry("2% of weights x -1", "fewest false gradients", SparseSteering(row_count=row_count)))
+    return entries
