@@ -25,6 +25,7 @@ class Setting(NamedTuple):
 # A forgery takes minutes on `full`. These leave out variants that differ only in a layer of the same shape.
 _FULL_PATTERNS = (
     r"^(narrow|weights 2%)",
+    r"^adaptive one input",
     r"^decoy .*(16|noise): the last tenth",
     r"^weights 5%.*(chosen: (columns|rows)|few false)",
     r"^delta (?!.*(8 RMS|x 2,|random,))",
@@ -72,6 +73,7 @@ def list_tasks(name: str) -> list[Task]:
         "weights": catalog.list_weight_forgeries(),
         "one step": catalog.list_single_step_forgeries(model, setting.step_count),
         "decoy": catalog.list_decoy_forgeries(model, setting.step_count),
+        "adaptive": catalog.list_adaptive_forgeries(model, setting.step_count),
         "delta": catalog.list_delta_forgeries(),
         "narrow": catalog.list_narrow_forgeries(model),
         "25%": catalog.list_operation_forgeries(model, 0.25),

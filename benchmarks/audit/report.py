@@ -63,9 +63,9 @@ def format_detection(directory: Path) -> list[str]:
     counts = {name: load_counts(directory, name) for name in SETTINGS}
     operations = {f"`{name}`, 25%": group_by_family(counts[name], "25%") for name in SETTINGS}
     operations |= {f"`small`, {section}": group_by_family(counts["small"], section) for section in STEP_SECTIONS[1:]}
-    narrow, decoys = (
+    narrow, decoys, adaptive = (
         [[*key[1:], count, counts["full"].get(key, "")] for key, count in counts["small"].items() if key[0] == section]
-        for section in ("narrow", "decoy")
+        for section in ("narrow", "decoy", "adaptive")
     )
     return [
         *(
@@ -75,6 +75,7 @@ def format_detection(directory: Path) -> list[str]:
         format_families(operations),
         format_table(["Forgery", "Variant", "`small`", "`full`"], narrow),
         format_table(["Forgery", "Decoy steps", "`small`", "`full`"], decoys),
+        format_table(["Forgery", "Method", "`small`", "`full`"], adaptive),
     ]
 
 

@@ -23,12 +23,13 @@ from coframe.audit.step_sample import StepSample
 from coframe.audit.summaries import StepSummaries
 from coframe.audit.transcript import HEADER_SIZE, AuditError
 from coframe.model.formats import Int32Array, Int64Array
+from coframe.model.layout import LATENT_WIDTH, list_layers, split_layers
 from coframe.protocol.audit_policy import AuditPolicy
-from coframe.protocol.model_config import MAX_LOCAL_STEPS, ModelConfig, Recipe
+from coframe.protocol.model_config import MAX_LOCAL_STEPS, Architecture, ModelConfig, Recipe
 from coframe.testbed.forgers.claim_forgeries import HiddenSpike, ShiftedMixtureEntry, WrappedVariance, flatten_spike
 from coframe.testbed.forgers.detection import measure_detection
 from coframe.testbed.forgers.operation_forgeries import ScaledTensor
-from coframe.testbed.forgers.trainer import Forgery
+from coframe.testbed.forgers.trainer import Forgery, ForgingTrainer
 from tests.audit.runs import MODEL, SECRET, VERSION_1_MODEL, Run, derive_seeds
 
 POLICY, SEEDS, CODE = AuditPolicy(), derive_seeds("false claims"), MixtureCode(MODEL)
@@ -178,6 +179,19 @@ def test_one_false_mixture_entry_is_found_only_by_the_input_check_of_its_unit() 
 
 def test_a_variance_with_a_false_top_bit_is_refused() -> None:
     assert count_failed_checks(WrappedVariance(), 3, model=VERSION_1_MODEL) == {"moment": 3}
+
+
+class WrappedDiagonal(Forgery):
+    """Adds 2**31 to the gradients of the weights from each latent unit to the same unit of an affine predictor."""
+
+    def modify_gradients(self, trainer: ForgingTrainer) -> None:
+        gradients = split_layers(trainer.model, trainer.gradients)[list_layers(trainer.model, "predictor")[0].index]
+        gradients[np.diag_indices(LATENT_WIDTH)] ^= np.int32(-(1 << 31))
+
+
+def test_a_false_top_bit_is_refused_if_a_gradient_has_both_columns_in_one_tree() -> None:
+    model = ModelConfig(64, 16, 64, Architecture(0, 0, 0))
+    assert set(count_failed_checks(WrappedDiagonal(), 6, model=model)) == {"gradient"}
 
 
 def test_a_flattened_spike_keeps_the_sign_of_every_momentum() -> None:

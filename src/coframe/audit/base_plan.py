@@ -69,6 +69,12 @@ class ProductChecks(_Checks):
     left_keys: Int64Array
     right_keys: Int64Array
 
+    def test_shared_trees(self, columns: ColumnSet) -> BoolArray:
+        """Return whether both columns of each check have the same seed tree, and so the same hidden share."""
+        left, right = (columns.tree_rows[columns.locate_keys(keys)] for keys in (self.left_keys, self.right_keys))
+        is_shared: BoolArray = (left == right) & (self.left_keys != BIAS_KEY)
+        return is_shared
+
 
 @dataclass(frozen=True)
 class MomentChecks(ProductChecks):

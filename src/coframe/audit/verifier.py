@@ -48,15 +48,19 @@ class Verifier(BaseVerifier[CheckPlan]):
         return self._mixtures.verify_claims(self.strips)[self.choice.draws.searchsorted(checks.draws), checks.slots]
 
     def check_products(self) -> None:
-        """Both factors of a square have the hidden share h, and 2**31 * h * (h - 1) is 0 for every h.
+        """If both columns have the hidden share h, the tags miss an error of 2**31, because h * (h - 1) is even.
 
-        So the tags leave the top bit of a sum of squares free. It must be 0, which holds for latents of an RMS below 4.
+        So such a product must lie in a range of 2**31 values. An honest one does while both columns' RMS is below 4.
         """
         super().check_products()
-        checks, products = self.plan.product_checks, self.product_terms[0].view(np.int32)
-        for index in np.flatnonzero((checks.left_keys == checks.right_keys) & (products < 0))[:1]:
-            column = describe_leaf(self.layout.find_tensor(checks.left_keys[index]), checks.left_keys, index)
-            raise AuditError("moment", f"{column} has the sum of squares {products[index]}, expected at least 0")
+        checks, products = self.plan.product_checks, self.product_terms[0].view(np.int32).astype(np.int64)
+        is_square = checks.left_keys == checks.right_keys
+        minima = np.where(is_square, 0, -(1 << 30))
+        is_outside = (products - minima >> 31 != 0) & checks.test_shared_trees(self.choice.columns)
+        for index in np.flatnonzero(is_outside)[:1]:
+            column = describe_leaf(self.layout.find_tensor(checks.right_keys[index]), checks.right_keys, index)
+            detail = f"{column} gives {products[index]}, expected {minima[index]} to {minima[index] + (1 << 31) - 1}"
+            raise AuditError("moment" if is_square[index] else "gradient", detail)
 
 
 verify_transcript = Verifier.verify_transcript

@@ -61,10 +61,10 @@ class _AdaptiveClaims(BaseResponder[Any, Any]):
         return products
 
     def _list_product_terms(self) -> list[Words]:
-        """Both factors of a square have the hidden share h. Its error e becomes e * h * (h - 1), which has 2 roots."""
+        """If both columns have the hidden share h, an error e becomes e * h * (h - 1), which has two roots."""
         products, left_terms, *other_terms = super()._list_product_terms()
-        is_square = self.plan.product_checks.left_keys == self.plan.product_checks.right_keys
-        return [products, left_terms - self._product_errors * is_square, *other_terms]
+        is_shared = self.plan.product_checks.test_shared_trees(self._columns)
+        return [products, left_terms - self._product_errors * is_shared, *other_terms]
 
 
 class AdaptiveResponder(_AdaptiveClaims, Responder):

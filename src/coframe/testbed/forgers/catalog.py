@@ -219,5 +219,7 @@ def list_adaptive_forgeries(model: ModelConfig, step_count: int) -> list[Catalog
         ),
     ]
     if row_count < model.feature_width:
-        entries.append(CatalogEntry("2% of weights x -1", "fewest false gradients", SparseSteering(row_count=row_count)))
+        entries.append(
+            CatalogEntry("2% of weights x -1", "fewest false gradients", SparseSteering(row_count=row_count))
+        )
     return entries
