@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.application import create_application
 from coframe.node.api.connections import ANONYMOUS_TIMEOUT_S, ConnectionGuard
 from coframe.node.api.context import ApiContext
+from coframe.node.api.listener import accept_in_batches
 from coframe.node.api.routing import Router
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.control import ControlClient
@@ -55,18 +57,24 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             shutdown_timeout=0.1,
         )
         await runner.setup()
+        create_protocol = partial(guard.create_protocol, runner)
+        handshake_timeout_s = ANONYMOUS_TIMEOUT_S if runtime.api_ssl_context else None
         server = await asyncio.get_running_loop().create_server(
-            partial(guard.create_protocol, runner),
+            create_protocol,
             settings.api_bind_host,
             settings.address.api_port,
             backlog=LISTEN_BACKLOG,
             reuse_port=True,
             ssl=runtime.api_ssl_context,
-            ssl_handshake_timeout=ANONYMOUS_TIMEOUT_S if runtime.api_ssl_context else None,
+            ssl_handshake_timeout=handshake_timeout_s,
         )
-        for listener in server.sockets:
-            replace_bbr(listener)
+        acceptors = ExitStack()
         try:
+            for listener in server.sockets:
+                replace_bbr(listener)
+                acceptors.enter_context(
+                    accept_in_batches(listener.fileno(), create_protocol, runtime.api_ssl_context, handshake_timeout_s)
+                )
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
@@ -76,6 +84,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
                 dashboard.run(),
             )
         finally:
+            acceptors.close()
             server.close()
             await runner.cleanup()
 
