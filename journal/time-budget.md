@@ -55,3 +55,31 @@ that waited there lost its delta. Transfer reports now carry the stall too.
 
 The first key for the stored round time was `round_times/N`. The round's state is watched as the prefix `round`, so every worker failed 10 s
 into a round. Most tests end sooner; two that do not found it.
+
+## Format version 3: the deadline gets the time
+
+Version 2 reserves 300 s of 900 after the deadline, because each answer could take 12 s of a core and has its own timeout. The answers of version 3 take
+about a second and 2.5 MB.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The audit | One timeout of 60 s for the three answers | Three of 20 s: the last answer has 98% of the bytes, and the first reads the trace after a restart. |
+| The extension | What is left over, 30 s by default | A guaranteed share, as before: every round would pay for the rare one below its quorum. |
+| The reserve | 15 s of allowance and 15 s for publication | 30 s each: it would leave no extension. A round with its quorum has the extension as allowance too. |
+
+`benchmarks/workloads/deadline.toml` ran in real time, with nine `full` sites at 3 Mbit/s whose uploads ended 1 s before the deadline. The leader was killed at 778 s, and
+four of them sent their whole payload again, until 794.6 s. All answered as slowly as they may, the last at 846.3 s. All 12 deltas were accepted, and round 2 opened
+900.09 s after round 1. An earlier run with no such site on the leader gave 6 of 6 and 900.10 s. Both were stopped in round 2, without replay.
+
+## Delays that did not add up
+
+With one node down and another's disk at 0.2 MB/s, 5 of 10 honest sites were suspended. Each had waited 63 s for a 503, and then waited again on the same node.
+The timer kept only the longest wait on each node, so it charged the second one to the site. Workers now report each site's total, the timer adds the
+increases, and the backoff after a node's failure counts too. The same workload then accepted 30 of 30 deltas. Requests under 0.25 s are not added, or a forger could collect
+time with cheap requests and abandon its audit without an offense.
+
+## Proxies
+
+nginx takes `102 Processing` for the final reply. Dropping interim replies would make sites repeat requests that wait in a queue, and `X-Forwarded-For` is
+not sent by default. So the request's header is hop-by-hop: the node honors it only if `Connection` names it, and every reverse proxy replaces `Connection`.
+Sites of 0.2.0 therefore get no interim replies, and repeat a request that has waited 10 s. It keeps its priority.
