@@ -1,17 +1,21 @@
 """Which sites a running pool names, with one `coframe site run` process for each site; and the commands' times."""
 
 import json
+import os
 import resource
 import shutil
+import statistics
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 from benchmarks.site_models import views
+from coframe.site.state import read_history
 
 SITE_COUNT = len(views.REAL_ANGLES)
 SYNTHETIC_EPISODE_COUNT = 1000
@@ -128,4 +132,24 @@ def measure_times(real_logs: Path | None, output_directory: Path, preset: str) -
                         f"{name} episodes, {command[0]}, {state} caches: {duration_s:.1f} s, {cpu_s:.1f} CPU-s",
                         flush=True,
                     )
+    shutil.rmtree(directory)
+
+
+def measure_delay(output_directory: Path, round_count: int) -> None:
+    """Time the rounds of a lone site on one core, with and without a tuned export, alternately."""
+    directory = output_directory / "delay"
+    directory.mkdir()
+    raw = views.generate_view(views.build_view_matrix(0, 1), 1, 4096)
+    with start_pool(directory, "--quorum", 1):
+        site = join_site(directory, "site", views.write_logs(directory / "logs.hdf5", views.list_episodes(raw)))
+        run_command("pool", "resume", "--credentials", directory / "pool/admin")
+        settings = (site / "site.toml").read_text()
+        for is_tuning in (False, True) * 3:
+            (site / "site.toml").write_text('tuned_export_path = "tuned.safetensors"\n' * is_tuning + settings)
+            with start_command(site / "log", "site", "run", "-d", site, "--rounds", round_count + 1) as daemon:
+                os.sched_setaffinity(daemon.pid, {max(os.sched_getaffinity(0))})
+                daemon.wait()
+            times_ms = [entry.ended_at_ms for entry in read_history(site).entries[-round_count - 1 :]]
+            median_s = statistics.median(end - start for start, end in pairwise(times_ms)) / 1000
+            print(f"{'with' if is_tuning else 'without'} a tuned export: median round {median_s:.2f} s", flush=True)
     shutil.rmtree(directory)

@@ -91,12 +91,14 @@ def test_only_the_rotated_site_is_named_after_one_round(pool: LivePool, sites: d
 
 def test_report_is_signed_and_equals_the_evaluation(pool: LivePool, sites: dict[str, Path]) -> None:
     (score,) = verify_message(list_reports(pool)["tilted"], load_credentials(sites["tilted"]).key.public_key).scores
-    (expected,) = json.loads(invoke_command("site", "evaluate", 1, "-d", sites["tilted"], "--json"))
+    arguments = "site", "evaluate", 1, "-d", sites["tilted"], "--json"
+    (expected,) = json.loads(invoke_command(*arguments))
+    assert json.loads(invoke_command(*arguments, "--data", sites["tilted"] / "logs.hdf5")) == [expected]
     assert (score.one_step / Q16_ONE, score.rotated / Q16_ONE) == (
         expected["one_step_ratio"],
         expected["rotated_ratio"],
     )
-    (selected,) = json.loads(invoke_command("site", "evaluate", 1, "-d", sites["tilted"], "--episodes", "*", "--json"))
+    (selected,) = json.loads(invoke_command(*arguments, "--episodes", "*"))
     assert (expected["is_held_out"], selected["is_held_out"]) == (True, False)
 
 

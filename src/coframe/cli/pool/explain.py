@@ -93,7 +93,7 @@ def _print_site_errors(errors: list[SiteError]) -> None:
         return
     summary, findings = summarize_site_errors(errors), [error for error in errors if error.finding]
     click.echo(
-        f"\nHeld-out 1-step error at {summary.reporting_count} sites, by their own reports: median "
+        f"\nHeld-out 1-step error at the sites, by their own reports ({summary.reporting_count}): median "
         f"{format_number(summary.median_ratio)}, largest {format_number(summary.max_ratio)}."
     )
     for error in findings:

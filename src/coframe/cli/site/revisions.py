@@ -10,6 +10,7 @@ from coframe.cli.output import format_number, print_json, print_table
 from coframe.cli.site.settings import load_site_settings
 from coframe.site.logs.held_out import MIN_EPISODE_COUNT
 from coframe.site.revision_commands import TuningResult, evaluate_revisions, write_tuned_revision
+from coframe.site.settings import load_settings
 from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
@@ -18,7 +19,9 @@ def compare_revisions(
     revisions: Sequence[int], directory: Path, data: Path | None, episodes: str | None, as_json: bool
 ) -> None:
     settings = load_site_settings(directory, data, episodes)
-    uses_held_out = data is None and not episodes
+    configured = load_settings(directory).data
+    is_other_data = data is not None and configured is not None and data.resolve() != configured.resolve()
+    uses_held_out = not episodes and not is_other_data
     scores = run_with_client(
         directory, lambda pool: evaluate_revisions(pool, directory, settings, revisions, uses_held_out)
     )
@@ -52,7 +55,7 @@ def compare_revisions(
         ">shuffled actions",
         ">rotated actions",
     ]
-    print_table(columns, rows)
+    print_table(columns, rows, "Held-out episodes" if scores[-1].is_held_out else "All selected episodes")
     click.echo("A ratio is the prediction error divided by the error of predicting no change. Lower is better.")
     if any(score.measure == "latent" for score in scores):
         click.echo("A latent ratio belongs to a model without a decoder, and is not comparable with a feature ratio.")
