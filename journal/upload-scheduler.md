@@ -68,7 +68,23 @@ The verifier holds a lock for its many short calls, so one process verifies one 
 | The core worker alone | 0.88 s, at 2.3 cores a node | 287 | 1,437 |
 | The core worker alone, with six evaluator threads | Not recorded; `burst_s` was 0.25 s longer | 286 | 1,471 |
 
-An evaluation takes 144 ms on one thread, 53 of them in the verifier. So the core worker now verifies when it is free, and one child takes the overflow.
+An evaluation takes 144 ms on one thread, 53 of them in the verifier. We first let the core worker verify when it was free, with one child for the overflow, to
+reach 1.5 GB. On separate machines with 8 cores that made evaluation the bottleneck: the last verdict came 2.8 s after the last answer, with half the cores idle.
+One `full` delta, evaluated 48 times on 8 virtual CPUs beside a thread that holds the GIL for a sixth of the time, two runs:
+
+| Evaluations at a time | Threads each | Children | The core worker verifies | Deltas a second | Cores |
+|---|---|---|---|---|---|
+| 4 | 2 | 1 | Yes | 18.3, 16.6 | 4.5 |
+| 4 | 1 | 1 | Yes | 17.1, 15.2 | 3.6 |
+| 4 | 2 | 2 | No | 23.4, 20.5 | 5.6 |
+| 4 | 2 | 4 | No | 22.3, 20.5 | 5.5 |
+| 6 | 1 | 2 | Yes | 23.9, 20.9 | 5.1 |
+| 6 | 1 | 3 | No | 21.0, 22.4 | 5.4 |
+| 8 | 1 | 2 | Yes | 21.3, 24.3 | 6.2 |
+| **8** | **1** | **3** | **No** | **23.8, 25.6** | **6.5** |
+| 8 | 1 | 4 | No | 24.6, 28.4 | 7.0 |
+
+We chose speed over memory: a thread for each core up to 8, and three children for eight threads. A fourth child needs cores that the API workers use in a burst.
 
 ## Memory
 
@@ -83,7 +99,7 @@ every site that then fails or abandons its audit.
 
 ## Where a round's time goes
 
-50 `full` sites, 40 steps, 3 nodes and the sites on 16 virtual CPUs of a quiet machine, TLS, the second round, without replay, and before the coarser upload of large pools.
+50 `full` sites, 40 steps, 3 nodes and the sites on 16 virtual CPUs of a quiet machine, TLS, the second round, without replay, with one audit process a node, and before the coarser upload of large pools.
 Release 0.2.0 ran once, before the three runs of format version 3. CPU times are milliseconds a delta within `round_s`.
 
 | Version | `round_s` | `burst_s` | API workers | Core workers and audit processes | etcd | Sites | Node, MB |

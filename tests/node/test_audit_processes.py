@@ -38,14 +38,9 @@ def submission(tmp_path_factory):
     return context, audit, [payload, *answers]
 
 
-def run_in_child(processes, audit, blobs, verify_here):
-    """A second audit goes to a child while this process is busy with the first."""
-    processes.run_audit(audit, blobs, partial(processes.run_audit, audit, blobs, verify_here))
-
-
 def has_child_passed(processes, audit, blobs):
     local_calls = []
-    run_in_child(processes, audit, blobs, partial(local_calls.append, None))
+    processes.run_audit(audit, blobs, partial(local_calls.append, None))
     return not local_calls
 
 
@@ -57,9 +52,7 @@ def test_verdicts_do_not_depend_on_the_child_processes(submission, monkeypatch: 
 
     def assert_verdicts_are_unchanged() -> None:
         for transcript in (answers, forged_answers):
-            verdict = context.evaluate_submission(
-                commitment, payload, transcript, None, 1, partial(run_in_child, processes)
-            )
+            verdict = context.evaluate_submission(commitment, payload, transcript, None, 1, processes.run_audit)
             assert verdict == context.evaluate_submission(commitment, payload, transcript, None)
             assert (verdict.refusal is None) == (transcript is answers)
 

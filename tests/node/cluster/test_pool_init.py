@@ -34,7 +34,7 @@ def test_settings_survive_a_round_trip(tmp_path):
 
 @pytest.mark.parametrize(
     ("hosts", "core_count", "expected"),
-    [("aaa", 2, (1, 1)), ("aaa", 32, (3, 4)), ("abc", 3, (1, 3)), ("a", 96, (3, 4))],
+    [("aaa", 2, (1, 1)), ("aaa", 32, (3, 8)), ("abc", 3, (1, 3)), ("a", 96, (3, 8))],
 )
 def test_default_worker_counts_share_the_machine(hosts, core_count, expected):
     addresses = [build_address(host, 7400 + 10 * index) for index, host in enumerate(hosts)]

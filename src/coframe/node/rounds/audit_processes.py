@@ -1,10 +1,11 @@
-"""Child processes that verify audits. One process verifies one audit at a time, which limits a node to three cores.
+"""Child processes that verify audits. In threads, the verifier's use of the GIL limits a node to three cores.
 
 A child reports only that an audit has passed. After any other outcome the caller verifies the audit itself, so a
 failing child can cost time but never changes a verdict.
 """
 
 import ctypes
+import math
 import mmap
 import os
 import queue
@@ -33,20 +34,19 @@ _MFD_CLOEXEC = 1
 
 
 def count_audit_processes(evaluator_thread_count: int) -> int:
-    """An audit is two fifths of an evaluation, and the node's own process verifies one. Each child holds 180 MB."""
-    return max(1, evaluator_thread_count // 3)
+    """An audit is about two fifths of an evaluation. Each process holds 190 MB with the full preset."""
+    return math.ceil(3 * evaluator_thread_count / 8)
 
 
 class AuditProcesses:
-    """All methods block. Each child, and this process, verifies one audit at a time."""
+    """All methods block. Each child verifies one audit at a time."""
 
     def __init__(self, process_count: int) -> None:
         self._weights_descriptor = _create_memory_file("base-weights")
         self._children = [_Child(self._weights_descriptor) for _ in range(process_count)]
-        # By rank. None stands for this process, which is preferred because it has already parsed the payload.
-        self._idle_verifiers: queue.PriorityQueue[tuple[int, _Child | None]] = queue.PriorityQueue()
-        for rank, verifier in enumerate([None, *self._children]):
-            self._idle_verifiers.put((rank, verifier))
+        self._idle_children: queue.SimpleQueue[_Child] = queue.SimpleQueue()
+        for child in self._children:
+            self._idle_children.put(child)
 
     def start_round(self, base_weights: Int32Array) -> None:
         _write_fully(self._weights_descriptor, 0, base_weights.view(np.uint8).data)
@@ -55,13 +55,11 @@ class AuditProcesses:
 
     def run_audit(self, audit: DeltaAudit, blobs: Sequence[Bytes], verify_here: Callable[[], None]) -> None:
         """An ``AuditRunner``. ``blobs`` are the payload, whose frame the caller has checked, and the answers."""
-        rank, child = self._idle_verifiers.get()
+        child = self._idle_children.get()
         try:
-            if child is None:
-                verify_here()
-            has_passed = child is None or child.has_passed(audit, blobs)
+            has_passed = child.has_passed(audit, blobs)
         finally:
-            self._idle_verifiers.put((rank, child))
+            self._idle_children.put(child)
         if not has_passed:
             verify_here()
 
