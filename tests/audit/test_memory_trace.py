@@ -102,13 +102,13 @@ def test_invalid_arguments_raise_value_error() -> None:
 def test_the_trace_keeps_within_its_budget_and_every_store_gives_the_same_answers(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("coframe.audit.memory_trace.CHECKPOINT_INTERVAL", 4)
+    monkeypatch.setattr("coframe.audit.memory_trace.MIN_CHECKPOINT_INTERVAL", 4)
     complete = Run(tmp_path / "complete", 24, memory_budget=1 << 30)
     answers, size = complete.answer_all(SEEDS), complete.trained.memory_trace.size
     checkpoint_size, smallest = 8 * len(complete.start_weights), estimate_memory_trace_size(MODEL, complete.recipe)
-    assert smallest < size - 5 * checkpoint_size < size <= estimate_complete_memory_trace_size(MODEL, complete.recipe)
+    assert smallest < size - 3 * checkpoint_size < size <= estimate_complete_memory_trace_size(MODEL, complete.recipe)
     # These hold fewer checkpoints, overflow during the run, and do not start.
-    for budget, is_in_memory in ((size - 2 * checkpoint_size, True), (smallest, False), (smallest - 1, False)):
+    for budget, is_in_memory in ((size - checkpoint_size, True), (smallest, False), (smallest - 1, False)):
         run = replace(complete, directory=tmp_path / str(budget), memory_budget=budget)
         assert (run.trained.memory_trace is not None) == is_in_memory
         assert not is_in_memory or run.trained.memory_trace.size <= budget

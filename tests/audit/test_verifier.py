@@ -57,9 +57,8 @@ def replace_answer(answers: list[bytes], index: int, answer: bytes) -> list[byte
 )
 @pytest.mark.parametrize("model", MODELS)
 def test_honest_audit_passes_and_all_trace_stores_agree(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, model: ModelConfig, policy: CheckCounts, step_count: int
+    tmp_path: Path, model: ModelConfig, policy: CheckCounts, step_count: int
 ) -> None:
-    monkeypatch.setattr("coframe.audit.memory_trace.CHECKPOINT_INTERVAL", 20)
     replayed = Run(tmp_path / "replayed", step_count, model, policy)
     stored = replace(replayed, directory=tmp_path / "stored", has_step_records=True, thread_count=2)
     answers = replayed.answer_all(SEEDS)

@@ -24,7 +24,8 @@ from coframe.model.optimizer import get_step_sizes
 from coframe.model.trainer import Trainer
 from coframe.protocol.model_config import ModelConfig, Recipe
 
-CHECKPOINT_INTERVAL = 125  # Steps. A checkpoint takes 8 bytes a parameter, and is optional.
+MAX_CHECKPOINT_COUNT = 3  # A checkpoint takes 8 bytes a parameter, and is optional.
+MIN_CHECKPOINT_INTERVAL = 20  # Steps.
 _EXPECTED_BITS_PER_CELL = 10  # Of 16. `full` needs 9.4, and `small` 11.4.
 _LINE_SIZE = 4 * LANE_COUNT
 _PADDING_LINE_COUNT = 64  # The bindings require room for a group of the largest size at every offset.
@@ -52,8 +53,13 @@ def estimate_memory_trace_size(model: ModelConfig, recipe: Recipe, bits_per_cell
     return recipe.local_steps * (_get_fixed_step_size(model) + tensor_size * bits_per_cell // 16) + tensor_size
 
 
+def _list_checkpoint_steps(recipe: Recipe) -> range:
+    interval = max(MIN_CHECKPOINT_INTERVAL, -(-recipe.local_steps // (MAX_CHECKPOINT_COUNT + 1)))
+    return range(interval, recipe.local_steps, interval)
+
+
 def estimate_complete_memory_trace_size(model: ModelConfig, recipe: Recipe) -> int:
-    checkpoint_count = (recipe.local_steps - 1) // CHECKPOINT_INTERVAL
+    checkpoint_count = len(_list_checkpoint_steps(recipe))
     return estimate_memory_trace_size(model, recipe, 12) + checkpoint_count * 8 * get_parameter_count(model)
 
 
@@ -87,6 +93,7 @@ class MemoryTrace:
         self._upper_nodes = np.empty((step_count, self._offsets[-1] + 1 - self._offsets[SUBTREE_LEVEL]), DIGEST_TYPE)
         self._blinding = np.empty((step_count, layout.column_count), np.uint32)
         self._checkpoints: dict[int, tuple[Int32Array, Int32Array]] = {}  # The weights and the momenta before a step.
+        self._checkpoint_steps = _list_checkpoint_steps(recipe)
         self._moment_strips: list[Int16Array] = []
         self._used_line_count, self.is_complete = 0, True
 
@@ -100,7 +107,7 @@ class MemoryTrace:
         self.is_complete &= self._used_line_count + self._step_line_count + _PADDING_LINE_COUNT <= len(self._lines)
         if not self.is_complete:
             return
-        if step and step % CHECKPOINT_INTERVAL == 0 and self.size + 2 * trainer.weights.nbytes <= self._budget:
+        if step in self._checkpoint_steps and self.size + 2 * trainer.weights.nbytes <= self._budget:
             self._checkpoints[step] = trainer.weights.copy(), trainer.momentum.copy()
         while self._checkpoints and self.size + self._step_line_count * _LINE_SIZE > self._budget:
             self._checkpoints.popitem()

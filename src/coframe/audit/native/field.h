@@ -13,8 +13,8 @@ ALWAYS_INLINE uint64s_t subtract_elements(uint64s_t left, uint64s_t right) {
 
 ALWAYS_INLINE uint64s_t add_elements(uint64s_t left, uint64s_t right) { return subtract_elements(left, FIELD_PRIME - right); }
 
+/* The addend is at most FIELD_PRIME - 2^32, so the sum is below FIELD_PRIME even if the difference is not. */
 ALWAYS_INLINE uint64s_t reduce_elements(uint64s_t low, uint64s_t high) {
-    low -= (uint64s_t)(low >= FIELD_PRIME) & FIELD_PRIME;
     return add_elements(subtract_elements(low, high >> 32), (high << 32) - (high & LOW_WORD));
 }
 
@@ -29,13 +29,14 @@ ALWAYS_INLINE uint64s_t multiply_elements(uint64s_t left, uint64s_t right) {
 static void evaluate_polynomials(const uint64_t *coefficients, size_t coefficient_count, size_t polynomial_count,
                                  const uint64_t *roots, size_t point_count, uint64_t *values, lanes_t *scratch) {
     uint64s_t *work = (uint64s_t *)scratch;
-    size_t coset_count = point_count / coefficient_count;
+    size_t coset_count = point_count / coefficient_count, *reversed = (size_t *)(scratch + coefficient_count);
+    reversed[0] = 0;
+    for (size_t index = 1; index < coefficient_count; index++)
+        reversed[index] = reversed[index / 2] / 2 + index % 2 * (coefficient_count / 2);
     for (size_t coset = 0; coset < coset_count; coset++)
         for (size_t first = 0; first < polynomial_count; first += ELEMENT_COUNT) {
-            for (size_t index = 0, reversed = 0; index < coefficient_count; index++) {
-                work[reversed] = *(const uint64s_t *)(coefficients + index * polynomial_count + first);
-                for (size_t bit = coefficient_count / 2; bit && !((reversed ^= bit) & bit);) bit /= 2;
-            }
+            for (size_t index = 0; index < coefficient_count; index++)
+                work[reversed[index]] = *(const uint64s_t *)(coefficients + index * polynomial_count + first);
             for (size_t half = 1, stride = coefficient_count / 2; stride; half *= 2, stride /= 2)
                 for (size_t index = 0; index < half; index++) {
                     uint64s_t root = (uint64s_t){0} + roots[(index * coset_count + coset) * stride];

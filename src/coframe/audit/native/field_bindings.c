@@ -13,7 +13,7 @@ static PyObject *bind_evaluate_polynomials(PyObject *module, PyObject *arguments
     Py_ssize_t length = coefficients->shape[0], count = coefficients->shape[1], point_count = roots->shape[0];
     REQUIRE(is_power_of_two(length) && is_power_of_two(point_count) && length <= point_count)
     WRITE(values, 8, point_count, count)
-    ALLOCATE_SCRATCH(length * sizeof(lanes_t))
+    ALLOCATE_SCRATCH(2 * length * sizeof(lanes_t))
     Py_BEGIN_ALLOW_THREADS
     get_vector_kernels()->evaluate_polynomials(coefficients->buf, length, count, roots->buf, point_count, values->buf,
                                                call.scratch);

@@ -58,7 +58,7 @@ typedef struct {
                        const uint32_t *coefficients, lanes_t *mixture);
     void (*replay_strips)(const packed_trace_t *trace, const replay_job_t *job, lanes_t *scratch);
 
-    /* `scratch` holds coefficient_count lanes. */
+    /* `scratch` holds 2 * coefficient_count lanes. */
     void (*evaluate_polynomials)(const uint64_t *coefficients, size_t coefficient_count, size_t polynomial_count,
                                  const uint64_t *roots, size_t point_count, uint64_t *values, lanes_t *scratch);
     void (*multiply_field_rows)(const uint64_t *left, const uint64_t *right, size_t right_stride, size_t row_count,
