@@ -20,7 +20,17 @@ the upper nodes, the trace takes 2.25 GB. Storing only the accumulators' leaves 
 Replaying 80 strips of each matmul from step 0 is 39 billion multiplications. Three checkpoints of the optimizer, 0.5 GB, cut that to a quarter. They are
 optional: the trace drops them first, and then itself, if the data packs worse than expected. The whole process peaks at 3.1 GB.
 
-@TIMES
+CPU seconds on an AVX2 machine with 11 runs at once. Ranges are over three runs, and the other figures are from one.
+
+| `full`, 500 steps | Train and commit | Three answers |
+|---|---|---|
+| Release 0.2.0 | 97 to 111 | 18.0 to 18.3 |
+| Version 3 from the directory | | 18.6 to 19.2 |
+| In memory, without checkpoints | 113 | 1.4 to 1.9 |
+| **In memory, with checkpoints** | 107 | 0.9 to 1.1 |
+
+With 40 steps version 3 gained nothing there, 0.52 s against 0.49, because 0.2.0 already stored every tensor and the mixtures' encoding is new. A checkpoint at step 20 and a shorter field reduction then saved
+about 10% on a loaded machine. Keeping the rows' values from the encoding for the proof showed no gain, and was removed. On `small` the trace in memory moves a second from answering to training.
 
 Recording takes about 3.5% of training by profile, half of it page faults. A prefetch in the hashing of the strips, found in the same profile, saves 6%.
 
@@ -28,8 +38,8 @@ Recording takes about 3.5% of training by profile, half of it page faults. A pre
 
 | Store on disk | Size | Answers |
 |---|---|---|
-| **The large layers' tensors, as before** | 0.90 GB | About 10 s |
-| Only the batches, and one training pass into memory | 0.12 GB | A whole training run: 50 s with AVX-512 and 90 s with AVX2, both calculated from the training time |
+| **The large layers' tensors, as before** | 0.90 GB | 10 s with AVX-512, and 19 s in the table above |
+| Only the batches, and one training pass into memory | 0.12 GB | A whole training run: 50 to 110 s, calculated |
 | The trace in memory as a mapped file | 2.25 GB, or 216 GB a day | Not built |
 
 The three answers share a timeout of 60 s, so training again is too slow, and a site with little memory would need it twice in every round. With a trace in memory, the

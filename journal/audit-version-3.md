@@ -50,7 +50,7 @@ The circuit views, the opened columns, the strips, the Merkle paths and the mixt
 the queries. On a loaded machine, a batch of 8 Rice codes for each load took the strips from 4.1 to 2.5 ms, the native Merkle walk took 2.6 to 0.9 ms, and summing the strips' rows before any
 field product took the mixtures from 5.4 to 3.5 ms.
 
-@VERIFY With AVX2, BLAKE3 takes 25% of the time, the interpreter and NumPy 37%, the strided reads of weights 7%, and no other function over 4%. Two
+On an AVX2 machine, verifying fell from 94 to 47 ms, and from 167 to 76 ms with 11 runs at once. That misses the target. With AVX2, BLAKE3 takes 25% of the time, the interpreter and NumPy 37%, the strided reads of weights 7%, and no other function over 4%. Two
 steps remain, and we tried neither: the plan and the per-matmul checks in C, and AES in place of BLAKE3 to expand the shares, which changes the format.
 
 ## What failed in the prototype
