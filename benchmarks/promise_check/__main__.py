@@ -14,17 +14,24 @@ import typer
 from coframe.testbed.population import draw_population
 from coframe.testbed.workload import Workload
 
-from .campaigns import lose_disks_during_resizing, lose_disks_during_restarts, run_campaign
+from . import campaigns
 from .checks import CHECKS, check_schedule
 from .links import NamespacePool, degrade_links
+from .momentum import check_momentum
 from .mutations import MUTATIONS
 from .pieces import list_intact_pieces
-from .processes import LocalPool
+from .processes import NEW_PROGRAM, LocalPool, Program
 from .record import Record
 from .scenarios import check_members, check_upgrade
 
 MAX_PRINTED_VIOLATIONS = 4
-CAMPAIGNS = {"restarts": lose_disks_during_restarts, "resizing": lose_disks_during_resizing, "links": degrade_links}
+CAMPAIGNS = {
+    "restarts": campaigns.lose_disks_during_restarts,
+    "resizing": campaigns.lose_disks_during_resizing,
+    "margins": campaigns.exhaust_margins_during_resizing,
+    "upgrade": campaigns.lose_disks_during_upgrade,
+    "links": degrade_links,
+}
 
 app = typer.Typer(pretty_exceptions_enable=False)
 
@@ -43,6 +50,10 @@ def load_record(directory: Path, inventory_paths: list[Path]) -> Record:
     return record
 
 
+def build_old_program(path: Path) -> Program:
+    return "env", "-u", "PYTHONPATH", str(path.absolute())
+
+
 @app.command("inventory")
 def print_inventory(node_directory: Path, node_index: int) -> None:
     """List the intact pieces on a node's disk."""
@@ -59,7 +70,9 @@ def check_run(
     record = load_record(directory, inventory or [])
     requests, submissions = record.list_events("request"), record.index_submissions().values()
     verdicts = Counter((item["verdict"]["refusal"] or {"reason": "accepted"})["reason"] for item in submissions)
-    print(f"{len(record.reports)} rounds, {len(record.revisions) - 1} revisions, verdicts {dict(verdicts)}")
+    fault_count = sum(event["phase"] == "injected" for event in record.list_events("fault"))
+    print(f"{len(record.reports)} rounds, {len(record.revisions) - 1} revisions, {fault_count} faults of the workload")
+    print(f"verdicts {dict(verdicts)}")
     print(f"{len(requests)} requests, statuses {dict(Counter(event.get('status') for event in requests))}")
     print(f"{sum(map(len, record.piece_inventories))} intact pieces on {len(record.piece_inventories)} disks")
     print(f"seconds between openings: {list(record.measure_opening_gaps().values())}")
@@ -97,11 +110,15 @@ def check_campaign(
     seed: int = 43,
     first_port: int = 17400,
     workload: Path = Path(__file__).parent / "workloads/external-uploads.toml",
+    old_program: Annotated[Path | None, typer.Option(help="For `upgrade`: the `coframe` of release 0.2.0.")] = None,
 ) -> None:
     """Inject faults under load, and check the record. Run `links` as root, under `unshare --net --mount`."""
+    if (name == "upgrade") != (old_program is not None):
+        raise typer.BadParameter("--old-program is required for the campaign `upgrade`, and only for it")
+    program = NEW_PROGRAM if old_program is None else build_old_program(old_program)
     overrides = {"node_count": node_count, "round_count": round_count, "seed": seed}
     with NamespacePool(directory, node_count) if name == "links" else LocalPool(directory) as pool:
-        exit_code = run_campaign(pool, CAMPAIGNS[name], workload, overrides, first_port)
+        exit_code = campaigns.run_campaign(pool, CAMPAIGNS[name], workload, overrides, first_port, program)
     print(f"simulate exited with {exit_code}")
     check_run(directory / "run", outages=name != "links")
     sys.exit(exit_code)
@@ -123,13 +140,18 @@ def run_members_scenario(directory: Path, logs: Path) -> None:
         report_violations(check_members(pool, logs.absolute()))
 
 
+@app.command("momentum")
+def run_momentum_scenario(directory: Path) -> None:
+    """Check momentum and the best revision under an archive, retention, skips, aborts, reverts and restores."""
+    with LocalPool(directory) as pool:
+        report_violations(check_momentum(pool))
+
+
 @app.command("upgrade")
 def run_upgrade_scenario(directory: Path, logs: Path, old_program: Path) -> None:
-    """Write a pool with OLD_PROGRAM, the `coframe` of release 0.1.0, and upgrade it during an open round."""
+    """Write a pool with OLD_PROGRAM, the `coframe` of release 0.1.0 or 0.2.0, and upgrade it during an open round."""
     with LocalPool(directory) as pool:
-        report_violations(
-            check_upgrade(pool, logs.absolute(), ("env", "-u", "PYTHONPATH", str(old_program.absolute())))
-        )
+        report_violations(check_upgrade(pool, logs.absolute(), build_old_program(old_program)))
 
 
 signal.signal(signal.SIGTERM, signal.default_int_handler)  # LocalPool then kills its processes.

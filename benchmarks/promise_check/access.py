@@ -1,4 +1,4 @@
-"""Asks a live pool, as one of its sites, for the other sites' payloads and answers."""
+"""Asks a live pool, as one of its sites, for what only other members may read."""
 
 import itertools
 import json
@@ -8,13 +8,22 @@ from blake3 import blake3
 
 from .client import MemberClient
 from .formats import Json, encode_message, hash_message, sign_message
-from .record import list_submission_blobs
+from .record import find_objects, list_submission_blobs
 
 BLOB_KINDS = ("submission", "revision", "record")
+SITE_TARGETS = (
+    *(
+        f"/v1/{name}"
+        for name in ("head", "round?version=3", "member", "readers", "cosignatures", "capacity", "restore")
+    ),
+    *("/v1/revisions?start=0&limit=1000", "/v1/results?start=1&limit=1000"),
+)
+ROUND_RESOURCES = ("outcome", "submission", "proof", "extract", "roster-entry", "roster-copy")
 PRIVILEGED_ROUTES = {
     "GET": (
         *(f"/v1/admin/{name}" for name in ("members", "settings", "nodes", "restore")),
-        *("/v1/status", "/v1/status/members", "/dashboard", "/dashboard/sites", "/dashboard/rounds/1", "/metrics"),
+        *("/v1/status", "/v1/status/members", "/v1/status/error-reports"),
+        *("/dashboard", "/dashboard/sites", "/dashboard/rounds/1", "/metrics"),
     ),
     "PUT": (*(f"/v1/admin/{name}" for name in ("members", "settings", "config", "assets", "nodes")), "/v1/cosignature"),
     "POST": tuple(
@@ -28,25 +37,47 @@ def format_blob_target(blob: Json) -> str:
     return "/v1/blobs/{kind}/{round_number}/{digest}/{size}".format_map(blob)
 
 
-def list_reports(client: MemberClient) -> list[Json]:
-    results = client.get_json("/v1/results?start=1&limit=1000")
+def list_reports(client: MemberClient, first_round: int = 1) -> list[Json]:
+    results = client.get_json(f"/v1/results?start={first_round}&limit=1000")
     return [client.get_json(format_blob_target(signed["message"]["report"])) for signed in results]
 
 
-def check_readers(site: MemberClient, administrator: MemberClient, open_rounds: tuple[int, ...] = ()) -> Iterator[str]:
+def list_restricted_blobs(administrator: MemberClient, first_round: int) -> list[tuple[str, Json]]:
+    """Return each blob with its owner: all withheld episodes, and the other blobs from ``first_round`` on."""
+    reports, owned_blobs = list_reports(administrator), []
+    for report in reports[first_round - 1 :]:
+        for submission in report["submissions"]:
+            owner = submission["commitment"]["message"]["participant"]
+            owned_blobs += [(owner, blob) for blob in list_submission_blobs(submission)]
+        owned_blobs += [("the pool", report["record"]["roster"])] if report["version"] >= 3 else []
+    results = administrator.get_json(f"/v1/results?start={first_round}&limit=1000")
+    configs = map(administrator.get_json, {format_blob_target(report["record"]["config"]) for report in reports})
+    withheld = {config["withheld"]["digest"]: config["withheld"] for config in configs if "withheld" in config}
+    return owned_blobs + [("the pool", blob) for blob in (*withheld.values(), *find_objects(results, "digest"))]
+
+
+def check_site_replies(site: MemberClient, administrator: MemberClient, first_round: int) -> Iterator[str]:
+    """No reply to ``site`` holds another site's name or key. Only a pool of format version 3 promises this."""
+    members = administrator.get_json("/v1/admin/members")
+    others = [member for member in members if member["role"] == "site" and member["name"] != site.name]
+    identifiers = [text for member in others for text in (f'"{member["name"]}"', member["public_key"]) if text]
+    numbers = range(first_round, len(site.get_json("/v1/results?start=1&limit=1000")) + 1)
+    for target in (*SITE_TARGETS, *(f"/v1/rounds/{number}/{name}" for number in numbers for name in ROUND_RESOURCES)):
+        status, body = site.send_request(target)
+        text = body.decode().replace("'", '"')
+        if status not in (200, 404) or any(identifier in text for identifier in identifiers):
+            yield f"{site.name} got {status} {text[:200]} for {target}, expected a reply without another site"
+
+
+def check_readers(
+    site: MemberClient, administrator: MemberClient, first_round: int = 1, open_rounds: tuple[int, ...] = ()
+) -> Iterator[str]:
     """On every node, ``site`` reads its own blobs and those of ``open_rounds``, and no others under any reference."""
-    reports = list_reports(administrator)
-    owned_blobs = [
-        (submission["commitment"]["message"]["participant"], blob)
-        for report in reports
-        for submission in report["submissions"]
-        for blob in list_submission_blobs(submission)
-    ]
-    if all(owner == site.name for owner, _ in owned_blobs):
+    reports, owned_blobs = list_reports(administrator), list_restricted_blobs(administrator, first_round)
+    if all(owner in (site.name, "the pool") for owner, _ in owned_blobs):
         yield f"no site other than {site.name} has a submission"
-    results = administrator.get_json("/v1/results?start=1&limit=1000")
-    owned_blobs += [("the pool", signed["message"]["report"]) for signed in results]
-    owned_blobs += [("the pool", report["record"]["roster"]) for report in reports if report["version"] >= 3]
+    if reports[-1]["version"] >= 3:
+        yield from check_site_replies(site, administrator, first_round)
     for node_index in range(len(site.node_urls)):
         for owner, blob in owned_blobs:
             is_readable = owner == site.name or blob["round_number"] in open_rounds

@@ -6,9 +6,10 @@ import signal
 import time
 import tomllib
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
-from .processes import LocalPool, print_step, wait_until
+from .processes import NEW_PROGRAM, LocalPool, Program, print_step, wait_until
 
 REJOIN_STEPS = (
     "after_lock_acquired",
@@ -32,33 +33,83 @@ Campaign = Callable[[LocalPool, int, random.Random], Iterator[str]]
 """Yields a description whenever the pool has recovered from a fault and has its initial node count."""
 
 
-def lose_disks_during_restarts(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
-    """At each step of a restart, the largest minority loses its disks. Half of the time, all nodes are also killed."""
+def lose_disks_at_step(pool: LocalPool, node_count: int, generator: random.Random, step: str) -> str:
+    """At ``step`` of a restart, the largest minority loses its disks. Half of the time, all nodes are also killed."""
     if node_count < 3:
         raise ValueError(f"node_count is {node_count}, expected at least 3: a single node has no minority")
-    indexes, steps = range(node_count), [*REJOIN_STEPS, *FOUNDING_STEPS]
+    indexes = range(node_count)
+    restarted, *lost = generator.sample(indexes, 1 + node_count // 2)
+    is_rollback, kills_all = generator.random() < 0.5, generator.random() < 0.5
+    for index in lost if is_rollback else []:
+        pool.save_disk(index)
+    time.sleep(generator.uniform(3, 6))  # Sites obtain receipts that the snapshots lack.
+    restarting = [restarted] if step in REJOIN_STEPS else list(indexes)
+    pool.kill_nodes(restarting)
+    pool.start_nodes(restarting, step)
+    wait_until(pool.list_stopped_nodes, step)
+    stopped = pool.list_stopped_nodes()
+    print_step(f"nodes {stopped} are at {step}; {lost=}, {is_rollback=}, {kills_all=}")
+    pool.lose_disks(lost)
+    if kills_all:
+        pool.kill_nodes(indexes)
+    started_s = time.monotonic()
+    resume_nodes(pool, node_count)
+    pool.wait_until_ready(indexes)
+    ready_s = time.monotonic() - started_s
+    pool.wait_until_repaired(node_count)
+    return f"ready after {ready_s:.0f} s, repaired after {time.monotonic() - started_s:.0f} s"
+
+
+def lose_disks_during_restarts(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
+    steps = [*REJOIN_STEPS, *FOUNDING_STEPS]
     generator.shuffle(steps)
     for step in steps:
-        restarted, *lost = generator.sample(indexes, 1 + node_count // 2)
-        is_rollback, kills_all = generator.random() < 0.5, generator.random() < 0.5
-        for index in lost if is_rollback else []:
-            pool.save_disk(index)
-        time.sleep(generator.uniform(3, 6))  # Sites obtain receipts that the snapshots lack.
-        restarting = [restarted] if step in REJOIN_STEPS else list(indexes)
-        pool.kill_nodes(restarting)
-        pool.start_nodes(restarting, step)
-        wait_until(pool.list_stopped_nodes, step)
-        stopped = pool.list_stopped_nodes()
-        print_step(f"nodes {stopped} are at {step}; {lost=}, {is_rollback=}, {kills_all=}")
-        pool.lose_disks(lost)
-        if kills_all:
-            pool.kill_nodes(indexes)
-        started_s = time.monotonic()
-        resume_nodes(pool, node_count)
-        pool.wait_until_ready(indexes)
-        ready_s = time.monotonic() - started_s
+        yield lose_disks_at_step(pool, node_count, generator, step)
+
+
+def lose_disks_during_upgrade(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
+    """The nodes get the new release in turn. Each mixture of releases meets a fault in a rejoin and in a founding."""
+    for index in generator.sample(range(node_count), node_count):
+        pool.node_programs[index] = NEW_PROGRAM
+        pool.kill_nodes([index])
+        pool.start_nodes([index])
+        pool.wait_until_ready(range(node_count))
         pool.wait_until_repaired(node_count)
-        yield f"ready after {ready_s:.0f} s, repaired after {time.monotonic() - started_s:.0f} s"
+        yield f"node {index} has the new release"
+        for steps in (REJOIN_STEPS, FOUNDING_STEPS):
+            yield lose_disks_at_step(pool, node_count, generator, generator.choice(steps))
+
+
+def exhaust_margins_during_resizing(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
+    """Until each change has ended: restart some nodes, kill as many as the status allows, and await a round's end."""
+    indexes, administrator = range(node_count + 2), pool.create_administrator()
+
+    def count_results() -> int:
+        return len(administrator.get_json("/v1/results?start=1&limit=1000"))
+
+    def has_ended_round(earlier_count: int) -> bool:
+        return count_results() > earlier_count or pool.processes["simulate"].poll() is not None
+
+    while True:
+        for command in ("add-node", "remove-node"):
+            pool.run_command("pool", command, pool.pool_directory)
+            pending_step = command
+            while pending_step:
+                pool.kill_nodes(restarted := generator.sample(indexes, generator.choice([0, 1, 2, len(indexes)])))
+                pool.start_nodes(indexes)
+                pool.wait_until_ready(range(node_count))
+                time.sleep(generator.uniform(0, 6))
+                status = administrator.get_json("/v1/status")
+                margin = status["durability"]["tolerated_failure_count"]
+                pool.kill_nodes(killed := generator.sample([node["index"] for node in status["nodes"]], margin))
+                pending_step, result_count = administrator.get_json("/v1/admin/nodes")["pending_step"], count_results()
+                print_step(f"{command}: {restarted=}, {killed=} of {len(status['nodes'])}; {pending_step}")
+                wait_until(partial(has_ended_round, result_count), "a round's end")
+            pool.start_nodes(indexes)
+        pool.lose_disks(list(indexes[node_count:]))
+        pool.wait_until_ready(range(node_count))
+        pool.wait_until_repaired(node_count)
+        yield f"{node_count} nodes again"
 
 
 def lose_disks_during_resizing(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
@@ -93,9 +144,17 @@ def resume_nodes(pool: LocalPool, node_count: int) -> None:
 
 
 def run_campaign(
-    pool: LocalPool, campaign: Campaign, workload_path: Path, overrides: dict[str, int], first_port: int
+    pool: LocalPool,
+    campaign: Campaign,
+    workload_path: Path,
+    overrides: dict[str, int],
+    first_port: int,
+    program: Program,
 ) -> int:
-    """Inject faults until the last round. Return the exit code of ``simulate``, whose output is in ``run/``."""
+    """Inject faults until the last round. Return the exit code of ``simulate``, whose output is in ``run/``.
+
+    ``program`` creates the pool, and runs the sites and, at first, the nodes.
+    """
     text = workload_path.read_text()
     for key, value in overrides.items():
         text = re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", text)
@@ -103,11 +162,19 @@ def run_campaign(
     workload = tomllib.loads(text)
     node_count, round_count = workload["pool"]["node_count"], workload["run"]["round_count"]
     addresses = [f"--create-node={pool.get_host(index)}:{first_port + 5 * index}" for index in range(node_count)]
-    pool.run_command("simulate", "workload.toml", "-o", "pool", *addresses)
+    pool.run_command("simulate", "workload.toml", "-o", "pool", *addresses, program=program)
+    pool.node_programs = dict.fromkeys(range(node_count), program)
     pool.start_nodes(range(node_count))
     pool.wait_until_ready(range(node_count))
     pool.start_process(
-        "simulate", "simulate", "workload.toml", "-o", "run", "--credentials=pool/admin", "--processes=2"
+        "simulate",
+        "simulate",
+        "workload.toml",
+        "-o",
+        "run",
+        "--credentials=pool/admin",
+        "--processes=2",
+        program=program,
     )
     administrator = pool.create_administrator()
     wait_until(lambda: administrator.get_json("/v1/round")["record"], "round 1")

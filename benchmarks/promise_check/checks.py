@@ -4,6 +4,7 @@ import base64
 import bisect
 import itertools
 import json
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
@@ -12,6 +13,7 @@ from blake3 import blake3
 from .formats import apply_chunked_update, apply_update, derive_digest, hash_accepted, hash_message, is_signed_by
 from .pieces import is_recoverable_after_minority_loss
 from .record import Record, list_accepted, list_accepted_hashes, list_submission_blobs, summarize_report
+from .succession import check_starts
 
 HONEST_BEHAVIORS = {"honest", "rotated_frame", "straggler", "duplicate", "retry_storm", "slow_answers"}
 UNAUDITABLE_BEHAVIORS = {"poisoned_data", "steered_inputs", "constant_data", "shuffled_actions"}
@@ -187,6 +189,11 @@ def check_summaries(record: Record) -> Iterator[str]:
             yield f"round {number}: the record's history is not that of the previous report"
 
 
+def check_succession(record: Record) -> Iterator[str]:
+    """The base, the best revision and the momentum follow from the previous report. No simulation reverts."""
+    return check_starts(record.reports, record.revisions, {})
+
+
 def check_refusals(record: Record) -> Iterator[str]:
     """Forgeries, unfinished audits and excessive residuals are refused with a reason, and no verdict changes."""
     submissions = record.index_submissions()
@@ -255,6 +262,20 @@ def check_privacy(record: Record) -> Iterator[str]:
                 yield f"round {number}: blob {blob['digest']} of {site} holds a canary"
 
 
+def check_anonymity(record: Record) -> Iterator[str]:
+    """No reply to a site holds another site's name or key. Only format version 3 promises this."""
+    if min(report["version"] for report in record.reports.values()) < 3:
+        return
+    rosters = (record.read_json(report["record"]["roster"]) for report in record.reports.values())
+    owners = {text: name for roster in rosters for name, key in roster["public_keys"].items() for text in (name, key)}
+    pattern = re.compile("|".join(map(re.escape, sorted(owners, key=len, reverse=True))))
+    for event in record.list_events("request"):
+        if event["client"] in record.behaviors:
+            names = {owners[text] for text in pattern.findall(json.dumps(event.get("reply")))}
+            for name in sorted(names - {event["client"]}):
+                yield f"{event['client']} learned of {name} from {event['target']}"
+
+
 def check_inclusion(record: Record) -> Iterator[str]:
     """Faults cost no honest site its slot. The workload's deadline must leave every site enough time."""
     submissions = record.index_submissions()
@@ -290,10 +311,12 @@ CHECKS: tuple[Check, ...] = (
     check_order,
     check_revisions,
     check_summaries,
+    check_succession,
     check_refusals,
     check_challenges,
     check_quorum,
     check_privacy,
+    check_anonymity,
     check_inclusion,
     check_schedule,
 )

@@ -8,10 +8,10 @@ import random
 import socket
 import subprocess
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
-from .processes import NEW_PROGRAM, LocalPool, Program, print_step
+from .processes import LocalPool, Program, print_step
 
 FAULT_DURATION_S = 36
 SLOW_QUEUE = "root tbf rate 800kbit burst 16k latency 400ms"
@@ -53,9 +53,8 @@ class NamespacePool(LocalPool):
     def get_host(self, index: int) -> str:
         return f"192.0.2.{index + 1}"
 
-    def start_nodes(self, indexes: Iterable[int], step: str | None = None, program: Program = NEW_PROGRAM) -> None:
-        for index in indexes:
-            super().start_nodes([index], step, ("ip", "netns", "exec", f"node-{index}", *program))
+    def get_node_program(self, index: int) -> Program:
+        return ("ip", "netns", "exec", f"node-{index}", *super().get_node_program(index))
 
 
 def find_etcd_leader(pool: LocalPool, node_count: int) -> int:

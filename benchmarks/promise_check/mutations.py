@@ -152,3 +152,20 @@ def shorten_interval(record: Record) -> None:
     config = record.read_json(blob)
     config["rounds"]["interval_ms"] = round(850 * max(record.measure_opening_gaps().values()))
     record.replaced_blobs[blob["digest"]] = encode_message(config)
+
+
+@register_mutation(checks.check_succession)
+def drop_momentum(record: Record) -> None:
+    records = (report["record"] for report in record.reports.values())
+    del next(item for item in records if "previous_update" in item)["previous_update"]
+
+
+@register_mutation(checks.check_succession)
+def forget_best_revision(record: Record) -> None:
+    get_report(record)["best_revision"] = len(record.revisions)
+
+
+@register_mutation(checks.check_anonymity)
+def name_competitor(record: Record) -> None:
+    event = next(event for event in record.list_replies() if event["client"] in record.behaviors)
+    event["reply"] = {"penalties": dict.fromkeys(record.behaviors, 1)}

@@ -41,6 +41,7 @@ class LocalPool:
         self.directory = directory.absolute()
         self.pool_directory = self.directory / "pool"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.node_programs: dict[int, Program] = {}  # By index; the default is the new release.
 
     def __enter__(self) -> Self:
         return self
@@ -95,12 +96,17 @@ class LocalPool:
             self.processes.pop(name).wait()
         time.sleep(1)  # The other processes of each group release their ports and locks.
 
-    def start_nodes(self, indexes: Iterable[int], step: str | None = None, program: Program = NEW_PROGRAM) -> None:
+    def get_node_program(self, index: int) -> Program:
+        return self.node_programs.get(index, NEW_PROGRAM)
+
+    def start_nodes(self, indexes: Iterable[int], step: str | None = None) -> None:
         """Start those that do not run. With ``step``, each stops at that crash point."""
         for index in indexes:
             if (name := f"node-{index}") not in self.processes:
                 self.arm_crash_point(index, step)
-                self.start_process(name, "node", "run", self.pool_directory / name, program=program)
+                self.start_process(
+                    name, "node", "run", self.pool_directory / name, program=self.get_node_program(index)
+                )
 
     def arm_crash_point(self, index: int, step: str | None) -> None:
         directory = self.directory / f"node-{index}.crash-points"

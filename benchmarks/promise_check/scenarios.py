@@ -37,7 +37,8 @@ def create_pool(pool: LocalPool, logs: Path, program: Program) -> None:
     options = "--config pool.toml --nodes 3 --quorum 2 --local-steps 100 --interval-s 0 --deadline-s 1500"
     log_options = "--public-logs", logs, "--episodes", PUBLIC_EPISODES
     pool.run_command("pool", "init", "pool", *options.split(), *log_options, program=program)
-    pool.start_nodes(ALL_NODES, program=program)
+    pool.node_programs = dict.fromkeys(ALL_NODES, program)
+    pool.start_nodes(ALL_NODES)
     pool.wait_until_ready(ALL_NODES)
     pool.run_command("pool", "pause", program=program)
     for name in ("auditor", *SITE_EPISODES):
@@ -94,7 +95,7 @@ def restore_pool(pool: LocalPool, backup_name: str) -> Iterator[str]:
     wait_until(lambda: not administrator.get_json("/v1/admin/restore")["pending_sites"], "the sites' reports")
     exit_code, output = pool.run_command("pool", "reconcile", check=False)
     if exit_code and "upgrade" in output:
-        yield from check_command(pool, "pool upgrade")
+        yield from check_command(pool, "pool upgrade --force")
     if exit_code:
         yield from check_command(pool, "pool reconcile")
     pool.kill_processes(*SITE_EPISODES)
@@ -133,6 +134,7 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
         pool.run_command(*command.split(), program=old_program)
     wait_until(lambda: any(pool.directory.glob("archive/v1/1/submission/*")), "the archive")
     yield from check_command(pool, "replay bundle")
+    shutil.copytree(pool.directory / "west", pool.directory / "old-site")
 
     def get_receipt(name: str) -> Json:
         receipt: Json = MemberClient(pool.directory / name).get_json("/v1/rounds/4/submission")["receipt"]
@@ -143,16 +145,19 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
     receipts = {name: get_receipt(name) for name in ("north", "east")}
     for index in ALL_NODES:
         print_step(f"restarting node {index} with the new program")
+        pool.node_programs[index] = NEW_PROGRAM
         pool.kill_nodes([index])
         pool.start_nodes([index])
         pool.wait_until_ready(ALL_NODES)
-    for method in ("download_blob", "put_assets", "put_config", "request settings?previous"):
+    yield from check_command(pool, "pool upgrade", succeeds=False)  # The sites still run the old release.
+    converts_model = list_reports(pool.create_administrator())[0]["version"] == 1
+    for method in ("download_blob", *["put_assets"] * converts_model, "put_config", "request settings?previous"):
         program = sys.executable, "-c", KILL_AFTER_CALL, method
-        exit_code, output = pool.run_command("pool", "upgrade", program=program, check=False)
+        exit_code, output = pool.run_command("pool", "upgrade", "--force", program=program, check=False)
         print_step(f"pool upgrade was killed after {method}")
         if exit_code != -9:
             yield f"pool upgrade exited with {exit_code} before {method}: {output}"
-    yield from check_command(pool, "pool upgrade")
+    yield from check_command(pool, "pool upgrade --force")
     pool.kill_processes("north", "east")
     yield from run_round(pool)
     accepted_hashes = list_accepted_hashes(list_reports(pool.create_administrator())[3])
@@ -160,7 +165,6 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
         if get_receipt(name) != receipt or receipt["message"]["commitment_hash"] not in accepted_hashes:
             yield f"the upgrade lost the delta of {name}"
 
-    shutil.copytree(pool.directory / "west", pool.directory / "old-site")
     start_sites(pool, "old-site", program=old_program)
     log_path = pool.directory / "old-site.log"
     wait_until(lambda: "error" in log_path.read_text() or "warning" in log_path.read_text(), "the old site's error")

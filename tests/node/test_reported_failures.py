@@ -114,3 +114,17 @@ async def test_a_site_waits_for_at_most_one_download_of_each_other_site():
 
     await asyncio.gather(*map(run_download, ["first", "second"] * 16 + ["reader"]))
     assert started_names.index("reader") == 2
+
+
+async def test_a_site_with_stalled_downloads_blocks_no_download_of_another_site():
+    queue = DownloadQueue()
+
+    async def stall_download():
+        async with queue.acquire_permit(Member("stalling"), FULL_PAYLOAD_SIZE):
+            await asyncio.Event().wait()
+
+    async with asyncio.TaskGroup() as tasks, asyncio.timeout(10):
+        stalled_downloads = [tasks.create_task(stall_download()) for _ in range(16)]
+        await asyncio.sleep(0)
+        async with queue.acquire_permit(Member("reader"), FULL_PAYLOAD_SIZE):
+            assert all(download.cancel() for download in stalled_downloads)

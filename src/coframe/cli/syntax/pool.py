@@ -74,7 +74,7 @@ _SETUP_COMMANDS = (
         Option(["--quorum"], type=int, help="The fewest accepted deltas in a revision (3)."),
         Option(["--local-steps"], type=int, help="Training steps of a site in each round (500)."),
         Option(["--interval-s"], type=float, help="Seconds between openings (900); 0 for no pause."),
-        Option(["--deadline-s"], type=float, help="Seconds that a round stays open (600)."),
+        Option(["--deadline-s"], type=float, help="Seconds that a round stays open (780)."),
         Option(["--tls/--no-tls"], default=None, help="Encrypt the API and the replication (the default)."),
         Option(["--seed"], type=int, help="Seeds the genesis weights and the calibration."),
         *LOG_OPTIONS,

@@ -1,0 +1,80 @@
+"""Momentum and the best revision under an archive, retention, skips, aborts, reverts, lost disks and restores."""
+
+from collections.abc import Iterator
+
+from .processes import LocalPool, print_step
+from .scenarios import check_command
+from .stepped_pool import SITE_NAMES, SteppedPool, write_logs
+
+MAX_RELEASE_ROUND_COUNT = 12
+
+
+def check_momentum(pool: LocalPool) -> Iterator[str]:
+    stepped = SteppedPool(pool)
+    for _ in range(3):
+        yield from stepped.run_round()
+    print_step("the archive is unreachable, all nodes restart in the round, and one loses its disk")
+    with stepped.remove_archive():
+        number = stepped.open_round()
+        stepped.restart_with_lost_disk(0)
+        yield from stepped.finish_round(number, "published")
+
+    print_step("an abort, and a skip below the quorum")
+    pool.kill_processes(SITE_NAMES[-1])
+    number = stepped.open_round()
+    yield from check_command(pool, "pool abort")
+    yield from stepped.finish_round(number, "round_aborted")
+    yield from check_command(pool, "pool configure --set rounds.deadline_s=10 --set rounds.extension_s=0")
+    yield from stepped.run_round("below_quorum")
+    yield from check_command(pool, "pool configure --set rounds.deadline_s=300")
+    stepped.start_sites()
+    for _ in range(2):
+        yield from stepped.run_round()
+
+    print_step("a revert to an evicted revision, whose first round is aborted")
+    yield from check_command(pool, "pool revert 2")
+    pool.kill_processes(SITE_NAMES[-1])
+    number = stepped.open_round()
+    yield from check_command(pool, "pool abort")
+    yield from stepped.finish_round(number, "round_aborted")
+    stepped.start_sites()
+    for _ in range(2):
+        yield from stepped.run_round()
+    yield from check_command(pool, f"pool export bundle --first-round {stepped.count_ended_rounds()}")
+    yield from check_command(pool, "replay bundle")
+    yield from stepped.check_history()
+
+    print_step("a restore of the head, without the archive")
+    yield from check_command(pool, "pool backup current --no-submissions")
+    with stepped.remove_archive():
+        yield from stepped.restore("current")
+        yield from stepped.run_round()
+    yield from check_command(pool, "pool backup outdated")
+    for _ in range(2):
+        yield from stepped.run_round()
+    print_step("a restore that loses two rounds")
+    yield from stepped.restore("outdated")
+    for _ in range(2):
+        yield from stepped.run_round()
+    yield from stepped.check_history()
+
+    print_step("withheld episodes with negated actions, on which no honest round improves")
+    write_logs(pool.directory / "negated.hdf5", 99, action_sign=-1)
+    yield from check_command(pool, "pool configure --validation-logs negated.hdf5 --set gates.regression_limit=0.0001")
+    best = stepped.get_report(stepped.count_ended_rounds())["best_revision"]
+    for index in range(MAX_RELEASE_ROUND_COUNT):
+        if index == 2:
+            yield from check_command(pool, "pool backup reverting")
+            yield from stepped.restore("reverting")
+        if index == 4:
+            with stepped.remove_archive():
+                stepped.restart_with_lost_disk(1)
+                yield from stepped.run_round("published", "regression")
+        else:
+            yield from stepped.run_round("published", "regression")
+        if stepped.get_report(stepped.count_ended_rounds())["best_revision"] != best:
+            break
+    else:
+        yield f"revision {best} is still the best after {MAX_RELEASE_ROUND_COUNT} rounds"
+    yield from stepped.run_round("published", "regression")
+    yield from stepped.check_history()
