@@ -29,7 +29,7 @@ Rows are keyed by round and then by site. Adding or evicting a round then touche
 lookup for each round. The opposite order would scatter each round over one page for every site. Triggers keep the totals by
 site. One API worker fills the cache every 10 s, not at publication, when the workers are serving the new revision.
 
-`docs/administration.md` has the load times for 1,000 sites and 1,000 revisions. In three earlier runs, other jobs competed for all cores
+The last section has the load times for 1,000 sites and 1,000 revisions. In three earlier runs, other jobs competed for all cores
 instead of 20 of the 32: the round page's medians were 0.73 to 0.87 s, its worst loads 0.86, 1.14 and 1.20 s, and one first visit took 1.9 s. With 8,000 sites,
 near the limit of a pool, the two pages that list every site take 2.7 and 3.2 s, and the overview 0.54 s. We did not add paging,
 because the browser's own search is more useful on one long table.
@@ -51,3 +51,22 @@ state at each scrape, so they agree by construction, and survive restarts. Only 
 | One preallocated mapping for each worker index (chosen) | Three integer additions for each request. A restarted worker continues its file. |
 
 These options were weighed, not benchmarked. prometheus-client still writes the exposition format.
+
+## Load times
+
+This is the run for release 0.2.0.
+
+Load times in headless Chromium, from `python -m benchmarks.dashboard_load`: three nodes with TLS, 1,000 sites and 1,000
+revisions, on a 32-core AMD EPYC that other jobs keep busy. Each cell has the median and the worst of five loads, in seconds.
+
+| Load average at the end of the run | 33 | 49 | 68 |
+|---|---|---|---|
+| First visit, with the login (one load) | 0.28 | 0.36 | 0.37 |
+| Overview | 0.20, 0.25 | 0.20, 0.28 | 0.19, 0.32 |
+| All rounds | 0.43, 0.51 | 0.41, 0.54 | 0.40, 0.51 |
+| One round | 0.56, 0.66 | 0.46, 0.69 | 0.50, 0.67 |
+| All sites | 0.41, 0.52 | 0.43, 0.48 | 0.41, 0.46 |
+| One site | 0.44, 0.53 | 0.49, 0.54 | 0.53, 1.27 |
+
+The cache for that pool takes 134 MB, and rebuilds in the background in 97 to 108 s. The overview waits up to 4 s for a node that
+accepts connections but does not answer.

@@ -84,3 +84,8 @@ serving after 1 s. Six restarts then took 3.5 to 6.2 s.
 A first start takes 2.3 to 2.8 s for 1 to 3 nodes, of which etcd needs 0.4 s. The rest is Python importing the supervisor and
 then the workers. Without compiled bytecode, the supervisor's import alone took 2.7 s instead of 1.4 s. Forking the workers from
 the supervisor would save one round of imports; it was not built.
+
+## Restart times of release 0.2.0
+
+On one busy machine, a restarted node was ready within 3.9 s, and three killed nodes with a year of rounds within 35 s
+(`benchmarks/metadata_cluster.py failover` and `recovery --record-count 70000`).

@@ -93,7 +93,7 @@ seed therefore share deltas, and are not independent. Seeds 1 and 2 together, wi
 | `max(0.012, 8 d)` | 1 | 768 | 0 |
 
 The first guess blamed 0.4% of the clean rounds on seed 1, and 3.1% on seed 2. We chose on both, and then ran seed 3 once, for the
-figures in the docs. Only negated actions were scored; other kinds of harm are found only as far as they raise the error at the gate.
+figures in the last section. Only negated actions were scored; other kinds of harm are found only as far as they raise the error at the gate.
 
 Three wrong causes came from the structure and not from a threshold:
 
@@ -102,3 +102,9 @@ Three wrong causes came from the structure and not from a threshold:
 - A new deadline was offered as the cause of a regression. Schedule changes are now listed only beside a drop in participation.
 
 The page and the command disagreed because each gathered its own inputs. They now share `replay/round_facts.py`.
+
+## The final run
+
+`python -m benchmarks.explain_ranking --seed 3` scores the `site` cause with the gates open, 4 to 400 sites, and up to 40% of them negating
+half or more of their actions. A harmful site came first in 403 of 406 regressions, and 14 of those also named an honest one. 4 of 480
+rounds without a harmful site named any site, all with 10 sites or fewer.

@@ -53,3 +53,15 @@ A node returns through background probes and not after a timeout, because each t
 - A restarted API worker deleted every partial piece, to cover a power loss. Each process now holds a shared lock on the directory, and
   only one that finds no other holder deletes them.
 - The capacity check before a round asked all nodes and waited 20 s for a hung disk. Queries now return once the replies suffice.
+
+## The thresholds of release 0.3.0
+
+| State | Condition | Effect |
+|---|---|---|
+| Lagging | A reply is outstanding for longer than the *lag limit* after all but `f` holders have answered. The limit is 0.25 s plus the time that those took. | New writes use a code without the node, until it has answered. At most one node is left out in this way. |
+| Given up | Outstanding for four times the limit | That write is encoded again without the node. |
+| Slow | It has lagged for 1.5 s longer than it has not, was lost twice in 30 s, or three probes each took three times a reference peer's time. | Writes and reads avoid it. When a majority agrees, it gets no work from any node, and `coframe pool status` names it. |
+| Recovered | Five probes in a row, 2 s apart and of up to 12 MiB, each take at most twice the reference's time. | It is used again. |
+
+A probe has a further margin of 0.1 s and ten round trips. For each node that is slow already, the second and third limits triple. A write still waits for a slow node if the others are no
+majority. A read uses the nodes that answer first, and asks one more whenever a chunk is overdue.
