@@ -56,7 +56,9 @@ def _choose_administrator(backup: Backup, credentials: Credentials) -> tuple[Cre
 
 def build_initial_records(backup: Backup, administrator: Member) -> InitialRecords:
     manifest, report = backup.manifest, backup.read_last_report()
-    members = {member.name: member for member in (*manifest.members, administrator)}.values()
+    # No site knows whether an auditor or an administrator was revoked after the backup, and both read every delta.
+    restored = (item if item.role is Role.SITE else replace(item, is_revoked=True) for item in manifest.members)
+    members = {member.name: member for member in (*restored, administrator)}.values()
     revisions = [signed.message for signed in manifest.history.revisions]
     results = [signed.message for signed in manifest.history.results]
     head, record, result = revisions[-1], report.record if report else None, results[-1] if results else None

@@ -12,12 +12,13 @@ from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
-from coframe.protocol.members import Roster
+from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.restore import HeadReport, RestoreStatus
+from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
 from coframe.site.connection import Request
-from coframe.site.credentials import load_credentials, save_credentials
+from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.key_recovery import recover_key, save_certificate
@@ -217,6 +218,24 @@ async def test_the_restored_administrator_reconciles_after_a_key_rotation_that_t
             assert await client.request("GET", "/v1/admin/restore", object) is None
             with expect_refusal(Reason.UNAUTHENTICATED, "is not enrolled"):
                 await pool.administrator.list_members()
+
+
+@pytest.mark.parametrize("role", [Role.AUDITOR, Role.ADMINISTRATOR])
+async def test_a_restore_gives_no_access_to_a_reader_that_was_revoked_after_the_backup(pool_path, role):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        reader = Credentials(pool.credentials.identity, "reader", SigningKey.generate())
+        async with LocalCluster(pool_path):
+            await pool.administrator.put_members([Member(reader.name, role, reader.key.public_key)])
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await revoke_site(pool, reader.name)
+        async with restore_cluster(pool) as cluster, PoolClient(reader) as client:
+            await attempt_reconciliation(pool.administrator)
+            with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+                await client.get_head()
+            await asyncio.to_thread(
+                invoke_command, "pool", "reinstate", reader.name, "--credentials", cluster.directory / "admin"
+            )
+            assert (await client.get_head()).message.number == 0
 
 
 async def test_a_damaged_or_foreign_backup_is_refused(pool_path):

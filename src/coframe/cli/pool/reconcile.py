@@ -37,7 +37,8 @@ def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json
     if progress.round_number > progress.backup_round:
         click.echo(f"The reports of rounds {progress.backup_round + 1} to {progress.round_number} are lost.")
     click.echo(
-        f"Repeat each revocation since round {max(progress.roster_round, progress.backup_round)} opened, and that of "
-        "any auditor or administrator since the backup. A replaced key works until its member next contacts the pool."
+        f"Repeat each revocation since round {max(progress.roster_round, progress.backup_round)} opened. A key "
+        "that a site replaced since then works until the site next contacts the pool. All other administrators and all "
+        "auditors are revoked: `pool reinstate` those that you still trust, or enroll them again."
     )
     click.echo(f"Round {progress.round_number + 1} can open, with the weights of revision {progress.weights_revision}.")
