@@ -1,7 +1,7 @@
 # Finding races by deterministic simulation
 
 A review of release 0.2.0 found three races by reading, in classes that no test constructed. Fault campaigns on real processes had tried a
-few hundred schedules, at minutes each, and none can be repeated. `tests/deterministic` runs a schedule in 0.3 CPU seconds, and exactly.
+few hundred schedules, at minutes each, and none can be repeated. `tests/deterministic` runs a schedule in 0.3 to 0.45 CPU seconds, and exactly.
 
 ## Where to cut
 
@@ -47,6 +47,9 @@ The seeds are those of the day. `mutations.py` has the current ones.
 | 948 | A core worker that started without a quorum exited after 5 s, and the supervisor's backoff delayed its return. | It waits. |
 | 159, 2553 | One API worker of two hung. The node's heartbeats and probes succeeded, so an honest site was charged its wait, and got `audit_timeout`. | An idle worker reports to its core worker, which announces 1 s of silence as a stall. |
 | 576 | Two of three nodes lost power, and the leader returned. It had seen no node fail, so it gave no time for a failover, and timed out a site that still waited for the other node. | A node that starts during a round counts that as a disturbance. |
+
+After these fixes, seeds 4,000 to 24,999 passed. So did 160 schedules whose faults lasted 10 to 70 s instead of at most 14. The suite's 1,000
+took 106 s on four shared cores.
 
 The first run under UndefinedBehaviorSanitizer found one more: the verifier's C code loaded integers from an answer that was not
 aligned. The reader now copies such a field.
