@@ -16,7 +16,8 @@ from coframe.testbed.workload import Workload
 
 from . import campaigns
 from .checks import CHECKS, check_schedule
-from .links import NamespacePool, degrade_links
+from .links import NamespacePool, degrade_links, inject_fault_pairs
+from .mistakes import check_mistakes
 from .momentum import check_momentum
 from .mutations import MUTATIONS
 from .pieces import list_intact_pieces
@@ -31,7 +32,9 @@ CAMPAIGNS = {
     "margins": campaigns.exhaust_margins_during_resizing,
     "upgrade": campaigns.lose_disks_during_upgrade,
     "links": degrade_links,
+    "pairs": inject_fault_pairs,
 }
+NAMESPACE_CAMPAIGNS = ("links", "pairs")  # A majority always works in these.
 
 app = typer.Typer(pretty_exceptions_enable=False)
 
@@ -112,15 +115,15 @@ def check_campaign(
     workload: Path = Path(__file__).parent / "workloads/external-uploads.toml",
     old_program: Annotated[Path | None, typer.Option(help="For `upgrade`: the `coframe` of release 0.2.0.")] = None,
 ) -> None:
-    """Inject faults under load, and check the record. Run `links` as root, under `unshare --net --mount`."""
+    """Inject faults under load, and check the record. `links` and `pairs` need root and `unshare --net --mount`."""
     if (name == "upgrade") != (old_program is not None):
         raise typer.BadParameter("--old-program is required for the campaign `upgrade`, and only for it")
     program = NEW_PROGRAM if old_program is None else build_old_program(old_program)
     overrides = {"node_count": node_count, "round_count": round_count, "seed": seed}
-    with NamespacePool(directory, node_count) if name == "links" else LocalPool(directory) as pool:
+    with NamespacePool(directory, node_count) if name in NAMESPACE_CAMPAIGNS else LocalPool(directory) as pool:
         exit_code = campaigns.run_campaign(pool, CAMPAIGNS[name], workload, overrides, first_port, program)
     print(f"simulate exited with {exit_code}")
-    check_run(directory / "run", outages=name != "links")
+    check_run(directory / "run", outages=name not in NAMESPACE_CAMPAIGNS)
     sys.exit(exit_code)
 
 
@@ -145,6 +148,13 @@ def run_momentum_scenario(directory: Path) -> None:
     """Check momentum and the best revision under an archive, retention, skips, aborts, reverts and restores."""
     with LocalPool(directory) as pool:
         report_violations(check_momentum(pool))
+
+
+@app.command("mistakes")
+def run_mistakes_scenario(directory: Path) -> None:
+    """Give each command of a running pool one wrong value."""
+    with LocalPool(directory) as pool:
+        report_violations(check_mistakes(pool))
 
 
 @app.command("upgrade")

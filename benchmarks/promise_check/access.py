@@ -65,7 +65,7 @@ def check_site_replies(site: MemberClient, administrator: MemberClient, first_ro
     for target in (*SITE_TARGETS, *(f"/v1/rounds/{number}/{name}" for number in numbers for name in ROUND_RESOURCES)):
         status, body = site.send_request(target)
         text = body.decode().replace("'", '"')
-        if status not in (200, 404) or any(identifier in text for identifier in identifiers):
+        if status not in (200, 404, 409) or any(identifier in text for identifier in identifiers):
             yield f"{site.name} got {status} {text[:200]} for {target}, expected a reply without another site"
 
 

@@ -5,6 +5,7 @@ Each node gets a network namespace on one bridge. This needs root, and must itse
 
 import itertools
 import random
+import signal
 import socket
 import subprocess
 import time
@@ -67,6 +68,39 @@ def find_etcd_leader(pool: LocalPool, node_count: int) -> int:
     return max(range(node_count), key=get_election_time)
 
 
+def switch_fault(pool: LocalPool, index: int, fault: str, verb: str) -> None:
+    """``verb`` is ``add`` or ``delete``."""
+    if fault in LINK_FAULTS:
+        for command in LINK_FAULTS[fault]:
+            run_tool(command.format(verb=verb, name=f"node-{index}"))
+    elif fault == "pause":
+        pool.send_signal(f"node-{index}", signal.SIGSTOP if verb == "add" else signal.SIGCONT)
+    elif verb == "add":
+        pool.lose_disks([index])
+    else:
+        pool.start_nodes([index])
+
+
+def inject_fault_pairs(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
+    """Two different faults overlap on two nodes. The second one hits etcd's leader."""
+    if node_count < 5:
+        raise ValueError(f"node_count is {node_count}, expected at least 5: two nodes must be a minority")
+    pairs = list(itertools.permutations([*LINK_FAULTS, "pause", "lost_disk"], 2))
+    for first_fault, second_fault in generator.sample(pairs, len(pairs)):
+        leader = find_etcd_leader(pool, node_count)
+        faults = {generator.choice([item for item in range(node_count) if item != leader]): first_fault}
+        faults[leader] = second_fault
+        print_step(f"{faults=}")
+        for verb, duration_s in (("add", FAULT_DURATION_S / 2), ("delete", generator.uniform(2, 4))):
+            for index, fault in faults.items():
+                switch_fault(pool, index, fault, verb)
+                time.sleep(generator.uniform(0, 4))
+            time.sleep(duration_s)
+        pool.wait_until_ready(range(node_count))
+        pool.wait_until_repaired(node_count)
+        yield "all nodes are ready"
+
+
 def degrade_links(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
     """The largest minority, with etcd's leader or node 0 in it, gets slow links or cannot send to any other node."""
     for has_etcd_leader, fault in itertools.product((True, False, True), LINK_FAULTS):
@@ -74,8 +108,8 @@ def degrade_links(pool: LocalPool, node_count: int, generator: random.Random) ->
         indexes = [first, *generator.sample([item for item in range(node_count) if item != first], node_count // 2 - 1)]
         print_step(f"{fault} on nodes {indexes}; {has_etcd_leader=}")
         for verb, duration_s in (("add", FAULT_DURATION_S), ("delete", generator.uniform(4, 8))):
-            for index, command in itertools.product(indexes, LINK_FAULTS[fault]):
-                run_tool(command.format(verb=verb, name=f"node-{index}"))
+            for index in indexes:
+                switch_fault(pool, index, fault, verb)
             time.sleep(duration_s)
         pool.wait_until_ready(range(node_count))
         yield "all nodes are ready"

@@ -1,12 +1,13 @@
 """Momentum and the best revision under an archive, retention, skips, aborts, reverts, lost disks and restores."""
 
 from collections.abc import Iterator
+from contextlib import nullcontext
 
 from .processes import LocalPool, print_step
 from .scenarios import check_command
 from .stepped_pool import SITE_NAMES, SteppedPool, write_logs
 
-MAX_RELEASE_ROUND_COUNT = 12
+MAX_REVERT_COUNT = 8
 
 
 def check_momentum(pool: LocalPool) -> Iterator[str]:
@@ -58,23 +59,23 @@ def check_momentum(pool: LocalPool) -> Iterator[str]:
         yield from stepped.run_round()
     yield from stepped.check_history()
 
-    print_step("withheld episodes with negated actions, on which no honest round improves")
-    write_logs(pool.directory / "negated.hdf5", 99, action_sign=-1)
-    yield from check_command(pool, "pool configure --validation-logs negated.hdf5 --set gates.regression_limit=0.0001")
+    print_step("new withheld episodes, and a weight decay under which every result regresses")
+    write_logs(pool.directory / "withheld.hdf5", 99)
+    yield from check_command(pool, "pool configure --validation-logs withheld.hdf5 --set gates.weight_decay=0.9")
     best = stepped.get_report(stepped.count_ended_rounds())["best_revision"]
-    for index in range(MAX_RELEASE_ROUND_COUNT):
+    for index in range(MAX_REVERT_COUNT):
         if index == 2:
             yield from check_command(pool, "pool backup reverting")
             yield from stepped.restore("reverting")
-        if index == 4:
-            with stepped.remove_archive():
+        with stepped.remove_archive() if index == 4 else nullcontext():
+            if index == 4:
                 stepped.restart_with_lost_disk(1)
-                yield from stepped.run_round("published", "regression")
-        else:
             yield from stepped.run_round("published", "regression")
         if stepped.get_report(stepped.count_ended_rounds())["best_revision"] != best:
-            break
-    else:
-        yield f"revision {best} is still the best after {MAX_RELEASE_ROUND_COUNT} rounds"
-    yield from stepped.run_round("published", "regression")
+            yield f"revision {best} lost its status after {index + 1} reverts, expected {MAX_REVERT_COUNT}"
+    yield from check_command(pool, "pool configure --set gates.weight_decay=0")
+    for _ in range(2):
+        yield from stepped.run_round()
+    if stepped.get_report(stepped.count_ended_rounds())["best_revision"] == best:
+        yield f"revision {best} is still the best, although it was released"
     yield from stepped.check_history()

@@ -81,6 +81,12 @@ def check_key(client: MemberClient, expected_status: int) -> Iterator[str]:
             yield f"node {index} replied {status} to a key of {client.name}, expected {expected_status}"
 
 
+def reinstate_auditor(pool: LocalPool) -> Iterator[str]:
+    """A restore cannot know whether the auditor was revoked after the backup, so it must refuse it."""
+    yield from check_key(MemberClient(pool.directory / "auditor"), 401)
+    yield from check_command(pool, "pool reinstate auditor")
+
+
 def restore_pool(pool: LocalPool, backup_name: str) -> Iterator[str]:
     """Replace every node from the backup. The chain must continue from the head that the sites hold."""
     head = pool.create_administrator().get_json("/v1/head")
@@ -101,6 +107,7 @@ def restore_pool(pool: LocalPool, backup_name: str) -> Iterator[str]:
     pool.kill_processes(*SITE_EPISODES)
     if (restored_head := administrator.get_json("/v1/head")) != head:
         yield f"the restored head is {restored_head}, expected {head}"
+    yield from reinstate_auditor(pool)
     pool.run_command("pool", "resume")
     yield from run_round(pool)
     yield from check_command(pool, "replay -c restored/admin", succeeds=False)

@@ -18,7 +18,7 @@ from .client import MemberClient
 from .formats import Json, encode_message
 from .processes import LocalPool, print_step, wait_until
 from .record import list_accepted
-from .scenarios import ALL_NODES, check_command
+from .scenarios import ALL_NODES, check_command, reinstate_auditor
 from .succession import check_starts
 
 SITE_NAMES = [f"site-{index}" for index in range(8)]
@@ -40,12 +40,12 @@ retention_round_count = 3
 """
 
 
-def write_logs(path: Path, seed: int, action_sign: int = 1) -> None:
+def write_logs(path: Path, seed: int) -> None:
     raw = generate_raw_episodes(seed, EPISODE_COUNT, 0)
     with h5py.File(path, "w") as file:
         for index, (frames, actions) in enumerate(zip(raw.frames, raw.actions, strict=True)):
             file[f"data/demo_{index}/obs/front_image"] = frames
-            file[f"data/demo_{index}/actions"] = action_sign * np.concatenate([actions, actions[-1:]], dtype=np.float32)
+            file[f"data/demo_{index}/actions"] = np.concatenate([actions, actions[-1:]], dtype=np.float32)
 
 
 class SteppedPool:
@@ -145,6 +145,7 @@ class SteppedPool:
         administrator = pool.create_administrator()
         wait_until(lambda: not administrator.get_json("/v1/admin/restore")["pending_sites"], "the sites' reports")
         yield from check_command(pool, "pool reconcile")
+        yield from reinstate_auditor(pool)
         if (restored_head := administrator.get_json("/v1/head")) != head:
             yield f"the restored head is {restored_head}, expected {head}"
 

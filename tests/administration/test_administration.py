@@ -6,10 +6,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.model.data import EpisodeSource
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, RefusalError
@@ -134,6 +136,12 @@ def test_concurrent_configuration_change_is_kept(pool: LivePool, monkeypatch: py
     pool.run_command("configure", "--set", "rounds.quorum=9")
     rounds = pool.run_json_command("configure")["rounds"]
     assert (rounds["quorum"], rounds["extension_s"]) == (9, 7)
+
+
+def test_a_quorum_above_the_site_count_is_reported(pool: LivePool) -> None:
+    pool.add_site("first")
+    result = CliRunner().invoke(ROOT_GROUP, ["pool", "configure", f"-c{pool.admin_directory}", "--set=rounds.quorum=2"])
+    assert (result.exit_code, result.stderr) == (0, "No round opens until 2 sites have joined; the pool has 1.\n")
 
 
 def test_changes_take_effect_at_the_next_round(pool: LivePool) -> None:

@@ -88,6 +88,8 @@ async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(poo
             assert not any(load_evidence(site.store.directory) for site in pool.sites.values())
             skips = [result.message.skip for result in await administrator.list_results()]
             assert [skip and skip.reason for skip in skips] == [None, *[Reason.ROUND_LOST] * 3, None]
+            with expect_refusal(Reason.LATE, "round 3 lists no delta of this site, because the pool was restored"):
+                await site.pool.get_submission(3)
             summary = await replay_pool(administrator, 1)
             assert (summary.accepted_count, list(summary.lost_rounds)) == (5, [2, 3, 4])
             assert not await report_head(site.pool, site.store.directory)

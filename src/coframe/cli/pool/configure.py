@@ -9,6 +9,7 @@ import click
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets
+from coframe.cli.client import run_with_client
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
@@ -53,6 +54,10 @@ def configure_pool(
     before, after = attempts[-1]
     if shortening := describe_shortening(after):
         click.echo(shortening, err=True)
+    if (quorum := after.rounds.quorum) > before.rounds.quorum:
+        site_count = sum(member.is_active_site for member in run_with_client(credentials, PoolClient.list_members))
+        if site_count < quorum:
+            click.echo(f"No round opens until {quorum} sites have joined; the pool has {site_count}.", err=True)
     if as_json:
         print_json(describe_config(after))
     elif not sources and validation_logs is None:

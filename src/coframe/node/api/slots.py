@@ -159,8 +159,12 @@ class SlotTransitions:
     async def _build_late_error(self, state: RoundState, round_number: int) -> RefusalError:
         arrival = f"{format_time(get_unix_time_ms() / 1000)}, {self._view.round_age_s:.1f} s"
         newest_round, record = self._view.state.round_number, state.require_record()
-        if record.round_number != round_number:
-            record = (await self._records.get_ended_round(state, round_number)).report.record
+        if round_number <= state.ended_round_number:
+            report = (await self._records.get_ended_round(state, round_number)).report
+            if (skip := report.skip) is not None and skip.reason in (Reason.ROUND_LOST, Reason.ROUND_ABORTED):
+                message = f"round {round_number} lists no delta of this site, because {skip.message}"
+                return RefusalError(Reason.LATE, message)
+            record = report.record
         return RefusalError(
             Reason.LATE,
             f"round {round_number} closed before the delta was saved: this request arrived at {arrival} after round "
