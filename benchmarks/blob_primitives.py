@@ -1,8 +1,6 @@
-"""CPU time of each candidate step of the blob data path, in milliseconds for one 80 MB payload.
+"""CPU time of each candidate step of the blob data path, in milliseconds for one 80 MB payload."""
 
-Usage: python benchmarks/blob_primitives.py DIRECTORY     (an existing directory on the disk to measure)
-"""
-
+import argparse
 import asyncio
 import multiprocessing
 import os
@@ -10,7 +8,6 @@ import socket
 import ssl
 import statistics
 import struct
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -149,5 +146,7 @@ def main(directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory(dir=sys.argv[1]) as scratch:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="an existing directory on the disk to measure")
+    with tempfile.TemporaryDirectory(dir=parser.parse_args().directory) as scratch:
         main(Path(scratch))

@@ -1,5 +1,6 @@
-"""Times every command and public Python call on a small and a large input. Run as `python -m benchmarks.command_times`.
+"""Times every command and public Python call on a small and a large input.
 
+Run as `python -m benchmarks.command_times`.
 Each command runs as a new process. Its CPU time and peak RSS leave out the nodes of a running pool.
 """
 
@@ -134,6 +135,36 @@ def measure_model(logs: Path, is_large: bool) -> None:
             model.predict_rollout(latents, actions)
 
 
+def measure_upgrade(logs: Path, is_large: bool) -> None:
+    member_count = 5000 if is_large else 5
+    label = f"{member_count} members"
+    Path("roster.csv").write_text("name\n" + "".join(f"site-{index}\n" for index in range(member_count)))
+    Path("pool.toml").write_text("format_version = 2\n")
+    create_pool(label, logs, "--config pool.toml --nodes 3 --local-steps 100")
+    with run_cluster(label, "pool"):
+        time_command(label, "pool enroll --roster roster.csv")
+        join_site(label)
+        for arguments in (f"site run --rounds {96 if is_large else 1}", "pool upgrade --dry-run", "pool upgrade"):
+            time_command(label, arguments)
+
+
+def measure_finetuning(logs: Path, is_large: bool) -> None:
+    """``logs`` needs at least 8 episodes, so that the site holds some out."""
+    preset = "full" if is_large else "small"
+    create_pool(preset, logs, f"--preset {preset} --local-steps 20")
+    with run_cluster(preset, "pool"):
+        join_site(preset)
+        for label in ("no cache", "cached"):
+            time_command(f"{preset}, {label}", "site finetune tuned.safetensors")
+
+
+def measure_encoder(_: Path, is_large: bool) -> None:
+    """The first command downloads the model, unless it is cached."""
+    model = "timm/resnet50.a1_in1k" if is_large else "timm/resnet18.a1_in1k"
+    for index in range(2):
+        time_command(model, f"model encoder encoder-{index}.onnx --model {model}")
+
+
 def measure_logs(_: Path, is_large: bool) -> None:
     episode_count = 1000 if is_large else 10
     for name in ("lerobot_v2", "lerobot_v3", "robomimic", "aloha", "ros2_mcap"):
@@ -159,7 +190,10 @@ def measure_simulation(_: Path, is_large: bool) -> None:
 
 SECTIONS: dict[str, Callable[[Path, bool], None]] = {
     function.__name__.removeprefix("measure_"): function
-    for function in (measure_help, measure_roster, measure_chain, measure_model, measure_logs, measure_simulation)
+    for function in (
+        *(measure_help, measure_roster, measure_chain, measure_model, measure_upgrade, measure_finetuning),
+        *(measure_encoder, measure_logs, measure_simulation),
+    )
 }
 
 

@@ -3,8 +3,8 @@
 Run as `python -m benchmarks.dashboard_screenshot DIRECTORY`.
 """
 
+import argparse
 import asyncio
-import sys
 import time
 from pathlib import Path
 
@@ -51,4 +51,6 @@ def capture_overview(credentials: Credentials, directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(capture_last_round(Path(sys.argv[1])))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new directory for the pool")
+    asyncio.run(capture_last_round(parser.parse_args().directory))

@@ -1,12 +1,10 @@
 """The overhead that a coordinator of infinite speed would have had, from the history of a simulation.
 
 The times of the receipts, and the time that each site took to compute its answers or to pause, are taken as measured.
-
-Usage: python benchmarks/link_floor.py HISTORY.jsonl
 """
 
+import argparse
 import math
-import sys
 from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -57,4 +55,6 @@ def compute_overhead_floor(history_path: Path) -> float:
 
 
 if __name__ == "__main__":
-    print(f"{compute_overhead_floor(Path(sys.argv[1])):.2f} s")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history", type=Path, help="the history.jsonl of a simulation")
+    print(f"{compute_overhead_floor(parser.parse_args().history):.2f} s")

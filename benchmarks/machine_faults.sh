@@ -14,6 +14,7 @@
 #
 # NODE is a node directory. The log and the script's files are in FAULT_DIRECTORY, by default NODE.faults.
 set -euo pipefail
+if [ "${1:-}" = --help ]; then sed -n '2,/^set /s/^# \?//p' "$0"; exit; fi
 action=${1:?expected an action; see the comment in this file}
 node_directory=$(realpath "${2:?expected a node directory}")
 [ -f "$node_directory/node.toml" ] || { echo "$node_directory has no node.toml" >&2; exit 1; }

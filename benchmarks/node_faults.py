@@ -1,7 +1,7 @@
 """Injects faults at every step of a node's restart and of a change of the node count, on one machine.
 
-Run it from the checkout's root: ``python -m benchmarks.node_faults --help``. It prints one JSON line for each case, and
-stops at the first loss, leaving the pool's logs in the directory.
+Run it from the checkout's root: ``python -m benchmarks.node_faults --help``. It prints one JSON line for each
+case, and stops at the first loss, leaving the pool's logs in the directory.
 """
 
 import asyncio

@@ -1,13 +1,13 @@
 """Starts node 0 of a running pool of three with one wrong value or volume at a time, all on loopback addresses.
 
-Run it from the checkout's root: ``python -m benchmarks.operator_mistakes DIRECTORY [PART_OF_A_NAME]``. In each case the
-pool must publish a round, and the corrected node must be ready again. At the end the whole chain must replay.
+Run it from the checkout's root as ``python -m benchmarks.operator_mistakes``. In each case the pool must
+publish a round, and the corrected node must be ready again. At the end the whole chain must replay.
 """
 
+import argparse
 import asyncio
 import json
 import shutil
-import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -115,5 +115,9 @@ async def sweep_mistakes(directory: Path, selection: str) -> None:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="a new directory for the pool")
+    parser.add_argument("name_filter", nargs="?", default="", help="run only the cases whose name contains it")
+    arguments = parser.parse_args()
     configure_logging()
-    asyncio.run(sweep_mistakes(Path(sys.argv[1]), "".join(sys.argv[2:])))
+    asyncio.run(sweep_mistakes(arguments.directory, arguments.name_filter))

@@ -1,8 +1,9 @@
 """Profile the last round of a burst with py-spy, and print where each kind of process spends its time.
 
-Usage: python benchmarks/profile_round.py SITE_COUNT on|off [LINE_COUNT]     (the second argument is TLS; needs py-spy)
+It needs py-spy.
 """
 
+import argparse
 import subprocess
 import sys
 import tempfile
@@ -49,8 +50,14 @@ def print_profile(directory: Path, line_count: int) -> None:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("site_count", type=int)
+    parser.add_argument("tls", choices=("on", "off"))
+    parser.add_argument("line_count", type=int, nargs="?", default=20)
+    arguments = parser.parse_args()
     workload = (WORKLOAD_DIRECTORY / "burst.toml").read_text()
-    for key, value in {"participant_count": sys.argv[1], "tls": sys.argv[2] == "on", "round_count": 2}.items():
+    values = {"participant_count": arguments.site_count, "tls": arguments.tls == "on", "round_count": 2}
+    for key, value in values.items():
         workload = set_value(workload, key, value)
     with tempfile.TemporaryDirectory(dir=".") as scratch:
         directory = Path(scratch)
@@ -63,7 +70,7 @@ def main() -> None:
         for child in (process, *profilers):
             child.wait()
         print(*(line for line in (directory / "log").read_text().splitlines() if line.startswith("round")), sep="\n")
-        print_profile(directory, int(sys.argv[3]) if len(sys.argv) > 3 else 20)
+        print_profile(directory, arguments.line_count)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,7 @@
-"""The lower bounds of ``burst_s`` for an erasure-coded round, from the output of machine_limits.py.
+"""The lower bounds of ``burst_s`` for an erasure-coded round, from the output of machine_limits.py."""
 
-Usage: python benchmarks/scale_roofline.py LIMITS.json SUMMARY.json
-"""
-
+import argparse
 import json
-import sys
 from pathlib import Path
 
 from coframe.storage.blobs.layout import get_fault_tolerance
@@ -24,7 +21,11 @@ def compute_bounds(limits: dict[str, list[int]], uploaded_mb: float) -> dict[str
 
 
 if __name__ == "__main__":
-    limits, summary = (json.loads(Path(path).read_text()) for path in sys.argv[1:3])
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("limits", type=Path, help="the output of machine_limits.py")
+    parser.add_argument("summary", type=Path, help="the summary.json of a simulation")
+    arguments = parser.parse_args()
+    limits, summary = (json.loads(path.read_text()) for path in (arguments.limits, arguments.summary))
     for item in summary["rounds"]:
         uploaded_mb = item["saved_count"] * summary["uploaded_bytes_per_delta"] / 1e6
         figures = compute_bounds(limits, uploaded_mb)

@@ -1,8 +1,6 @@
-"""Measure how long a client's long poll stays on a node of a real three-node cluster after that node fails.
+"""Measure how long a client's long poll stays on a node of a real three-node cluster after that node fails."""
 
-python benchmarks/site_failover.py
-"""
-
+import argparse
 import asyncio
 import tempfile
 import time
@@ -61,5 +59,6 @@ async def run_benchmark(directory: Path) -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         asyncio.run(run_benchmark(Path(temporary_directory) / "pool"))

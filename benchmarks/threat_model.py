@@ -1,6 +1,7 @@
 """Regenerate every table and plot behind docs/threat-model.md: the audit's, then the gates'.
 
-Run ``python -m benchmarks.threat_model``. ``benchmarks.audit`` and ``benchmarks.learning`` each run single sections.
+Run ``python -m benchmarks.threat_model``.
+``benchmarks.audit`` and ``benchmarks.learning`` each run single sections.
 """
 
 import argparse

@@ -21,6 +21,6 @@ def export_history(directory: Path, credentials: Path, first_round: int, last_ro
         print_json({"round_count": len(history.results), "pool": history.pool, "head_hash": head_hash})
         return
     click.echo(
-        f"Exported {len(history.results)} rounds. The auditor runs:\n"
+        f"Exported {len(history.results)} round{'' if len(history.results) == 1 else 's'}. The auditor runs:\n"
         f"  coframe replay {directory} --pool-key {history.pool} --head-hash {head_hash}"
     )
