@@ -61,8 +61,8 @@ class CoalitionPolicy(Message, frozen=True):
     # Q16, in squared clip norms. The deltas' largest variance along one direction, beyond which a group is named.
     variance_limit: FractionQ16 = Q16_ONE // 64
     # Q16. The largest penalty for a member of that group; 0 only names it. A value of 3 raises what a disguised
-    # coalition leaves of the improvement. It is off because honest sites with real logs form such groups too. Turn it
-    # on if the named sites have nothing in common that explains the group; see journal/spectral-filter.md.
+    # coalition leaves of the improvement from about 80% to over 90%. It is off because honest sites with one view form
+    # such a group too. Turn it on if nothing that the named sites share explains it; see journal/spectral-filter.md.
     max_penalty: Count = 0
 
 
