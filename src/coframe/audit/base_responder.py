@@ -94,7 +94,8 @@ class BaseResponder(ABC, Generic[Sample, Plan]):
         self.sample = self.create_sample(self.histories)
         steps = self.sample.distinct_steps
         mixtures = self.trace.get_mixtures(summaries, steps)
-        self._mixture_digests = self.commit_mixtures(summaries.blind_mixtures(self.run.secret, steps, mixtures))
+        mixtures = summaries.blind_mixtures(self.run.secret, steps, mixtures, self.trace.get_blinding_rows())
+        self._mixture_digests = self.commit_mixtures(mixtures)
 
     def prepare_openings(self, seed: bytes) -> None:
         """Read what any third seed can open."""

@@ -147,6 +147,9 @@ class MemoryTrace:
             _native.mix_groups(self._lines, self._groups[step, None], jobs, summaries.coefficients[step], mixture)
         return mixtures
 
+    def get_blinding_rows(self) -> Words:
+        return self._blinding
+
     def _gather_columns(self, steps: Int64Array, leaves: Int64Array, row_count: int) -> Int16Array:
         cells = np.empty((len(steps), row_count), np.int16)
         _native.gather_columns(self._lines, self._groups, steps, self._columns[leaves], cells)

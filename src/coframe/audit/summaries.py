@@ -48,11 +48,19 @@ class StepSummaries:
         mixture_arguments = (self._mixture_jobs, self.coefficients[step], self.mixtures[step])
         _native.summarize_step(tensors, *mixture_arguments, self._product_jobs, BIAS_INPUT, self.gradients[step])
 
-    def blind_mixtures(self, secret: bytes, steps: Int64Array, mixtures: Words) -> Words:
-        """Add the blinding rows to the `mixtures` of `steps`, in place."""
-        leaves = self.layout.list_operand_leaves().astype(np.int64)
-        for step, mixture in zip(steps, mixtures, strict=True):
-            blinding_rows = derive_leaf_secrets(secret, step << 32 | leaves).blinding_rows
-            for matmul in self.layout.matmuls.values():
-                mixture[matmul.mixture_slice] += blinding_rows[matmul.mixture_slice, matmul.blinding_index]
+    def blind_mixtures(
+        self, secret: bytes, steps: Int64Array, mixtures: Words, first_rows: Words | None = None
+    ) -> Words:
+        """Add the blinding rows to the `mixtures` of `steps`, in place.
+
+        `first_rows` [step, leaf] has the first blinding row of every column. Without it, they are derived again.
+        """
+        operand_leaves = self.layout.list_operand_leaves().astype(np.int64)
+        for matmul in self.layout.matmuls.values():
+            leaves = operand_leaves[matmul.mixture_slice]
+            for step, mixture in zip(steps.tolist(), mixtures[:, matmul.mixture_slice], strict=True):
+                if first_rows is not None and matmul.blinding_index == 0:
+                    mixture += first_rows[step].take(leaves)
+                else:
+                    mixture += derive_leaf_secrets(secret, step << 32 | leaves).blinding_rows[:, matmul.blinding_index]
         return mixtures

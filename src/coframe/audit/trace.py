@@ -172,6 +172,9 @@ class Trace(Protocol):
     def get_mixtures(self, summaries: StepSummaries, steps: Int64Array) -> Words:
         """Return the unblinded mixtures of `steps`. Call it after `summarize_steps`."""
 
+    def get_blinding_rows(self) -> Words | None:
+        """Return the first blinding row [step, leaf] of every column, or None if the trace does not hold them."""
+
     def fill_openings(self, openings: Openings) -> None: ...
 
 
@@ -187,6 +190,9 @@ class ReplayedTrace(ABC):
 
     def get_mixtures(self, summaries: StepSummaries, steps: Int64Array) -> Words:
         return summaries.mixtures[steps]
+
+    def get_blinding_rows(self) -> Words | None:
+        return None
 
 
 class DirectoryTrace(ReplayedTrace):
