@@ -40,13 +40,6 @@ def count_failed_checks(forgery: Forgery, audit_count: int, step_count: int = 6,
     return measure_detection(*Run(Path(), step_count, model).arguments[:5], forgery, audit_count).failed_checks
 
 
-class FieldCode(MixtureCode):
-    """Proves claims about a mixture of `padded_length` arbitrary field elements."""
-
-    def _build_rows(self, mixture: Elements) -> Elements:
-        return mixture.reshape(self.row_count, self.row_length)
-
-
 @dataclass
 class Draw:
     """One random mixture as field elements, and the queries of one draw."""
@@ -62,7 +55,15 @@ class Draw:
         return ((claims + PRIME // 2) % PRIME - PRIME // 2).astype(np.int64)
 
     def prove_claims(self, claims: Int64Array) -> Elements:
-        return FieldCode(MODEL).prove_claims(self.mixture, self.queries, 0, claims)
+        """Follow the definition, which also holds for entries beyond int32."""
+        seed, rows = self.queries.seeds[0], self.mixture.astype(object).reshape(CODE.row_count, -1)
+        factors, query = CODE.derive_claim_factors(seed, claims).tolist(), self.queries.strips[0].astype(object)
+        for matmul, factor in zip(LAYOUT.matmuls.values(), factors, strict=False):
+            query[matmul.mixture_slice] *= factor
+        query[self.queries.entries[0]] += np.array(factors[len(LAYOUT.matmuls) :], object)
+        product = sum(map(np.convolve, query.reshape(rows.shape)[:, ::-1], rows), np.zeros(1, object))
+        elements = np.concatenate([CODE.derive_row_factors(seed).astype(object) @ rows, product, [0]]) % PRIME
+        return np.concatenate([claims.view(np.uint64), elements.astype(np.uint64)])
 
     def encode_mixture(self) -> Elements:
         return evaluate_polynomials(self.mixture.reshape(CODE.row_count, -1).T, ROOTS)

@@ -84,7 +84,8 @@ def test_invalid_arguments_raise_value_error() -> None:
         lambda: _native.replay_strips(lines, groups, sizes, -one, zero, zero, words, words, strip, products),
         lambda: _native.evaluate_polynomials(elements[:3], elements[0], elements),
         lambda: _native.multiply_field_rows(elements, elements[:2], elements[0]),
-        lambda: _native.scale_cells(strip[0, :8], elements[0], one * 8, elements[0]),
+        lambda: _native.correlate_cells(strip[0], elements[:2].ravel(), np.array([0, 24]), np.zeros((1, 16), int)),
+        lambda: _native.correlate_cells(strip[0], elements[:2].ravel(), np.array([0, 16]), np.zeros((1, 64), int)),
         lambda: _native.weigh_cells(strip, np.array([0, 24]), elements[:1, :1, None], np.zeros((1, 1, 2, 8), int)),
         lambda: _native.gather_ranges(words, False, 1, np.array([[0, 0, 17]]), strip),
         lambda: _native.restore_strips(

@@ -36,7 +36,6 @@ def test_polynomial_values_match_python(simd_level: int, length: int, point_coun
     values = field.evaluate_polynomials(coefficients, roots)
     assert len(set(roots.tolist())) == point_count
     assert values.tolist() == (powers @ coefficients.astype(object) % PRIME).tolist()
-    assert field.interpolate_polynomial(values[:, 3]).tolist() == [*coefficients[:, 3], *[0] * (point_count - length)]
 
 
 def test_products_with_cells_match_python(simd_level: int) -> None:
@@ -45,12 +44,23 @@ def test_products_with_cells_match_python(simd_level: int) -> None:
     weights, bounds = generate_elements(4, 2, 9, 5), np.array([0, 8, 16, 32, 48, 64])
     owners = bounds.searchsorted(np.arange(64), side="right") - 1
     expected = cells.astype(object)[:, None] * weights.astype(object)[:, :, owners]
-    scaled, sums = np.empty(64, np.uint64), np.empty((2, 9, 2, 16), np.int64)
-    _native.scale_cells(cells[0], weights[0, 0], owners[::8].copy(), scaled)
+    sums = np.empty((2, 9, 2, 16), np.int64)
     _native.weigh_cells(cells, bounds, weights, sums)
-    assert scaled.tolist() == (expected[0, 0] % PRIME).tolist()
     actual = sums[:, :, 0].astype(object) + 2**32 * sums[:, :, 1].astype(object)
     assert (actual % PRIME).tolist() == (expected.reshape(2, 9, 4, 16).sum(axis=2) % PRIME).tolist()
+
+
+@pytest.mark.parametrize("width", [8, 16, 128])
+def test_correlations_match_numpy(simd_level: int, width: int) -> None:
+    generator, bounds = np.random.default_rng(7), np.array([0, 8, 8, 3 * width + 8, 5 * width])
+    cells = generator.integers(-(1 << 15), 1 << 15, 5 * width, np.int16)
+    values = generator.integers(-(1 << 31), 1 << 31, 5 * width)
+    cells[:width], values[:width] = -(1 << 15), -(1 << 31)
+    sums, owners = np.empty((4, 2 * width), np.int64), bounds.searchsorted(np.arange(5 * width), side="right") - 1
+    _native.correlate_cells(cells, values, bounds, sums)
+    for segment, actual in enumerate(sums):
+        query = (cells * (owners == segment)).reshape(5, width)
+        assert actual.tolist() == [*sum(map(np.convolve, query[:, ::-1], values.reshape(5, width))), 0]
 
 
 @pytest.fixture(scope="module")

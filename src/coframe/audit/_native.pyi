@@ -120,8 +120,11 @@ def evaluate_polynomials(coefficients: _Array, roots: _Array, values: _Array, /)
 def multiply_field_rows(left: _Array, right: _Array, products: _Array, /) -> None:
     """Compute the dot product of each row of `left` with the same row of `right`, or with its only row."""
 
-def scale_cells(cells: _Array, factors: _Array, factor_indices: _Array, products: _Array, /) -> None:
-    """Multiply each 8 int16 `cells` by the field element at their entry of `factor_indices`."""
+def correlate_cells(cells: _Array, values: _Array, bounds: _Array, sums: _Array, /) -> None:
+    """Set the int64 `sums` [segment, 2 * k] from int16 `cells` and int64 `values` within int32, both in rows of k.
+
+    Each is the sum over the rows of a polynomial product: the reversed cells between two `bounds`, times the values.
+    """
 
 def multiply_field_elements(left: _Array, right: _Array, products: _Array, /) -> None: ...
 def weigh_cells(cells: _Array, bounds: _Array, weights: _Array, sums: _Array, /) -> None:

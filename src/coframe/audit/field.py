@@ -61,11 +61,3 @@ def evaluate_polynomials(coefficients: Elements, roots: Elements) -> Elements:
     values = np.empty((len(roots), coefficients.shape[1]), np.uint64)
     _native.evaluate_polynomials(np.ascontiguousarray(coefficients), roots, values)
     return values
-
-
-def interpolate_polynomial(values: Elements) -> Elements:
-    """Return the coefficients of the polynomial with `values` at `list_roots(len(values))`."""
-    count, batch = len(values), np.zeros((len(values), BATCH_SIZE), np.uint64)
-    batch[:, 0] = values
-    sums = evaluate_polynomials(batch, list_roots(count))[-np.arange(count)]
-    return multiply_rows(sums, np.full((1, BATCH_SIZE), pow(count, -1, PRIME), np.uint64))

@@ -20,7 +20,6 @@ from coframe.audit.field import (
     convert_integers,
     derive_elements,
     evaluate_polynomials,
-    interpolate_polynomial,
     list_roots,
     multiply_elements,
     multiply_rows,
@@ -94,24 +93,21 @@ class MixtureCode:
         """The factors depend on the claims, so that the errors of several cannot cancel."""
         return derive_elements("audit claim factors", len(claims), seed, claims.tobytes())
 
-    def _combine_queries(self, queries: Queries, index: int, claims: Int64Array) -> Elements:
-        """Return one query [row, k] for all claims of a draw."""
-        factors = self.derive_claim_factors(queries.seeds[index], claims)
-        query, is_queried = np.empty(self.padded_length, np.uint64), queries.entries[index] >= 0
-        _native.scale_cells(queries.strips[index], factors, self._owners, query)
-        entries = queries.entries[index][is_queried]
-        query[entries] = add_elements(query[entries], factors[len(self._offsets) :][is_queried])
-        return query.reshape(self.row_count, self.row_length)
-
-    def _derive_row_factors(self, seed: bytes) -> Elements:
+    def derive_row_factors(self, seed: bytes) -> Elements:
         return derive_elements("audit row factors", self.row_count, seed)
 
     def prove_claims(self, mixture: Words, queries: Queries, index: int, claims: Int64Array) -> Elements:
-        rows, roots = self._build_rows(mixture).T.copy(), list_roots(2 * self.row_length)
-        query = self._combine_queries(queries, index, claims)
-        values = multiply_rows(evaluate_polynomials(rows, roots), evaluate_polynomials(query.T[::-1], roots))
-        combination = multiply_rows(rows, self._derive_row_factors(queries.seeds[index])[None])
-        return np.concatenate([claims.view(np.uint64), combination, interpolate_polynomial(values)])
+        """The product of each claim's own query is exact in int64, so only their sum needs field arithmetic."""
+        values, length, matmul_count = self._pad_mixture(mixture), self.row_length, len(self._offsets)
+        products, bounds = np.zeros((self.claim_count, 2 * length), np.int64), np.append(self._offsets, len(values))
+        _native.correlate_cells(queries.strips[index], values, bounds, products[:matmul_count])
+        rows, seed = values.reshape(self.row_count, length), queries.seeds[index]
+        for product, entry in zip(products[matmul_count:], queries.entries[index].tolist(), strict=True):
+            if entry >= 0:
+                product[length - 1 - entry % length :][:length] = rows[entry // length]
+        combination = multiply_rows(convert_integers(rows.T.copy()), self.derive_row_factors(seed)[None])
+        product = multiply_rows(convert_integers(products.T), self.derive_claim_factors(seed, claims)[None])
+        return np.concatenate([claims.view(np.uint64), combination, product])
 
     def verify_proofs(self, queries: Queries, proofs: Elements, points: Int64Array, columns: Elements) -> BoolArray:
         """Return for each draw whether its proof agrees with `columns` [draw, point, row], the leaves at `points`."""
@@ -127,7 +123,7 @@ class MixtureCode:
         is_valid &= multiply_rows(factors, convert_integers(claims)) == products[:, length - 1]
 
         powers, point_count = self._list_powers(points, 2 * length), points.shape[1]
-        row_factors = np.stack(list(map(self._derive_row_factors, queries.seeds)))[:, None].repeat(point_count, axis=1)
+        row_factors = np.stack(list(map(self.derive_row_factors, queries.seeds)))[:, None].repeat(point_count, axis=1)
         factors = factors[:, None].repeat(point_count, axis=1)
         for polynomials, expected in (
             (combinations, multiply_rows(columns, row_factors)),

@@ -100,12 +100,30 @@ static void weigh_cells(const int16_t *cells, size_t width, const int64_t *bound
     }
 }
 
-static void scale_cells(const int16_t *cells, size_t count, const uint64_t *factors, const int64_t *factor_indices,
-                        uint64_t *products) {
-    for (size_t index = 0; index < count; index += ELEMENT_COUNT) {
-        int64s_t values = load_cells(cells + index);
-        uint64s_t elements = (uint64s_t)values + ((uint64s_t)(values < 0) & FIELD_PRIME);
-        uint64s_t factor = (uint64s_t){0} + factors[factor_indices[index / FIELD_BATCH_SIZE]];
-        *(uint64s_t *)(products + index) = multiply_elements(elements, factor);
+/* Lane l of a vector multiplies the values from l * stride on, so that every load is aligned. */
+static void correlate_cells(const int16_t *cells, const int64_t *values, size_t width, size_t start, size_t end,
+                            int64_t *restrict sums, lanes_t *scratch) {
+    enum { PADDING = FIELD_BATCH_SIZE - 1 };
+    size_t stride = width / ELEMENT_COUNT;
+    int64s_t *restrict totals = (int64s_t *)scratch, *restrict row = totals + width + stride;
+    memset(scratch, 0, (width + 2 * stride + 2 * PADDING) * sizeof(int64s_t));
+    for (size_t first = start; first < end; first += FIELD_BATCH_SIZE) {
+        size_t position = first & (width - 1);
+        if (first == start || position == 0)
+            for (size_t lane = 0; lane < ELEMENT_COUNT; lane++)
+                for (size_t index = 0; index < stride; index++)
+                    row[PADDING + index][lane] = values[first - position + lane * stride + index];
+        int64s_t factors[FIELD_BATCH_SIZE], *output = totals + width - FIELD_BATCH_SIZE - position;
+#pragma GCC unroll 8
+        for (size_t term = 0; term < FIELD_BATCH_SIZE; term++) factors[term] = (int64s_t){0} + cells[first + term];
+        for (size_t index = 0; index < stride + PADDING; index++) {
+            int64s_t sum = output[index];
+#pragma GCC unroll 8
+            for (size_t term = 0; term < FIELD_BATCH_SIZE; term++) sum += multiply_signed_words(factors[term], row[index + term]);
+            output[index] = sum;
+        }
     }
+    memset(sums, 0, 2 * width * sizeof(int64_t));
+    for (size_t lane = 0; lane < ELEMENT_COUNT; lane++)
+        for (size_t index = 0; index < width + stride; index++) sums[lane * stride + index] += totals[index][lane];
 }

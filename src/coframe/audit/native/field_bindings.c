@@ -35,14 +35,22 @@ static PyObject *bind_multiply_field_rows(PyObject *module, PyObject *arguments)
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
-static PyObject *bind_scale_cells(PyObject *module, PyObject *arguments) {
-    PyObject *cells_object, *factors_object, *factor_indices_object, *products_object;
-    BEGIN_CALL("OOOO", &cells_object, &factors_object, &factor_indices_object, &products_object)
-    READ(factors, 8, ANY, 1) READ(factor_indices, 8, ANY, 1)
-    READ(cells, 2, factor_indices->shape[0] * FIELD_BATCH_SIZE, 1) WRITE(products, 8, cells->shape[0], 1)
-    REQUIRE_INDICES(factor_indices->buf, factor_indices->shape[0], 1, factors->shape[0])
+static PyObject *bind_correlate_cells(PyObject *module, PyObject *arguments) {
+    PyObject *cells_object, *values_object, *bounds_object, *sums_object;
+    BEGIN_CALL("OOOO", &cells_object, &values_object, &bounds_object, &sums_object)
+    READ(cells, 2, ANY, 1) READ(values, 8, cells->shape[0], 1) WRITE(sums, 8, ANY, ANY) READ(bounds, 8, sums->shape[0] + 1, 1)
+    REQUIRE(sums->ndim == 2 && is_power_of_two(sums->shape[1]) && sums->shape[1] >= 2 * FIELD_BATCH_SIZE)
+    Py_ssize_t width = sums->shape[1] / 2;
+    REQUIRE(cells->shape[0] % width == 0)
+    const int64_t *bound_list = bounds->buf;
+    for (Py_ssize_t index = 0; index < bounds->shape[0]; index++) {
+        REQUIRE(is_within(0, bound_list[index], cells->shape[0]) && bound_list[index] % FIELD_BATCH_SIZE == 0)
+    }
+    ALLOCATE_SCRATCH(2 * (width + FIELD_BATCH_SIZE) * sizeof(lanes_t))
     Py_BEGIN_ALLOW_THREADS
-    get_vector_kernels()->scale_cells(cells->buf, cells->shape[0], factors->buf, factor_indices->buf, products->buf);
+    for (Py_ssize_t index = 0; index < sums->shape[0]; index++)
+        get_vector_kernels()->correlate_cells(cells->buf, values->buf, width, bound_list[index], bound_list[index + 1],
+                                              (int64_t *)sums->buf + 2 * index * width, call.scratch);
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
 }
@@ -78,6 +86,6 @@ static PyObject *bind_weigh_cells(PyObject *module, PyObject *arguments) {
 }
 
 PyMethodDef field_methods[] = {
-    METHOD(evaluate_polynomials), METHOD(multiply_field_rows), METHOD(scale_cells), METHOD(multiply_field_elements),
+    METHOD(evaluate_polynomials), METHOD(multiply_field_rows), METHOD(correlate_cells), METHOD(multiply_field_elements),
     METHOD(weigh_cells),          {NULL},
 };

@@ -63,9 +63,10 @@ typedef struct {
                                  const uint64_t *roots, size_t point_count, uint64_t *values, lanes_t *scratch);
     void (*multiply_field_rows)(const uint64_t *left, const uint64_t *right, size_t right_stride, size_t row_count,
                                 size_t width, uint64_t *products);
-    /* Multiply each FIELD_BATCH_SIZE cells by the factor at their entry of factor_indices. */
-    void (*scale_cells)(const int16_t *cells, size_t count, const uint64_t *factors, const int64_t *factor_indices,
-                        uint64_t *products);
+    /* `cells` and `values` have rows of `width`. Set the 2 * width `sums` to the sum over the rows of the polynomial product
+     * of the reversed cells from `start` to `end` with the int32 values. `scratch` holds 2 * (width + 8) lanes. */
+    void (*correlate_cells)(const int16_t *cells, const int64_t *values, size_t width, size_t start, size_t end,
+                            int64_t *restrict sums, lanes_t *scratch);
     void (*multiply_field_elements)(const uint64_t *left, const uint64_t *right, size_t count, uint64_t *products);
     /* Multiply the cells between each two `bounds` by their weight, and sum the rows of `width` cells. Column j of the
      * result is sums[j] + 2^32 * sums[width + j]. */
@@ -81,7 +82,7 @@ const vector_kernels_t *get_vector_kernels(void);
 
 #define DEFINE_VECTOR_KERNELS(name)                                                                                  \
     const vector_kernels_t name = {pack_groups,          gather_columns,      multiply_packed_columns, mix_groups,   \
-                                   replay_strips,        evaluate_polynomials, multiply_field_rows,    scale_cells,  \
+                                   replay_strips,        evaluate_polynomials, multiply_field_rows, correlate_cells, \
                                    multiply_field_elements, weigh_cells, add_parities};
 
 #ifdef VECTOR_SIZE
