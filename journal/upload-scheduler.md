@@ -58,6 +58,20 @@ suspected the permits, and then etcd's election. But the replies came in the ord
 connection in each iteration of the loop, and an iteration took 40 ms. The API workers now accept up to 16. The last honest receipt came after 3.3 s instead of 8.2
 (one run each, with batches of 32, on a loaded machine). The price is that a flood of handshakes gets a larger share of a saturated worker.
 
+Then both releases ran in turn, three times, each workload on 8 virtual CPUs. The host was contended, and one run of each release hit its time limit with no result.
+The first three rows are `benchmarks/degraded_burst.py` with 80 `small` sites on 5 nodes, arriving over 4 s.
+
+| Figure | 0.2.0 | Format version 3 |
+|---|---|---|
+| Rise of `ack_p99_s`, leader frozen | 1.11, 1.58 | 1.04, 0.86 |
+| The same, etcd's leader frozen | 1.73, 0.99 | 0.24, 0.80 |
+| The same, etcd's leader killed | 0.98, 0.65 | 0.28, 1.01 |
+| Storm: seconds to the last honest receipt | 4.31, 5.57 | 1.79, 2.52 |
+| The same with the leader killed | Not reached within the time limit | 4.12, 4.37 |
+| Storm: requests of all sites in a round | 4,678, 4,556 | 1,677, 1,799 |
+
+Below saturation, 0.2.0 already failed over within 3 s here. The rise from 2.5 to 6.8 s on separate machines was not measured again.
+
 ## Audit processes
 
 The verifier holds a lock for its many short calls, so one process verifies one audit at a time. 50 `full` sites, 40 steps, 3 nodes on 16 virtual CPUs, one run each:
