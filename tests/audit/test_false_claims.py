@@ -12,7 +12,7 @@ from coframe.audit import strip_chunks
 from coframe.audit.bounds import COLUMN_DETECTION
 from coframe.audit.challenge import Challenge
 from coframe.audit.circuits import MIN_ACCUMULATOR_BITS
-from coframe.audit.field import PRIME, Elements, evaluate_polynomials, list_roots
+from coframe.audit.field import PRIME, Elements, list_roots, multiply_rows
 from coframe.audit.gate_builder import ACCUMULATOR_BITS
 from coframe.audit.histories import HISTORY_LIMIT, compute_momenta
 from coframe.audit.layout import build_trace_layout
@@ -66,7 +66,10 @@ class Draw:
         return np.concatenate([claims.view(np.uint64), elements.astype(np.uint64)])
 
     def encode_mixture(self) -> Elements:
-        return evaluate_polynomials(self.mixture.reshape(CODE.row_count, -1).T, ROOTS)
+        rows, exponents = self.mixture.reshape(CODE.row_count, -1), np.arange(CODE.row_length)
+        return np.stack(
+            [multiply_rows(rows, ROOTS[None, point * exponents % len(ROOTS)]) for point in range(len(ROOTS))]
+        )
 
     def list_passing_points(self, proof: Elements, columns: Elements) -> list[int]:
         """Verify `proof` once at each point of the committed `columns` [point, row]."""

@@ -6,7 +6,7 @@ import pytest
 from coframe.audit import _native, field
 from coframe.audit.field import PRIME
 from coframe.audit.layout import build_trace_layout
-from coframe.audit.mixture_code import QUERY_COUNT, MixtureCode, Queries
+from coframe.audit.mixture_code import EXPANSION_FACTOR, QUERY_COUNT, MixtureCode, Queries
 from tests.audit.runs import MODEL
 
 CODE, LAYOUT = MixtureCode(MODEL), build_trace_layout(MODEL)
@@ -29,13 +29,22 @@ def test_field_arithmetic_matches_python(simd_level: int, width: int) -> None:
     assert field.add_elements(left, right).tolist() == ((left.astype(object) + right.astype(object)) % PRIME).tolist()
 
 
-@pytest.mark.parametrize(("length", "point_count"), [(1, 4), (16, 16), (16, 128)])
+@pytest.mark.parametrize(("length", "point_count"), [(1, 64), (16, 128), (64, 512), (128, 1024), (2048, 128)])
 def test_polynomial_values_match_python(simd_level: int, length: int, point_count: int) -> None:
-    coefficients, roots = generate_elements(2, length, 16), field.list_roots(point_count)
-    powers = np.array([[pow(root, exponent, PRIME) for exponent in range(length)] for root in roots.tolist()], object)
+    generator, roots = np.random.default_rng(2), field.list_roots(point_count)
+    coefficients, limits = generator.integers(-(1 << 31), 1 << 31, (length, 16)), [-(1 << 31), (1 << 31) - 1]
+    coefficients[:, :3], coefficients[:, 3:8] = [*limits, 0], generator.choice(limits, (length, 5))
+    powers = roots.astype(object)[np.arange(point_count)[:, None] * np.arange(length) % point_count]
     values = field.evaluate_polynomials(coefficients, roots)
     assert len(set(roots.tolist())) == point_count
     assert values.tolist() == (powers @ coefficients.astype(object) % PRIME).tolist()
+
+
+def test_no_word_of_a_root_overflows_a_sum_of_two_products() -> None:
+    roots = field.list_roots(EXPANSION_FACTOR * 2048).astype(object)
+    values = np.where(roots >= PRIME // 2, roots - PRIME, roots) + 2**31
+    assert (values % 2**32 > 0).all()
+    assert (abs(values >> 32) < 2**31).all()
 
 
 def test_products_with_cells_match_python(simd_level: int) -> None:

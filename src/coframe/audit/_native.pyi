@@ -115,7 +115,10 @@ def replay_strips(
     """Run the optimizer on some strips, and multiply each with its step's operand. See replay_job_t."""
 
 def evaluate_polynomials(coefficients: _Array, roots: _Array, values: _Array, /) -> None:
-    """Set `values` [root, polynomial] from [coefficient, polynomial]. `roots` are the powers of a root of unity."""
+    """Set `values` [root, polynomial] from the int64 `coefficients` [coefficient, polynomial], which are within int32.
+
+    `roots` are the powers of a root of unity of order 64 or more.
+    """
 
 def multiply_field_rows(left: _Array, right: _Array, products: _Array, /) -> None:
     """Compute the dot product of each row of `left` with the same row of `right`, or with its only row."""

@@ -56,8 +56,8 @@ def multiply_rows(left: Elements, right: Elements) -> Elements:
     return products
 
 
-def evaluate_polynomials(coefficients: Elements, roots: Elements) -> Elements:
-    """Return [root, polynomial] from [coefficient, polynomial]. The polynomials are a multiple of BATCH_SIZE."""
+def evaluate_polynomials(coefficients: Int64Array, roots: Elements) -> Elements:
+    """Return [root, polynomial] from [coefficient, polynomial] within int32, for whole batches of polynomials."""
     values = np.empty((len(roots), coefficients.shape[1]), np.uint64)
     _native.evaluate_polynomials(np.ascontiguousarray(coefficients), roots, values)
     return values

@@ -65,8 +65,8 @@ class MixtureCode:
         values[: len(mixture)] = mixture.view(np.int32)
         return values
 
-    def _build_rows(self, mixture: Words) -> Elements:
-        return convert_integers(self._pad_mixture(mixture)).reshape(self.row_count, self.row_length)
+    def _build_rows(self, mixture: Words) -> Int64Array:
+        return self._pad_mixture(mixture).reshape(self.row_count, self.row_length)
 
     def _list_powers(self, points: Int64Array, count: int) -> Elements:
         powers: Elements = self._roots[points[..., None] * np.arange(count) & self.point_count - 1]
@@ -80,7 +80,7 @@ class MixtureCode:
 
     def open_columns(self, mixture: Words, points: Int64Array) -> Elements:
         """Return [point, row]: the leaves of the tree at `points`."""
-        rows = self._build_rows(mixture)
+        rows = convert_integers(self._build_rows(mixture))
         return np.stack([multiply_rows(rows, powers[None]) for powers in self._list_powers(points, self.row_length)])
 
     def compute_claims(self, mixture: Words, queries: Queries, index: int) -> Int64Array:

@@ -25,29 +25,10 @@ ALWAYS_INLINE uint64s_t multiply_elements(uint64s_t left, uint64s_t right) {
     return reduce_elements(second << 32 | (lowest & LOW_WORD), high);
 }
 
-/* One number-theoretic transform for each coset of the roots, so that its values stay in the L1 cache. */
-static void evaluate_polynomials(const uint64_t *coefficients, size_t coefficient_count, size_t polynomial_count,
-                                 const uint64_t *roots, size_t point_count, uint64_t *values, lanes_t *scratch) {
-    uint64s_t *work = (uint64s_t *)scratch;
-    size_t coset_count = point_count / coefficient_count, *reversed = (size_t *)(scratch + coefficient_count);
-    reversed[0] = 0;
-    for (size_t index = 1; index < coefficient_count; index++)
-        reversed[index] = reversed[index / 2] / 2 + index % 2 * (coefficient_count / 2);
-    for (size_t coset = 0; coset < coset_count; coset++)
-        for (size_t first = 0; first < polynomial_count; first += ELEMENT_COUNT) {
-            for (size_t index = 0; index < coefficient_count; index++)
-                work[reversed[index]] = *(const uint64s_t *)(coefficients + index * polynomial_count + first);
-            for (size_t half = 1, stride = coefficient_count / 2; stride; half *= 2, stride /= 2)
-                for (size_t index = 0; index < half; index++) {
-                    uint64s_t root = (uint64s_t){0} + roots[(index * coset_count + coset) * stride];
-                    for (uint64s_t *even = work + index; even < work + coefficient_count; even += 2 * half) {
-                        uint64s_t odd = multiply_elements(even[half], root);
-                        even[half] = subtract_elements(*even, odd), *even = add_elements(*even, odd);
-                    }
-                }
-            for (size_t index = 0; index < coefficient_count; index++)
-                *(uint64s_t *)(values + (index * coset_count + coset) * polynomial_count + first) = work[index];
-        }
+/* Set the int32 `words` such that words[0] + 2^32 * words[1] is congruent to `element`. */
+ALWAYS_INLINE void split_element(uint64_t element, int64_t *words) {
+    int64_t value = element - (element >= FIELD_PRIME / 2 ? FIELD_PRIME : 0);
+    words[0] = (int32_t)value, words[1] = (value - words[0]) >> 32;
 }
 
 /* The 32-bit parts of the products are summed apart, and reduced once. `width` is below 2^28. */
@@ -91,8 +72,9 @@ static void weigh_cells(const int16_t *cells, size_t width, const int64_t *bound
                         const uint64_t *weights, int64_t *restrict sums) {
     memset(sums, 0, 2 * width * sizeof(int64_t));
     for (size_t segment = 0; segment < segment_count; segment++) {
-        int64_t weight = weights[segment] - (weights[segment] >= FIELD_PRIME / 2 ? FIELD_PRIME : 0);
-        int64s_t low = (int64s_t){0} + (int32_t)weight, high = (int64s_t){0} + ((weight - (int32_t)weight) >> 32);
+        int64_t words[2];
+        split_element(weights[segment], words);
+        int64s_t low = (int64s_t){0} + words[0], high = (int64s_t){0} + words[1];
         for (int64_t index = bounds[segment]; index < bounds[segment + 1]; index += ELEMENT_COUNT) {
             int64s_t values = load_cells(cells + index), *sum = (int64s_t *)(sums + (index & (width - 1)));
             sum[0] += multiply_signed_words(values, low), sum[width / ELEMENT_COUNT] += multiply_signed_words(values, high);

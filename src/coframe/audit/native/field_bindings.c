@@ -1,4 +1,4 @@
-/* The bindings of field.h. */
+/* The bindings of field.h and transform.h. */
 #include "binding.h"
 
 enum { MAX_FIELD_ROW_LENGTH = 1 << 24, MAX_WEIGHED_ROW_COUNT = 1 << 16 };
@@ -11,12 +11,14 @@ static PyObject *bind_evaluate_polynomials(PyObject *module, PyObject *arguments
     READ(coefficients, 8, ANY, ANY) READ(roots, 8, ANY, 1)
     REQUIRE(coefficients->ndim == 2 && coefficients->shape[1] % FIELD_BATCH_SIZE == 0)
     Py_ssize_t length = coefficients->shape[0], count = coefficients->shape[1], point_count = roots->shape[0];
-    REQUIRE(is_power_of_two(length) && is_power_of_two(point_count) && length <= point_count)
+    REQUIRE(length <= MAX_COEFFICIENT_COUNT && is_power_of_two(point_count) && point_count >= TRANSFORM_SIZE)
     WRITE(values, 8, point_count, count)
-    ALLOCATE_SCRATCH(2 * length * sizeof(lanes_t))
+    Py_ssize_t generator_index = 0;
+    while (generator_index < point_count && ((const uint64_t *)roots->buf)[generator_index] != 8) generator_index++;
+    REQUIRE(generator_index < point_count)
     Py_BEGIN_ALLOW_THREADS
-    get_vector_kernels()->evaluate_polynomials(coefficients->buf, length, count, roots->buf, point_count, values->buf,
-                                               call.scratch);
+    get_vector_kernels()->evaluate_polynomials(coefficients->buf, length, count, roots->buf, point_count, generator_index,
+                                               values->buf);
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
 }

@@ -18,5 +18,6 @@ ALWAYS_INLINE int64s_t multiply_signed_words(int64s_t left, int64s_t right) {
 #include "field.h"
 #include "packed_trace.h"
 #include "parities.h"
+#include "transform.h"
 
 DEFINE_VECTOR_KERNELS(portable_kernels)

@@ -1,4 +1,4 @@
-/* The kernels that are compiled once for each register width. packed_trace.h, field.h and parities.h define them. */
+/* The kernels that are compiled once for each register width. The headers that kernel_avx2.c includes define them. */
 #ifndef COFRAME_AUDIT_VECTOR_KERNELS_H
 #define COFRAME_AUDIT_VECTOR_KERNELS_H
 
@@ -45,6 +45,7 @@ static inline size_t get_replay_scratch_count(const replay_job_t *job) {
 
 #define FIELD_PRIME 0xFFFFFFFF00000001ull
 enum { FIELD_BATCH_SIZE = 8 }; /* Every count of field elements that a kernel vectorizes over is a multiple of this. */
+enum { TRANSFORM_SIZE = 64, MAX_COEFFICIENT_COUNT = 2048 };
 
 typedef struct {
     /* Return the next free line. `lines` has room for MAX_CODE_BITS bits of every cell. */
@@ -58,9 +59,9 @@ typedef struct {
                        const uint32_t *coefficients, lanes_t *mixture);
     void (*replay_strips)(const packed_trace_t *trace, const replay_job_t *job, lanes_t *scratch);
 
-    /* `scratch` holds 2 * coefficient_count lanes. */
-    void (*evaluate_polynomials)(const uint64_t *coefficients, size_t coefficient_count, size_t polynomial_count,
-                                 const uint64_t *roots, size_t point_count, uint64_t *values, lanes_t *scratch);
+    /* The coefficients are within int32. roots[generator_index] is 8. */
+    void (*evaluate_polynomials)(const int64_t *coefficients, size_t coefficient_count, size_t polynomial_count,
+                                 const uint64_t *roots, size_t point_count, size_t generator_index, uint64_t *values);
     void (*multiply_field_rows)(const uint64_t *left, const uint64_t *right, size_t right_stride, size_t row_count,
                                 size_t width, uint64_t *products);
     /* `cells` and `values` have rows of `width`. Set the 2 * width `sums` to the sum over the rows of the polynomial product
