@@ -122,7 +122,7 @@ def compare_models(definition: PoolDefinition, sites: list[Site], seed: int, thr
     def score_site(site: Site, pool_map: ActionMap | None) -> list[float]:
         def tune_weights(weights: Int32Array, item: ActionMap | None) -> tuple[Int32Array, ActionMap | None]:
             episodes = map_episodes(site.held_out, item), plain.assets.validation
-            return fine_tune_weights(config, weights, site.sample_training(item), *episodes).weights, item
+            return fine_tune_weights(config.model, weights, site.sample_training(item), *episodes).weights, item
 
         cases = [
             (plain.weights, None),

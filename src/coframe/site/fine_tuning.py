@@ -8,25 +8,27 @@ import numpy as np
 from coframe.model.data import (
     Episodes,
     EpisodeSource,
-    IndexedTransitions,
     Transitions,
     create_generator,
     sample_indices,
 )
-from coframe.model.formats import Int32Array
+from coframe.model.formats import STEM_LIMIT, Int32Array
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.protocol.model_config import MAX_STEP_SIZE, Recipe
-from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.site.action_rotation import measure_one_step_ratio
 
-# Each factor has one run, in segments whose step size falls to 0. A factor of 8 can diverge.
-STEP_SIZE_FACTORS = (1, 4)
+# Of the default step size, which falls to 0 in each segment. The second factor runs only if the first gains nothing:
+# small steps generalize worse, but a few held-out episodes often prefer them by chance.
+STEP_SIZE_FACTORS = (4, 1)
 MAX_SEGMENT_COUNT = 8
-MAX_STALLED_SEGMENT_COUNT = 2
+MAX_STALLED_SEGMENT_COUNT = 3
 MAX_SEGMENT_STEPS = 500
 TRANSITIONS_PER_STEP = 10  # Limits a segment to 6.4 epochs.
 PUBLIC_STRIDE = 4  # Every fourth example is public. Without them, the model forgets scenes that the site's logs lack.
+NOISE_SHARE = 0.25  # Of the features' deviation. Both frames of an example get the same noise, as from another scene.
+# The running average generalizes better from small logs, but lags on large ones.
+LATEST_WEIGHTS_PENALTY = 1.1
 _MAX_PUBLIC_TRANSITION_COUNT = 32_000
 
 
@@ -36,7 +38,7 @@ class TunedWeights(NamedTuple):
 
 
 def fine_tune_weights(
-    config: PoolConfig,
+    model: ModelConfig,
     start_weights: Int32Array,
     training: Transitions,
     held_out: Episodes,
@@ -44,28 +46,46 @@ def fine_tune_weights(
     thread_count: int = 1,
     on_step: Callable[[], None] = lambda: None,
 ) -> TunedWeights:
-    """Return the checkpoint with the lowest 1-step ratio on ``held_out``. ``start_weights`` is a candidate too."""
-    model, generator = config.model, create_generator(b"fine-tuning")
+    """Return the candidate with the lowest 1-step ratio on ``held_out``.
+
+    The candidates are ``start_weights``, and after each segment the weights and their running average.
+    """
+    generator = create_generator(b"fine-tuning")
     step_count = min(MAX_SEGMENT_STEPS, max(1, len(training) // TRANSITIONS_PER_STEP))
     replayed = EpisodeSource(public).sample_transitions(min(public.transition_count, _MAX_PUBLIC_TRANSITION_COUNT), b"")
     columns = [
         np.concatenate([getattr(training, name), getattr(replayed, name)]) for name in ("current", "next", "actions")
     ]
+    noise_scale = NOISE_SHARE * float(training.current.std(axis=0, dtype=np.float32).mean())
 
-    def draw_examples() -> IndexedTransitions:
+    def draw_examples() -> Transitions:
         order = sample_indices(len(training), step_count * BATCH_SIZE, generator)
         order[::PUBLIC_STRIDE] = len(training) + sample_indices(len(replayed), len(order) // PUBLIC_STRIDE, generator)
-        return IndexedTransitions(columns[0], columns[1], columns[2], order.astype(np.int32))
+        noise = np.rint(noise_scale * generator.standard_normal((len(order), model.feature_width), np.float32))
+        noise[::PUBLIC_STRIDE] = 0
+        current, following = (
+            (column[order] + noise).clip(-STEM_LIMIT, STEM_LIMIT).astype(np.int16) for column in columns[:2]
+        )
+        return Transitions(current, following, columns[2][order], order.astype(np.uint64))
 
     best, best_ratio = TunedWeights(start_weights, 0), measure_one_step_ratio(model, start_weights, held_out)
     for factor in STEP_SIZE_FACTORS:
-        recipe = Recipe(step_count, min(factor * config.recipe.step_size, MAX_STEP_SIZE))
-        weights, ratios = start_weights, list[float]()
+        recipe = Recipe(step_count, factor * Recipe().step_size)
+        weights, total, ratios = start_weights, np.zeros(len(start_weights), np.int64), list[float]()
         while len(ratios) < MAX_SEGMENT_COUNT and not _has_stalled(ratios):
             weights = train(model, recipe, weights, draw_examples(), lambda _: on_step(), thread_count)
-            ratios.append(measure_one_step_ratio(model, weights, held_out))
-            if ratios[-1] < best_ratio:
-                best, best_ratio = TunedWeights(weights, len(ratios) * step_count), ratios[-1]
+            total += weights
+            average = (total // (len(ratios) + 1)).astype(np.int32)
+            ratio, candidate = min(
+                (measure_one_step_ratio(model, average, held_out), average),
+                (LATEST_WEIGHTS_PENALTY * measure_one_step_ratio(model, weights, held_out), weights),
+                key=lambda pair: pair[0],
+            )
+            ratios.append(ratio)
+            if ratio < best_ratio:
+                best, best_ratio = TunedWeights(candidate, len(ratios) * step_count), ratio
+        if best.step_count:
+            break
     return best
 
 

@@ -135,7 +135,7 @@ class SiteModel:
         action_map = self._select_map(training) if self._can_rotate() else None
         held_out, training = map_episodes(self.held_out, action_map), map_transitions(training, action_map)
         weights, step_count = fine_tune_weights(
-            self.config,
+            model,
             self.weights,
             training,
             held_out,
