@@ -36,6 +36,7 @@ COLUMNS = ("published", "rotation", "tuning", "both", "alone")
 class Site(NamedTuple):
     training: Episodes
     held_out: Episodes
+    held_out_episode_count: int
     tests: list[Episodes]  # The site's own scenes, and for synthetic sites unseen layouts in the same view.
 
     def sample_training(self, action_map: ActionMap | None = None) -> Transitions:
@@ -53,7 +54,7 @@ def create_synthetic_case(seed: int, thread_count: int) -> tuple[PoolDefinition,
 
         own = [generate_episodes(100 * seed + index, count, part) for part, count in enumerate((4096, 256, 512))]
         unseen = interleave_episodes([generate_episodes(10**6 + layout, 32, 0) for layout in range(16)])
-        return Site(own[0], own[1], [own[2], unseen])
+        return Site(own[0], own[1], own[1].episode_count, [own[2], unseen])
 
     definition = create_pool_definition(
         MODEL,
@@ -76,7 +77,7 @@ def create_real_case(logs: Path, directory: Path, seed: int, thread_count: int) 
         return source.sample_episodes(TRAINING_TRANSITION_COUNT, step_count, b"")
 
     sites = [
-        Site(read_windows(part[5:], angle, 1), read_windows(part[:2], angle, HORIZON), [test])
+        Site(read_windows(part[5:], angle, 1), read_windows(part[:2], angle, HORIZON), 2, [test])
         for part, angle in zip(parts, views.REAL_ANGLES, strict=True)
         for test in [read_windows(part[2:5], angle, HORIZON)]
     ]
@@ -121,7 +122,7 @@ def compare_models(definition: PoolDefinition, sites: list[Site], seed: int, thr
 
     def score_site(site: Site, pool_map: ActionMap | None) -> list[float]:
         def tune_weights(weights: Int32Array, item: ActionMap | None) -> tuple[Int32Array, ActionMap | None]:
-            episodes = map_episodes(site.held_out, item), plain.assets.validation
+            episodes = map_episodes(site.held_out, item), site.held_out_episode_count, plain.assets.validation
             return fine_tune_weights(config.model, weights, site.sample_training(item), *episodes).weights, item
 
         cases = [

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.model.data import EpisodeSource
+from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.frame_encoder import FrameEncoder
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
@@ -25,8 +25,10 @@ from coframe.protocol.model_config import Recipe
 from coframe.protocol.site_errors import assess_reports, assess_scores
 from coframe.simulation.genesis import create_open_config
 from coframe.site import site_model
+from coframe.site.action_rotation import measure_one_step_ratio
 from coframe.site.background import BackgroundGate
 from coframe.site.evaluation_files import FILE_NAMES, ScoreHistory
+from coframe.site.fine_tuning import fine_tune_weights
 from coframe.site.log_contributor import LogContributor
 from coframe.site.logs import open_logs, read_public_data
 from coframe.site.settings import SiteSettings
@@ -108,11 +110,7 @@ async def test_node_without_the_endpoint_causes_no_warning(pool, nodes, site_dir
 
 
 async def test_rounds_and_reports_do_not_wait_for_the_tuned_export(pool, nodes, site_directory, monkeypatch):
-    path, released, fine_tune_weights = (
-        site_directory / "tuned.safetensors",
-        threading.Event(),
-        site_model.fine_tune_weights,
-    )
+    path, released = site_directory / "tuned.safetensors", threading.Event()
 
     def tune_after_release(*arguments):
         released.wait()
@@ -167,6 +165,15 @@ async def test_bad_input_is_named(pool, nodes, site_directory, tmp_path):
     await run_audited_round(pool, site_directory, data=small_logs)
     assert list_reports(nodes) == []
     assert "too small to hold episodes out" in await run_command("site", "status", "-d", site_directory)
+
+
+def test_held_out_episodes_that_nothing_predicts_do_not_discard_the_tuning(pool_assets):
+    episodes, start_weights = pool_assets.validation, initialize_weights(MODEL, 1)
+    training = EpisodeSource(episodes).sample_transitions(episodes.transition_count, b"")
+    unusual = Episodes(episodes.frame_features[:, ::-1], episodes.action_features[:, ::-1])  # Played backward.
+    tuned = fine_tune_weights(MODEL, start_weights, training, unusual, 2, episodes)
+    assert measure_one_step_ratio(MODEL, tuned.weights, unusual) > measure_one_step_ratio(MODEL, start_weights, unusual)
+    assert measure_one_step_ratio(MODEL, tuned.weights, training) < 0.9
 
 
 def test_rotation_with_an_encoder_is_used_only_while_it_helps(tmp_path):

@@ -16,7 +16,7 @@ from coframe.model.formats import STEM_LIMIT, Int32Array
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.protocol.model_config import ModelConfig, Recipe
-from coframe.site.action_rotation import measure_one_step_ratio
+from coframe.site.action_rotation import RATIO_SAMPLE_COUNT, measure_one_step_ratio
 
 # Of the default step size, which falls to 0 in each segment. The second factor runs only if the first gains nothing:
 # small steps generalize worse, but a few held-out episodes often prefer them by chance.
@@ -27,8 +27,9 @@ MAX_SEGMENT_STEPS = 500
 TRANSITIONS_PER_STEP = 10  # Limits a segment to 6.4 epochs.
 PUBLIC_STRIDE = 4  # Every fourth example is public. Without them, the model forgets scenes that the site's logs lack.
 NOISE_SHARE = 0.25  # Of the features' deviation. Both frames of an example get the same noise, as from another scene.
-# The running average generalizes better from small logs, but lags on large ones.
-LATEST_WEIGHTS_PENALTY = 1.1
+# The running average generalizes better from small logs, but lags on large ones. So the latest weights must win
+# by this share of the ratio, divided by the number of held-out episodes.
+LATEST_WEIGHTS_MARGIN = 0.2
 _MAX_PUBLIC_TRANSITION_COUNT = 32_000
 
 
@@ -42,13 +43,16 @@ def fine_tune_weights(
     start_weights: Int32Array,
     training: Transitions,
     held_out: Episodes,
+    held_out_episode_count: int,
     public: Episodes,
     thread_count: int = 1,
     on_step: Callable[[], None] = lambda: None,
 ) -> TunedWeights:
     """Return the candidate with the lowest 1-step ratio on ``held_out``.
 
-    The candidates are ``start_weights``, and after each segment the weights and their running average.
+    The candidates are ``start_weights``, and after each segment the weights and their running average. If
+    none beats predicting no change, ``held_out`` is unlike ``training`` and cannot rank them. The result is then the
+    first run's last average, if that fits ``training`` better than ``start_weights``.
     """
     generator = create_generator(b"fine-tuning")
     step_count = min(MAX_SEGMENT_STEPS, max(1, len(training) // TRANSITIONS_PER_STEP))
@@ -69,6 +73,7 @@ def fine_tune_weights(
         return Transitions(current, following, columns[2][order], order.astype(np.uint64))
 
     best, best_ratio = TunedWeights(start_weights, 0), measure_one_step_ratio(model, start_weights, held_out)
+    latest_penalty, fallback = 1 + LATEST_WEIGHTS_MARGIN / held_out_episode_count, None
     for factor in STEP_SIZE_FACTORS:
         recipe = Recipe(step_count, factor * Recipe().step_size)
         weights, total, ratios = start_weights, np.zeros(len(start_weights), np.int64), list[float]()
@@ -78,15 +83,25 @@ def fine_tune_weights(
             average = (total // (len(ratios) + 1)).astype(np.int32)
             ratio, candidate = min(
                 (measure_one_step_ratio(model, average, held_out), average),
-                (LATEST_WEIGHTS_PENALTY * measure_one_step_ratio(model, weights, held_out), weights),
+                (latest_penalty * measure_one_step_ratio(model, weights, held_out), weights),
                 key=lambda pair: pair[0],
             )
             ratios.append(ratio)
             if ratio < best_ratio:
                 best, best_ratio = TunedWeights(candidate, len(ratios) * step_count), ratio
+        fallback = fallback or TunedWeights(average, len(ratios) * step_count)
         if best.step_count:
             break
+    if best_ratio >= 1 and fallback is not None:
+        start_ratio, fallback_ratio = (
+            measure_one_step_ratio(model, item, _select_first(training)) for item in (start_weights, fallback.weights)
+        )
+        return fallback if fallback_ratio < start_ratio else best
     return best
+
+
+def _select_first(transitions: Transitions) -> Transitions:
+    return Transitions(*(column[:RATIO_SAMPLE_COUNT] for column in vars(transitions).values()))
 
 
 def _has_stalled(ratios: list[float]) -> bool:

@@ -26,8 +26,8 @@ class SiteSettings(msgspec.Struct, frozen=True):
     fixed_frame: bool = False
     action_rotation: bool = True
     export_path: Path | None = None
-    # Off by default: it costs up to 16 rounds of training for each revision, and gains little where the camera is like
-    # the pool's. Set it where `site status` reports a poor fit (journal/site-adaptation.md).
+    # Off by default: it costs about 8 rounds of training for each revision. It lowers the ratio by about a third,
+    # and by far more under an unlike camera. Set it where a controller loads the model (journal/site-adaptation.md).
     tuned_export_path: Path | None = None
     logs: LogOptions = msgspec.field(default_factory=LogOptions)
     network: NetworkSettings = NetworkSettings()

@@ -139,12 +139,13 @@ class SiteModel:
             self.weights,
             training,
             held_out,
+            self.source.held_out_episode_count,
             self.assets.validation,
             self.settings.thread_count,
             self.on_step,
         )
         tuned_ratio = measure_held_out_ratios(model, weights, held_out).one_step
-        if tuned_ratio > published_ratio:  # The checkpoints were compared on a smaller sample.
+        if published_ratio < min(1.0, tuned_ratio):  # The checkpoints were compared on a smaller sample.
             return TunedModel(self.weights, None, 0, published_ratio, published_ratio)
         return TunedModel(weights, action_map, step_count, published_ratio, tuned_ratio)
 

@@ -88,7 +88,7 @@ def fine_tune_revision(
     )
     if result.tuned_ratio >= 1:
         click.echo(
-            "warning: the tuned model is no better than predicting no change; check the logs with `coframe data "
-            "preview`, or record more episodes",
+            "warning: on the held-out episodes, the tuned model is no better than predicting no change, so they could "
+            "not guide the tuning; check the logs with `coframe data preview`, or record more episodes",
             err=True,
         )
