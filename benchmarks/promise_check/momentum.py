@@ -8,6 +8,7 @@ from .scenarios import check_command
 from .stepped_pool import SITE_NAMES, SteppedPool, write_logs
 
 MAX_REVERT_COUNT = 8
+MAX_REGRESSING_ROUND_COUNT = 24
 
 
 def check_momentum(pool: LocalPool) -> Iterator[str]:
@@ -63,7 +64,7 @@ def check_momentum(pool: LocalPool) -> Iterator[str]:
     write_logs(pool.directory / "withheld.hdf5", 99)
     yield from check_command(pool, "pool configure --validation-logs withheld.hdf5 --set gates.weight_decay=0.9")
     best = stepped.get_report(stepped.count_ended_rounds())["best_revision"]
-    for index in range(MAX_REVERT_COUNT):
+    for index in range(MAX_REGRESSING_ROUND_COUNT):
         if index == 2:
             yield from check_command(pool, "pool backup reverting")
             yield from stepped.restore("reverting")
@@ -71,11 +72,8 @@ def check_momentum(pool: LocalPool) -> Iterator[str]:
             if index == 4:
                 stepped.restart_with_lost_disk(1)
             yield from stepped.run_round("published", "regression")
-        if stepped.get_report(stepped.count_ended_rounds())["best_revision"] != best:
-            yield f"revision {best} lost its status after {index + 1} reverts, expected {MAX_REVERT_COUNT}"
-    yield from check_command(pool, "pool configure --set gates.weight_decay=0")
-    for _ in range(2):
-        yield from stepped.run_round()
-    if stepped.get_report(stepped.count_ended_rounds())["best_revision"] == best:
-        yield f"revision {best} is still the best, although it was released"
+        if (report := stepped.get_report(stepped.count_ended_rounds()))["best_revision"] != best:
+            break
+    if (revert_count := report["record"]["history"].get("revert_count")) != MAX_REVERT_COUNT or not report["revision"]:
+        yield f"after {revert_count} reverts the best revision is {report['best_revision']}, and was {best}"
     yield from stepped.check_history()

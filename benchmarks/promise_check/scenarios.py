@@ -165,7 +165,10 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
         if exit_code != -9:
             yield f"pool upgrade exited with {exit_code} before {method}: {output}"
     yield from check_command(pool, "pool upgrade --force")
-    pool.kill_processes("north", "east")
+    if converts_model:  # Only the old program trains version 1. It then waits for a report that it may not read.
+        start_sites(pool, "west", program=old_program)
+        wait_until(lambda: len(list_reports(pool.create_administrator())) == 4, "the end of round 4")
+    pool.kill_processes(*SITE_EPISODES)
     yield from run_round(pool)
     accepted_hashes = list_accepted_hashes(list_reports(pool.create_administrator())[3])
     for name, receipt in receipts.items():
