@@ -45,7 +45,7 @@ The third column is a property of the site's own delta and of the majority, so w
 Then we attacked that: the coalition adds the transient part of the honest mean until it no longer opposes. That kept 77% with 20 sites, and
 **64% with 100**, where 14 of 16 updates overshot and were halved. Every such delta had 2 to 7 times the honest median gain, which is what hides its
 harm from validation. Counting similar deltas with an unusual gain too took the 20-site figure to 104%. With both conditions inside the
-optimizer, three goals kept 90%, 96% and 99%.
+optimizer, three goals kept 90%, 96% and 99%. A later review found a worse attack on the halving (`gate-review.md`).
 
 We rejected a test of agreement relative to the round's median. It would catch more, but also every honest group with another camera.
 

@@ -51,6 +51,10 @@ At 6.75, small values round to zero too often, so the norm and the gain fall; mo
 which should fall with the number of sites. It is therefore the default from 100 sites on, although we could not afford to train 100 `full` sites.
 The audit's answers grow by 28 kB, because the submitted delta predicts the weight strips less well.
 
+Subtractive dither would allow a coarser step without bias (`experiments/dithered_upload.py`). With four times the step, 100 `small` sites sent 1.5 bits a weight in
+place of 3.2, and reached 0.398 / 0.362 against 0.396 / 0.358 in ten rounds. But the gates lost: a zero delta's mean weight rose from 64 to 93, while the honest
+one fell from 236 to 218. It would also change the audit's rounding check, so we did not adopt it.
+
 ## The gates' cost
 
 The target was 0.08 core-seconds for a `full` delta on a node, with AVX2 too. **We missed it, and version 3 is no cheaper than version 2.** The 80 further probes
