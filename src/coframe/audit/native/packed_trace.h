@@ -176,18 +176,20 @@ ALWAYS_INLINE void update_tile(const lanes_t *group, size_t pair_count, const in
 
 /* Quantize the first cell_count `weights` into `strip`, and add their products with each row to `sums` [row]. */
 ALWAYS_INLINE void open_group(const lanes_t *group, size_t pair_count, const lanes_t *weights, size_t cell_count,
-                              int16_t *strip, lanes_t *sums) {
+                              int16_t *strip, int32s_t *sums) {
     uint32_t factors[LANE_COUNT] ALIGNED;
     int16_t cells[LANE_COUNT];
     FOR_EACH_LANE cells[lane] = quantize_weight(((const int32_t *)weights)[lane]), factors[lane] = (uint16_t)cells[lane];
     if (cell_count == LANE_COUNT) memcpy(strip, cells, sizeof cells);
     else memcpy(strip, cells, 2 * cell_count), memset(factors + cell_count, 0, 4 * (LANE_COUNT - cell_count));
-    for (size_t part = 0; part < PART_COUNT; part++) {
-        int32s_t even = ((int32s_t *)factors)[part], odd = even << 16;
-        for (size_t pair = 0; pair < pair_count; pair++) {
-            int32s_t pairs = ((const int32s_t *)(group + pair))[part], *rows = (int32s_t *)(sums + 2 * pair);
-            rows[0] = add_pair_products(rows[0], pairs, even), rows[PART_COUNT] = add_pair_products(rows[PART_COUNT], pairs, odd);
+    for (size_t pair = 0; pair < pair_count; pair++) {
+        int32s_t even_sums = sums[2 * pair], odd_sums = sums[2 * pair + 1];
+#pragma GCC unroll 4
+        for (size_t part = 0; part < PART_COUNT; part++) {
+            int32s_t pairs = ((const int32s_t *)(group + pair))[part], even = ((int32s_t *)factors)[part];
+            even_sums = add_pair_products(even_sums, pairs, even), odd_sums = add_pair_products(odd_sums, pairs, even << 16);
         }
+        sums[2 * pair] = even_sums, sums[2 * pair + 1] = odd_sums;
     }
 }
 
@@ -195,8 +197,9 @@ static void replay_strips(const packed_trace_t *trace, const replay_job_t *job, 
     enum { TILE_SIZE = REPLAY_TILE_STRIP_COUNT / PART_COUNT };
     size_t strip_count = job->strip_count, length = job->strip_length, group_count = count_strip_groups(length);
     size_t pair_count = job->row_count / 2;
-    lanes_t *state = scratch, *sums = state + 2 * group_count * strip_count; /* [group, strip, 2] and [strip, row] */
-    uint32_t *factors = (uint32_t *)(sums + strip_count * MAX_ROW_COUNT);    /* [strip, MAX_PAIR_COUNT] */
+    lanes_t *state = scratch;                                             /* [group, strip, 2] */
+    int32s_t *sums = (int32s_t *)(state + 2 * group_count * strip_count); /* [strip, row] */
+    uint32_t *factors = (uint32_t *)(sums + strip_count * MAX_ROW_COUNT); /* [strip, MAX_PAIR_COUNT] */
     memset(scratch, 0, get_replay_scratch_count(job) * sizeof(lanes_t));
     for (size_t strip = 0; strip < strip_count; strip++)
         for (size_t first = 0; first < length; first += LANE_COUNT) {
@@ -231,7 +234,7 @@ static void replay_strips(const packed_trace_t *trace, const replay_job_t *job, 
     for (size_t strip = 0; strip < strip_count; strip++)
         for (size_t row = 0; row < job->row_count; row++) {
             uint32_t sum = 0;
-            FOR_EACH_LANE sum += sums[strip * MAX_ROW_COUNT + row][lane];
+            for (size_t lane = 0; lane < VECTOR_SIZE / 4; lane++) sum += sums[strip * MAX_ROW_COUNT + row][lane];
             job->products[strip * job->row_count + row] = sum;
         }
 }
