@@ -118,6 +118,14 @@ def test_the_trace_keeps_within_its_budget_and_every_store_gives_the_same_answer
         assert run.answer_all(SEEDS) == answers
 
 
+def test_a_trace_in_memory_reads_neither_the_weights_nor_the_delta_from_its_directory(tmp_path: Path) -> None:
+    run = Run(tmp_path, memory_budget=1 << 30)
+    assert run.trained.memory_trace
+    for path in (tmp_path / "start_weights.bin", tmp_path / "delta.bin"):
+        path.write_bytes(b"\x7f" * path.stat().st_size)
+    run.verify(SEEDS, run.answer_all(SEEDS))
+
+
 @pytest.mark.parametrize("has_step_records", [False, True])
 def test_a_restarted_site_continues_from_its_directory(tmp_path: Path, has_step_records: bool) -> None:
     run = Run(tmp_path, has_step_records=has_step_records, memory_budget=1 << 30)

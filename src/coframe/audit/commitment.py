@@ -106,7 +106,9 @@ def train_and_commit(
     trainer.weights -= start_weights
     files.save_array("start_weights", start_weights)
     files.save_array("step_roots", step_roots)
-    files.save_array("delta", encode_delta(model, recipe, trainer.weights))
+    files.save_array("delta", codes := encode_delta(model, recipe, trainer.weights))
     files.save_manifest(manifest)
     memory_trace = memory_trace if memory_trace and memory_trace.is_complete else None
+    if memory_trace and recipe.has_compact_delta:  # Exact codes are the array that the caller gets, and may change.
+        memory_trace.record_delta(codes)
     return TrainedDelta(trainer.weights, compute_trace_root(context, step_roots), memory_trace)

@@ -21,6 +21,7 @@ from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, Int64Array
 from coframe.model.kernels import allocate_aligned, multiply_matrices
 from coframe.model.layout import get_parameter_count, split_layers
 from coframe.model.optimizer import get_step_sizes
+from coframe.model.rounding import Codes
 from coframe.model.trainer import Trainer
 from coframe.protocol.model_config import ModelConfig, Recipe
 
@@ -94,13 +95,17 @@ class MemoryTrace:
         self._blinding = np.empty((step_count, layout.column_count), np.uint32)
         self._checkpoints: dict[int, tuple[Int32Array, Int32Array]] = {}  # The weights and the momenta before a step.
         self._checkpoint_steps = _list_checkpoint_steps(recipe)
+        # Mapping these two from the directory costs the last answer more in page faults than all of its other work.
+        self.start_weights = start_weights
+        self.delta: Codes | None = None
         self._moment_strips: list[Int16Array] = []
         self._used_line_count, self.is_complete = 0, True
 
     @property
     def size(self) -> int:
         checkpoint_size = sum(2 * weights.nbytes for weights, _ in self._checkpoints.values())
-        return self._fixed_size + self._used_line_count * _LINE_SIZE + checkpoint_size
+        delta_size = 0 if self.delta is None else self.delta.nbytes
+        return self._fixed_size + self._used_line_count * _LINE_SIZE + checkpoint_size + delta_size
 
     def record_tensors(self, trainer: Trainer) -> None:
         step = trainer.step
@@ -123,6 +128,10 @@ class MemoryTrace:
             digests = nodes.view(DIGEST_TYPE)[:, 0]
             self._leaves[step], self._blinding[step] = digests[: self._layout.position_count], blinding
             self._upper_nodes[step] = digests[self._offsets[SUBTREE_LEVEL] :]
+
+    def record_delta(self, delta: Codes) -> None:
+        if self.size + delta.nbytes <= self._budget:
+            self.delta = delta
 
     def summarize_steps(self, summaries: StepSummaries) -> None:
         layout = self._layout

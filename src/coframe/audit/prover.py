@@ -69,6 +69,11 @@ class Prover:
         delta = None  # Release 0.2.0 stored none.
         if files.get_array_path("delta").exists():
             delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, start_weights.shape)
+        if memory_trace := self._memory_trace:
+            start_weights, delta = (
+                memory_trace.start_weights,
+                delta if memory_trace.delta is None else memory_trace.delta,
+            )
         run = CommittedRun(model, recipe, manifest.policy, secret, context, start_weights, step_roots, delta)
-        trace = self._memory_trace or DirectoryTrace(files, manifest, run, self._create_trainer, self._thread_count)
+        trace = memory_trace or DirectoryTrace(files, manifest, run, self._create_trainer, self._thread_count)
         return self._responder_types[manifest.version](run, trace)
