@@ -5,7 +5,7 @@ those of the day; [docs/](../docs) has the current ones.
 
 The tag `baseline` is `f22e4566c309694657f0e90ff6faf9f5b7b710bf`: the first commit on which the whole test suite was seen
 to pass. It already has native kernels, erasure coding, the striped reduction and the quantized update, so those changes'
-gains are in their own entries and not in a comparison with it. `benchmarks/close_round.py --coframe` drives it with the
+gains are in their own entries and not in a comparison with it. `benchmarks/rounds/close_round.py --coframe` drives it with the
 current workloads.
 
 | Subject | Entries |

@@ -4,7 +4,7 @@
 
 The coordinator has 1 core-second for each 80 MB delta and 2 GB for each node, and at most 2 s from the last verdict to the published
 revision. Every site then downloads the result, some at 10 Mbit/s. Times here are for `full`, on one core of a loaded machine, so they vary
-by up to a factor of 2; `python -m benchmarks.aggregation_cost` gives the current ones, and `inference-speed.md` has the later work on
+by up to a factor of 2; `python -m benchmarks.rounds.aggregation_cost` gives the current ones, and `inference-speed.md` has the later work on
 the products, the memory and the publication.
 
 ## Bytes that a site downloads

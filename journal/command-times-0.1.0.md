@@ -3,7 +3,7 @@
 How long each command and public Python call takes on a small and a large input.
 
 ```sh
-OPENBLAS_NUM_THREADS=1 python -m benchmarks.command_times LOGS    # --sections and --sizes select a part.
+OPENBLAS_NUM_THREADS=1 python -m benchmarks.administration.command_times LOGS    # --sections and --sizes select a part.
 ```
 
 Each command runs once as a new process. A cell is **wall seconds (CPU seconds)**, and the CPU time leaves out the nodes of a

@@ -1,6 +1,6 @@
 # Slow commands on inputs that nobody had tuned for
 
-`benchmarks/command_times.py` ran every command on a small and a large input; `command-times-0.1.0.md` has the figures.
+`benchmarks/administration/command_times.py` ran every command on a small and a large input; `command-times-0.1.0.md` has the figures.
 The machine was busy, so each cell is wall seconds (CPU seconds). `dependency-review.md` has the two gaps in the log readers.
 
 | Command | Cause | Change | Before | After |

@@ -9,7 +9,7 @@ A `full` site uploaded 92 MB a round, 82 MB of it the int32 delta. In a burst of
 
 The step is public: a multiple of the Euclidean norm of the layer's optimizer step sizes, so a site chooses nothing and the audit can
 repeat the rounding of one weight. The table gives the kept share of the exact pool's improvement, at 500 steps
-(`benchmarks/delta_encoding.py`). `small` is the mean of 3 seeds with 10 sites and 10 rounds, and `full` one seed with 4 sites and 4 rounds.
+(`benchmarks/model/delta_encoding.py`). `small` is the mean of 3 seeds with 10 sites and 10 rounds, and `full` one seed with 4 sites and 4 rounds.
 
 | Preset | Step, in norms | Dither | Payload | 1-step | 5-step |
 |---|---|---|---|---|---|

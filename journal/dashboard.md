@@ -56,7 +56,7 @@ These options were weighed, not benchmarked. prometheus-client still writes the 
 
 This is the run for release 0.2.0.
 
-Load times in headless Chromium, from `python -m benchmarks.dashboard_load`: three nodes with TLS, 1,000 sites and 1,000
+Load times in headless Chromium, from `python -m benchmarks.administration.dashboard_load`: three nodes with TLS, 1,000 sites and 1,000
 revisions, on a 32-core AMD EPYC that other jobs keep busy. Each cell has the median and the worst of five loads, in seconds.
 
 | Load average at the end of the run | 33 | 49 | 68 |

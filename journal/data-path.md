@@ -6,7 +6,7 @@ A burst of 100 x 80 MB on 3 nodes should run near the disk's limit, and leave mo
 
 ## What each step costs
 
-CPU milliseconds for 80 MB, from `benchmarks/blob_primitives.py` on an idle 8-core EPYC virtual machine:
+CPU milliseconds for 80 MB, from `benchmarks/storage/blob_primitives.py` on an idle 8-core EPYC virtual machine:
 
 | Step | ms | Use |
 |---|---|---|
@@ -26,7 +26,7 @@ need their own timeouts and cancellation. On the same kind of machine at a load 
 
 ## Changes, in order
 
-`benchmarks/blob_store.py run --upload-count 36 --worker-count 2`: 3 nodes on one 8-core machine, no TLS, the third round of
+`benchmarks/storage/blob_store.py run --upload-count 36 --worker-count 2`: 3 nodes on one 8-core machine, no TLS, the third round of
 three alternating runs. It covers receive, hash, replicate, write and read-back on all nodes.
 
 | Change | Core-seconds an upload, before | After | Other effect |
@@ -47,7 +47,7 @@ waited in the ext4 journal behind the working copies. That was wrong: with direc
 stall grew. The virtual disk falls from about 2.5 GB/s to 0.3 to 0.5 GB/s after some 10 GB in a few seconds. Only the bytes
 written matter, so working copies must stay off the disk, and so few of them may exist at a time.
 
-`benchmarks/close_round.py burst --sites 100 --tls off` on 16 virtual CPUs, second round, one run each:
+`benchmarks/rounds/close_round.py burst --sites 100 --tls off` on 16 virtual CPUs, second round, one run each:
 
 | Working copies | Admission | `round_s` | `upload_s` | `ack_p99_s` |
 |---|---|---|---|---|
@@ -76,7 +76,7 @@ stripe took five thread hand-offs. No delta was evaluated before 4 s, because al
 | Answers use the same path as payloads | They are hashed once, and their memory is within the same budget. |
 | A working copy is read back under XXH3 instead of BLAKE3 | 38 ms a delta in the profile. |
 
-`benchmarks/close_round.py burst --sites 50 --tls off` on 16 virtual CPUs with AVX2, second round, the six versions in turn, without replay:
+`benchmarks/rounds/close_round.py burst --sites 50 --tls off` on 16 virtual CPUs with AVX2, second round, the six versions in turn, without replay:
 
 | Version | `burst_s` | API workers, core-seconds a delta | Core workers | Largest API worker, MB |
 |---|---|---|---|---|
@@ -162,7 +162,7 @@ The same machine finished its own queue of uploads after 131 s, and the other fo
 
 ## The store alone, as of 0.2.0
 
-`benchmarks/blob_store.py` times the store alone: receive, hash, replicate, fsync and read back. These figures are for 80 MB
+`benchmarks/storage/blob_store.py` times the store alone: receive, hash, replicate, fsync and read back. These figures are for 80 MB
 uploads on 8-core AMD EPYC virtual machines.
 
 | Figure | Value | Command |

@@ -7,7 +7,7 @@ the test machines have 25 GB free. A node also receives that many bytes, so more
 
 ## Library
 
-CPU milliseconds to encode 80 MB, median of 7, from `benchmarks/blob_primitives.py` on an 8-core EPYC virtual machine:
+CPU milliseconds to encode 80 MB, median of 7, from `benchmarks/storage/blob_primitives.py` on an 8-core EPYC virtual machine:
 
 | Code | pyeclib's `encode` | ISA-L from pyeclib's wheel, through ctypes |
 |---|---|---|
@@ -36,7 +36,7 @@ progress.
 
 ## The three designs
 
-`benchmarks/blob_store.py`: receive, hash, replicate, fsync and read back, with TLS. Each node is an 8-core virtual machine
+`benchmarks/storage/blob_store.py`: receive, hash, replicate, fsync and read back, with TLS. Each node is an 8-core virtual machine
 with 4 workers, and there are 4 client machines. The links are tunnels, and other tenants changed their speed by up to 2x
 within minutes, so compare only rows of one run. *Plain TCP* moves the coded design's bytes with no other work. Each cell is
 one burst, in seconds, unless it lists two.

@@ -1,6 +1,6 @@
 # Tuning etcd: failover time, CPU and size
 
-All figures come from `benchmarks/metadata_cluster.py`, with etcd 3.4.23 and three nodes on one 32-core machine. Other work kept
+All figures come from `benchmarks/storage/metadata_cluster.py`, with etcd 3.4.23 and three nodes on one 32-core machine. Other work kept
 its load average between 40 and 130, so variants ran side by side, and absolute times are pessimistic.
 
 ## Failover
@@ -88,4 +88,4 @@ the supervisor would save one round of imports; it was not built.
 ## Restart times of release 0.2.0
 
 On one busy machine, a restarted node was ready within 3.9 s, and three killed nodes with a year of rounds within 35 s
-(`benchmarks/metadata_cluster.py failover` and `recovery --record-count 70000`).
+(`benchmarks/storage/metadata_cluster.py failover` and `recovery --record-count 70000`).

@@ -5,7 +5,7 @@ accusation costs as much as a miss.
 
 ## Options
 
-`python benchmarks/explain_ranking.py SITE_COUNT` trains sites of uneven size (50 to 1,000 episodes) on the `small` preset with the
+`python benchmarks/administration/explain_ranking.py SITE_COUNT` trains sites of uneven size (50 to 1,000 episodes) on the `small` preset with the
 validation gates open. After 6 clean rounds, 3 sites negate a fraction of their actions for 6 rounds. Three seeds give 18
 rounds for each fraction. The table counts the rounds in which the top three were exactly the harmful sites, of 20 / of 10.
 The runs with 20 sites used an earlier gate and another assignment of sizes to sites.
@@ -82,7 +82,7 @@ The rule is now: a delta stands out if it exceeds the low median by more than `m
 of the better half from that median. In a regression the margin is 0.4 of that. The better half is honest whenever the majority is. The
 absolute floor is possible because the feature ratio has a fixed scale, and needed because two or three deltas give no spread.
 
-`benchmarks/explain_ranking.py` now trains 560 sites once from each of three revisions, and combines random subsets. The rounds of one
+`benchmarks/administration/explain_ranking.py` now trains 560 sites once from each of three revisions, and combines random subsets. The rounds of one
 seed therefore share deltas, and are not independent. Seeds 1 and 2 together, with a floor of 0.02 outside regressions:
 
 | Margin in a regression | Clean rounds that blame a site, of 960 | Harmful site first, of 802 | Honest site named too |
@@ -105,6 +105,6 @@ The page and the command disagreed because each gathered its own inputs. They no
 
 ## The final run
 
-`python -m benchmarks.explain_ranking --seed 3` scores the `site` cause with the gates open, 4 to 400 sites, and up to 40% of them negating
+`python -m benchmarks.administration.explain_ranking --seed 3` scores the `site` cause with the gates open, 4 to 400 sites, and up to 40% of them negating
 half or more of their actions. A harmful site came first in 403 of 406 regressions, and 14 of those also named an honest one. 4 of 480
 rounds without a harmful site named any site, all with 10 sites or fewer.

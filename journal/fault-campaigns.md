@@ -2,7 +2,7 @@
 
 ## Problem
 
-The promises must hold for faults that nobody thought to write a test for. `benchmarks/fault_campaign.py` applies a fault at each named
+The promises must hold for faults that nobody thought to write a test for. `benchmarks/faults/fault_campaign.py` applies a fault at each named
 crash point, and draws overlapping random faults. `docs/faults.md` has the current results; this entry has what the earlier runs found.
 
 Seeds 1 to 21 (525 faults) ran twice with no violation, before and after the fixes below. The figures in the docs use new seeds.

@@ -19,7 +19,7 @@ A start takes the clips on disk first. They are a random sample of the recording
 
 ## Measurements
 
-All on a 32-core AMD EPYC at a load of 40 to 150, so wall times are long. `python -m benchmarks.site_restart`, with 8 threads and the pixel stem:
+All on a 32-core AMD EPYC at a load of 40 to 150, so wall times are long. `python -m benchmarks.sites.site_restart`, with 8 threads and the pixel stem:
 
 | Episodes | Start | Index, s | To the sample, s | CPU, s | Peak RSS, MB | Cache, MB |
 |---|---|---|---|---|---|---|
@@ -47,7 +47,7 @@ With ResNet-18:
 
 The first starts used only 1.3 and 2.4 cores of 8. The load and Python's lock may both contribute; an idle machine was not measured.
 
-`python -m benchmarks.log_indexing` gives the first and the cached indexing, for three runs:
+`python -m benchmarks.sites.log_indexing` gives the first and the cached indexing, for three runs:
 
 | Container | 100 recordings | 1,000 recordings |
 |---|---|---|
@@ -64,7 +64,7 @@ The first SQLite row showed that a restart still parsed each bag's `metadata.yam
 
 All ranges below cover three runs on a 32-core AMD EPYC that other jobs kept at a load of 15 to 70.
 
-`python -m benchmarks.log_indexing` gives a site's indexing time on one core, and its peak RSS after the first sample. Each
+`python -m benchmarks.sites.log_indexing` gives a site's indexing time on one core, and its peak RSS after the first sample. Each
 recording has 100 frames, and each bag 200 commands.
 
 | Container | 100 recordings | 1,000 recordings |
@@ -84,7 +84,7 @@ recording has 100 frames, and each bag 200 commands.
 Memory grows with the largest single parquet file or bag, whose own index is loaded whole.
 
 `data inspect` uses up to 16 processes. On 8 cores, 1,002 episodes of 640 x 480 AV1 take 3.7 to 4.1 s at a load of 30, and
-5.9 to 6.3 s at a load of 48. `python -m benchmarks.log_indexing --sample LOGS` runs it.
+5.9 to 6.3 s at a load of 48. `python -m benchmarks.sites.log_indexing --sample LOGS` runs it.
 
 A benchmark of that release timed sampling plus 500 `small` steps, for four rounds, on linked copies of
 the same six episodes:

@@ -1,7 +1,7 @@
 # What a delta costs etcd
 
 In release 0.2.0 etcd took 0.09 core-seconds for each delta on five nodes, of a target of 0.3 for the whole pool. A delta makes six
-transactions. All figures are from `benchmarks/slot_transactions.py`: five complete nodes with etcd 3.4.23 on one 32-core machine,
+transactions. All figures are from `benchmarks/storage/slot_transactions.py`: five complete nodes with etcd 3.4.23 on one 32-core machine,
 20 clients, and the CPU time of all five members. The machine was shared, and a busy machine batches by itself, so only the
 alternated runs of one table compare.
 

@@ -7,7 +7,7 @@ allow that. A simulation trains 1,000 sites a round, and the prover replays the 
 steps of 5.9 GMAC each. The coordinator has one core-second for each 80 MB delta, of which probes and validation need
 up to 46 GMAC.
 
-All figures come from `benchmarks/model_kernels.py` or from timing single instructions, on a Zen 5 host that other jobs
+All figures come from `benchmarks/model/model_kernels.py` or from timing single instructions, on a Zen 5 host that other jobs
 kept busy (load average 5 to 190 on 32 cores). The same binary varied by a factor of two, in CPU time as well, so the
 table gives the best run and `docs/model.md` gives the ranges.
 
@@ -69,7 +69,7 @@ presets can then share the stem and the assets. A hidden width of 3,072 is the s
 
 ## The figures of release 0.2.0
 
-`python benchmarks/model_kernels.py --threads 1 --full-steps 10`, on a heavily loaded AMD EPYC (Zen 5) host. Each range
+`python benchmarks/model/model_kernels.py --threads 1 --full-steps 10`, on a heavily loaded AMD EPYC (Zen 5) host. Each range
 runs from the best to the worst of three runs.
 
 | Work, on one thread | `avx512_vnni` | `avx2` |
@@ -79,7 +79,7 @@ runs from the best to the worst of three runs.
 | `full`, encoding 512 frames with parent + exact delta | 43 to 46 ms | 117 to 126 ms |
 | `full`, predicting 512 latents | 33 to 54 ms | 112 to 158 ms |
 
-`python benchmarks/site_threads.py` trains and commits 500 steps of `full`, which writes 861 MB. The table is for three idle
+`python benchmarks/sites/site_threads.py` trains and commits 500 steps of `full`, which writes 861 MB. The table is for three idle
 virtual machines with 8 AMD EPYC cores and AVX-512, alternating the site's `thread_count`.
 
 | Machine | 1 thread, s | 8 threads, s | Speedup |

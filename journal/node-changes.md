@@ -43,7 +43,7 @@ The first sketch had one record with the phases "joining" and "draining". Each o
 
 ## Evidence
 
-`python -m benchmarks.node_faults resize` takes a pool from 1 to 3, 5, 3 and 1 nodes while two sites run one round after another. It does so once for each
+`python -m benchmarks.faults.node_faults resize` takes a pool from 1 to 3, 5, 3 and 1 nodes while two sites run one round after another. It does so once for each
 of the supervisor's 17 crash points, and kills the first node to reach that point in each generation. A disk fault hits a minority of the smaller size at
 that moment, and a minority of the new size is wiped as soon as a change is reported complete. Every round must publish both deltas, and the chain must
 replay after the removed nodes are deleted.
@@ -53,7 +53,7 @@ replay after the removed nodes are deleted.
 | Wipe, etcd 3.4.23 | 18 | 48 | 438 | 0 |
 | Rollback and a kill of all nodes, etcd 3.4.16: one crash point, from 3 to 5 nodes | 1 | 1 | 6 | 0 |
 
-One run used the commands, `benchmarks/machine_faults.sh` and `benchmarks/workloads/node-changes.toml`: 12 sites, a round every 20 s, from 1 to 3, 5 and 3
+One run used the commands, `benchmarks/faults/machine_faults.sh` and `benchmarks/workloads/node-changes.toml`: 12 sites, a round every 20 s, from 1 to 3, 5 and 3
 nodes with a kill and a wipe, and then a new host name. Each change took 11 to 15 s. All 108 deltas were accepted, and no gap between openings exceeded 20.1 s.
 
 These runs were on one busy machine, with the `small` preset. The time to recode a large pool was not measured.

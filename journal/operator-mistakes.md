@@ -32,7 +32,7 @@ Damage inside etcd's database file is still not detected before etcd reads it.
 
 ## Evidence
 
-`python -m benchmarks.operator_mistakes` starts node 0 of a running pool of three with one of 45 wrong values or volumes: ports, hosts, storage settings, and another node's,
+`python -m benchmarks.faults.operator_mistakes` starts node 0 of a running pool of three with one of 45 wrong values or volumes: ports, hosts, storage settings, and another node's,
 another pool's or an empty `data/`, `data/blobs`, `data/etcd` and `keys/`. We ran it in three parts on a busy machine, with etcd 3.4.23. In all 45 cases a round published within 4.1 s,
 and the corrected node was ready again. In 18 the node exited. All three chains replayed.
 

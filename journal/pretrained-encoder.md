@@ -24,7 +24,7 @@ Standardizing channels gains nothing, so there is one scale. The output is quant
 
 ## In a pool
 
-`benchmarks/encoder_probe.py`: four sites, `small`, format version 3, 30 rounds. The two stems' 1-step ratios measure different features, and are not comparable.
+`benchmarks/model/encoder_probe.py`: four sites, `small`, format version 3, 30 rounds. The two stems' 1-step ratios measure different features, and are not comparable.
 
 | Stem | Seed | Published | 1-step ratio | Probe | Probe, changed lighting |
 |---|---|---|---|---|---|
@@ -38,7 +38,7 @@ Standardizing channels gains nothing, so there is one scale. The output is quant
 The latent keeps less than 64 principal components do (0.285 against 0.257). The probe was fitted on other episodes here, so that gap is approximate.
 
 One site with `thread_count = 8` on 8 cores of a loaded host (load 25 to 150) trained `full` against three nodes, at the default interval of 900 s and the default minimum.
-Its logs were 1,023 episodes from `benchmarks/site_restart.py`. It saved its delta 535 s after the first opening, which included encoding 32,000 transitions, and 58 s and 16 s after the
+Its logs were 1,023 episodes from `benchmarks/sites/site_restart.py`. It saved its delta 535 s after the first opening, which included encoding 32,000 transitions, and 58 s and 16 s after the
 next two. The next sample was ready 5 minutes after round 2. All three deltas were accepted, replay matched, and the revision exported. This was one run, before the audit of version 3 and the two changes below.
 
 Resizing to 224 x 224 took 7 to 11 ms a frame, in a loop over the output's rows. A loop over the three offsets within a box takes 1.4 ms. Batches of 8 were no

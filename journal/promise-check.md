@@ -193,14 +193,14 @@ Suspicions that were wrong:
 
 | Situation | Test |
 |---|---|
-| A restart while the model is saved | `test_killed_nodes_lose_no_delta_and_publish_one_revision`, and the crash points of `benchmarks/fault_campaign.py` |
+| A restart while the model is saved | `test_killed_nodes_lose_no_delta_and_publish_one_revision`, and the crash points of `benchmarks/faults/fault_campaign.py` |
 | A restart that forgets the round | The same test's last round kills all nodes |
 | A dropped upload blocks the site | `test_displaced_stream_cannot_change_the_upload`, `test_resubmitting_sites_are_combined_once` |
 | An idle connection is closed | `test_site_continues_after_a_proxy_has_dropped_its_idle_connection` (added) |
 | One offline site stalls the round | `test_stale_and_silent_sites_do_not_stall_the_round` |
 | Many sites behind one address | `test_flooding_site_is_limited_and_a_site_at_the_same_address_is_not` |
 | Aggregation blocks downloads | `test_downloads_and_uploads_continue_while_the_aggregating_process_is_stopped` (added) |
-| Memory grows every round | A run only: `benchmarks/fault_campaign.py soak` |
+| Memory grows every round | A run only: `benchmarks/faults/fault_campaign.py soak` |
 | A model larger than a message limit | `test_full_preset_publishes` |
 | Weights that sum to zero | `test_weights_never_sum_to_zero` |
 | Sites that flood, trickle or hold connections | `tests/node/test_api_limits.py`, and `test_stalled_delta_downloads_hold_bounded_memory_and_block_nobody` (added) |

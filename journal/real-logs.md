@@ -32,7 +32,7 @@ The warehouse stem is a random projection of single frames. On the six real epis
 8 rounds the held-out 1-step ratio was 2.22, 1.26 and 0.99 on three splits, no better than copying the last latent.
 Consecutive frames differ by 1.3% of the pixel variance, against 29% in the warehouse, so there is little to predict.
 
-`benchmarks/real_logs.py LOGS --local-steps 500 --variants ...` uses two public episodes, three sites of one episode and
+`benchmarks/model/real_logs.py LOGS --local-steps 500 --variants ...` uses two public episodes, three sites of one episode and
 one held-out episode. Each cell is the 1-step / 5-step ratio after 10 rounds, one seed:
 
 | Variant | Split 1 | Split 2 | Split 3 |

@@ -76,7 +76,7 @@ What makes it safe:
 The costs are a second log on each disk, and a recovery that copies all records. The first version also needed every node as a founder, so one
 full disk blocked a recovery that 0.1.0 would have finished. A minority whose start has failed is now left out.
 
-Seconds until three killed nodes are ready (`benchmarks/metadata_cluster.py recovery`), alternated, on a 32-core machine with a load of 45 to 160.
+Seconds until three killed nodes are ready (`benchmarks/storage/metadata_cluster.py recovery`), alternated, on a 32-core machine with a load of 45 to 160.
 70,000 records of 600 bytes are about a year of rounds.
 
 | Records | 0.1.0 | Now |
@@ -86,7 +86,7 @@ Seconds until three killed nodes are ready (`benchmarks/metadata_cluster.py reco
 
 ## Evidence
 
-`python -m benchmarks.node_faults restart` stops a supervisor at each of the 7 steps of a rejoin and the 5 of a recovery. It pauses the nodes whose
+`python -m benchmarks.faults.node_faults restart` stops a supervisor at each of the 7 steps of a rejoin and the 5 of a recovery. It pauses the nodes whose
 disks will survive, so that further writes miss them, and then wipes or rolls back a minority, with and without killing all nodes. In each case one
 site has a receipt from before the fault and sends nothing afterward; its delta must be in the revision, and the chain must replay.
 
@@ -108,7 +108,7 @@ We repeated the sweeps at 1fd65f0, with a timeout of 17 minutes. No case failed.
 | 7 | The first 43, with all 28 of a rejoin | 10,345 | 3.7, 11.7 | Not reached before the timeout |
 | 7 | All 20 of a recovery, one pool for each step | 4,070 | 3.7, 6.9 | Matched |
 
-For 0.1.0, `benchmarks/metadata_cluster.py faults` kills any subset of nodes at random instants of rejoins and recoveries, and wipes or rolls
+For 0.1.0, `benchmarks/storage/metadata_cluster.py faults` kills any subset of nodes at random instants of rejoins and recoveries, and wipes or rolls
 back a minority, while every node writes. Each episode must end with all nodes ready, unaided, and every acknowledged write present.
 
 | Nodes | Seeds | Faults | Acknowledged writes | Lost, or stuck |

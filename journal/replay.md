@@ -48,7 +48,7 @@ A live replay of 1,000 `full` deltas took 320 s on 8 cores. The parent downloade
 pipe, and aligned each accepted delta a second time. Now each worker has its own connection and its own partial sum, and the parent
 only deals out report entries.
 
-The gain of that change alone: the same version 1 rounds, alternated, on 4 cores with one node (`benchmarks/replay_speed.py`). The
+The gain of that change alone: the same version 1 rounds, alternated, on 4 cores with one node (`benchmarks/rounds/replay_speed.py`). The
 load average was 36 to 79 in the first two runs, and 99 to 156 in the third.
 
 | Round | Design | Wall time (s) | CPU time (s) |
@@ -67,7 +67,7 @@ verifier and the gates' forward passes.
 
 ## Replay speed of releases 0.1.0 and 0.2.0
 
-`benchmarks/replay_speed.py` replays one round from one node over loopback TLS, on 4 cores of a heavily loaded 32-core AMD EPYC.
+`benchmarks/rounds/replay_speed.py` replays one round from one node over loopback TLS, on 4 cores of a heavily loaded 32-core AMD EPYC.
 The three runs of each row were alternated. Core-seconds are the replay's own, and are more reliable here than wall times.
 
 | Round | Release | Downloaded, GB | Wall time, s | Core-seconds |

@@ -8,7 +8,7 @@ on the same 16 cores, 1.5 times the roofline, 1 core-second a delta and 2 GB a n
 
 ## Steps
 
-Single runs of `benchmarks/close_round.py burst` on 16 virtual CPUs with AVX2, without TLS unless stated. Each commit has several
+Single runs of `benchmarks/rounds/close_round.py burst` on 16 virtual CPUs with AVX2, without TLS unless stated. Each commit has several
 changes, so a row is not one change's gain; those are in `data-path.md`, `aggregation-speed.md`, `model-kernels.md` and
 `audit-speed.md`.
 

@@ -113,7 +113,7 @@ Still open:
 
 ## Power loss (0.2.0)
 
-Here a power loss drops unsynced writes. Each row is one run of `small` rounds, with faults from `benchmarks/machine_faults.sh`.
+Here a power loss drops unsynced writes. Each row is one run of `small` rounds, with faults from `benchmarks/faults/machine_faults.sh`.
 
 | Nodes | Faults | Result |
 |---|---|---|

@@ -5,7 +5,7 @@
 Trainers idle until they hold the next revision, and in a benchmark 100 or more sites share 16 cores with the nodes. The
 budget was 0.1 core-seconds for a site to download, apply and verify an 81 MB revision.
 
-`python benchmarks/site_transfer.py --directory /dev/shm [--tls]` alternates the options seven times. The figures are the
+`python benchmarks/sites/site_transfer.py --directory /dev/shm [--tls]` alternates the options seven times. The figures are the
 client's CPU milliseconds, median (range), with a 10.5 MB update. The 32-core host had a load average of 70 to 180 from
 other work, which widens the ranges; two runs are shown.
 
@@ -66,7 +66,7 @@ when everything is slow. It doubles with each stall of one operation. A 503 is c
 because nodes do not become ready at the same instant after an election; against the mock nodes, that raised the failover
 from a cut-off node from 0.55 s to 0.9 s.
 
-`python benchmarks/site_failover.py`, on three real nodes, three runs each: 0.06 to 0.11 s after a kill and 1.56 to 1.63 s
+`python benchmarks/sites/site_failover.py`, on three real nodes, three runs each: 0.06 to 0.11 s after a kill and 1.56 to 1.63 s
 after a pause, for the etcd leader and a follower alike. A `full` round of 8 sites at a load average of 170 on 32 cores had
 no failed or abandoned request.
 

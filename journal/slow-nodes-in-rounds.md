@@ -21,7 +21,7 @@ The rejected options were dropped by reasoning; none was built.
 
 ## One machine
 
-`benchmarks/degraded_burst.py` with 150 `small` sites on 5 nodes, exact deltas and the version 1 audit. One run each, at a load average of 20 to 50 on 32 cores,
+`benchmarks/faults/degraded_burst.py` with 150 `small` sites on 5 nodes, exact deltas and the version 1 audit. One run each, at a load average of 20 to 50 on 32 cores,
 without replay, and before the leadership transfer existed. The changes were not measured apart.
 
 | Condition | Healthy burst_s | burst_s | Ratio | Uploaded ratio | Healthy ack_p99_s | ack_p99_s |

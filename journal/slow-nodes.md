@@ -11,7 +11,7 @@ In 0.1.0 every stripe needed every live node. One disk of five at 20 MiB/s made 
 | Spare piece (`experiments/spare_piece.patch`) | Uses one data shard fewer, goes to all nodes, and is acknowledged on the first `k + f` |
 | Lag (chosen) | Leaves a node out while it owes an overdue reply, hedges as above, and marks a node that mostly lags as slow |
 
-`benchmarks/blob_store.py serve` and `load`: five 8-core machines, TLS, and 480 uploads of 5.3 MB at once to the four healthy nodes.
+`benchmarks/storage/blob_store.py serve` and `load`: five 8-core machines, TLS, and 480 uploads of 5.3 MB at once to the four healthy nodes.
 Each figure is the time of one burst in seconds, as the slowest of four client machines saw it. The designs alternated.
 
 | Node 4 | Wait | Hedge | Spare piece | Lag |

@@ -38,7 +38,7 @@ All changes together, on the quiet Zen 3 host, `baseline` against `3c520d8`, thr
 
 ## Result
 
-`python benchmarks/close_round.py thousand-small --set round_count=1`, on the Zen 3 host. Each run is a first, cold
+`python benchmarks/rounds/close_round.py thousand-small --set round_count=1`, on the Zen 3 host. Each run is a first, cold
 round, and accepted all 1,000 deltas. The CPU columns are core-seconds.
 
 | Run | With training | `overhead_s` | `ack_p99_s` | Sites | API workers | Core workers | etcd |

@@ -7,7 +7,7 @@ head. Once the head was nearly 0.05 worse than the best, any update crossed the 
 
 ## Changes
 
-The figures are held-out 1-step feature ratios on the three splits of `benchmarks/real_logs.py`, one seed.
+The figures are held-out 1-step feature ratios on the three splits of `benchmarks/model/real_logs.py`, one seed.
 
 **1. Revert before the limit, and lower the rate.** A result that is worse than the best by half the limit is still published. The next round
 starts from the best revision at half the outer rate, down to an eighth, and a new best doubles the rate again. This alone published all 30

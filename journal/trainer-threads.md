@@ -38,6 +38,6 @@ fetched, written and read again. At 14 ms that is 41 GB/s. Timed alone, the upda
 
 ## With the commitment
 
-`benchmarks/site_threads.py` on three idle machines with 8 virtual cores, three alternated pairs each: 8 threads were 4.1 to
+`benchmarks/sites/site_threads.py` on three idle machines with 8 virtual cores, three alternated pairs each: 8 threads were 4.1 to
 4.3 times as fast as one in eight pairs, and 3.7 times in one. They used 1.45 times the CPU time, so the cores were busy for
 about three quarters of the run.

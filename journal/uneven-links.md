@@ -9,7 +9,7 @@ workloads are `uneven` and `uneven-leader-killed`: 50 `full` sites, 3 nodes, TLS
 ## The floor
 
 A 10 Mbit/s site is saved last, and then needs 3.6 s for its 4.5 MB third answer. The download of the update takes another
-3.6 s at the 95th percentile. `benchmarks/link_floor.py` adds these from the history, with the sites' own computation.
+3.6 s at the 95th percentile. `benchmarks/rounds/link_floor.py` adds these from the history, with the sites' own computation.
 
 Its first version was no lower bound. An idle simulated link passes 50 ms of bytes at once, and an ideal coordinator waits
 neither for the reply to the last answer nor for a request to download. The correction lowered the floor from 7.60 to 7.69 s

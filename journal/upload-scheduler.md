@@ -23,7 +23,7 @@ upload limit. And sending a blob's first two stripes at once let one hung disk o
 
 ## What each change gains
 
-`benchmarks/upload_path.py --nodes 5 --sites 50 --waves 2` on a quiet machine with 32 virtual CPUs, three alternated runs of two waves. It sends 7.7 MB for each
+`benchmarks/rounds/upload_path.py --nodes 5 --sites 50 --waves 2` on a quiet machine with 32 virtual CPUs, three alternated runs of two waves. It sends 7.7 MB for each
 delta, and downloads nothing. The last five rows each add one change to the second.
 
 | Version | API workers, ms a delta | Median |
@@ -59,7 +59,7 @@ connection in each iteration of the loop, and an iteration took 40 ms. The API w
 (one run each, with batches of 32, on a loaded machine). The price is that a flood of handshakes gets a larger share of a saturated worker.
 
 Then both releases ran in turn, three times, each workload on 8 virtual CPUs. The host was contended, and one run of each release hit its time limit with no result.
-The first three rows are `benchmarks/degraded_burst.py` with 80 `small` sites on 5 nodes, arriving over 4 s.
+The first three rows are `benchmarks/faults/degraded_burst.py` with 80 `small` sites on 5 nodes, arriving over 4 s.
 
 | Figure | 0.2.0 | Format version 3 |
 |---|---|---|

@@ -1,4 +1,5 @@
-"""One wrong value in an administrator's or a site's command. ``benchmarks/operator_mistakes.py`` covers the nodes."""
+"""One wrong value in an administrator's or a site's command. ``benchmarks/faults/operator_mistakes.py`` covers the
+nodes."""
 
 from collections.abc import Iterator
 from pathlib import Path

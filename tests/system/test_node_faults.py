@@ -1,4 +1,4 @@
-"""Node faults in the middle of rounds on three real nodes. ``benchmarks/fault_campaign.py`` runs many more."""
+"""Node faults in the middle of rounds on three real nodes. ``benchmarks/faults/fault_campaign.py`` runs many more."""
 
 from pathlib import Path
 

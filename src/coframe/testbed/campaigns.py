@@ -1,4 +1,4 @@
-"""Generated fault workloads, which ``benchmarks/fault_campaign.py`` runs at length and the tests run briefly."""
+"""Generated fault workloads, which ``benchmarks/faults/fault_campaign.py`` runs at length and the tests run briefly."""
 
 import random
 from typing import Literal

@@ -1,4 +1,4 @@
-"""Faults at the supervisor's crash points, on complete nodes under load. See ``benchmarks/node_faults.py``."""
+"""Faults at the supervisor's crash points, on complete nodes under load. See ``benchmarks/faults/node_faults.py``."""
 
 import asyncio
 import shutil

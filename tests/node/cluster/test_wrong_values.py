@@ -1,4 +1,4 @@
-"""Mistyped values in a command or in ``node.toml``. ``benchmarks/operator_mistakes.py`` tries many more."""
+"""Mistyped values in a command or in ``node.toml``. ``benchmarks/faults/operator_mistakes.py`` tries many more."""
 
 import asyncio
 import shutil

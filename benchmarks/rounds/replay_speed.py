@@ -1,7 +1,7 @@
 """Time `coframe replay` of simulated rounds, alternating between installations. Prints one JSON line a run.
 
     coframe simulate WORKLOAD.toml --output-directory new --keep-pool --replay none
-    taskset -c 0-7 python benchmarks/replay_speed.py --node-cpus 8-11 release/.venv/bin/coframe=old coframe=new
+    taskset -c 0-7 python benchmarks/rounds/replay_speed.py --node-cpus 8-11 release/.venv/bin/coframe=old coframe=new
 
 Each argument is a command and the output directory whose pool it serves and replays. The figures are in docs/access.md.
 """

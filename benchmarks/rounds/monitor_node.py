@@ -1,6 +1,6 @@
 """Runs one node, prints its machine's counters as a JSON line every second, and can fail the node during a round.
 
-    python benchmarks/monitor_node.py node-4 --fault stop --round 1 --saved-count 1000 > counters.jsonl
+    python benchmarks/rounds/monitor_node.py node-4 --fault stop --round 1 --saved-count 1000 > counters.jsonl
 
 All counters are cumulative. SIGTERM ends the node and this process.
 """

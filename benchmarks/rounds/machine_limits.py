@@ -2,7 +2,7 @@
 
 Run the same command on every machine, in any order, with its own --host. The first node prints the result.
 
-    python benchmarks/machine_limits.py --host a --nodes a b c --clients x y --directory /var/lib/coframe
+    python benchmarks/rounds/machine_limits.py --host a --nodes a b c --clients x y --directory /var/lib/coframe
 
 ``docs/sizing.md`` derives the roofline of a round from these rates.
 """

@@ -1,6 +1,6 @@
 """Starts node 0 of a running pool of three with one wrong value or volume at a time, all on loopback addresses.
 
-Run it from the checkout's root as ``python -m benchmarks.operator_mistakes``. In each case the pool must
+Run it from the checkout's root as ``python -m benchmarks.faults.operator_mistakes``. In each case the pool must
 publish a round, and the corrected node must be ready again. At the end the whole chain must replay.
 """
 

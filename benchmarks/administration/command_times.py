@@ -1,6 +1,6 @@
 """Times every command and public Python call on a small and a large input.
 
-Run as `python -m benchmarks.command_times`.
+Run as `python -m benchmarks.administration.command_times`.
 Each command runs as a new process. Its CPU time and peak RSS leave out the nodes of a running pool.
 """
 

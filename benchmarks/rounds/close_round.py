@@ -2,9 +2,9 @@
 
 Examples (the figures are in docs/performance.md):
 
-    taskset -c 0-15 python benchmarks/close_round.py burst --sites 50 --encodings compact exact \\
+    taskset -c 0-15 python benchmarks/rounds/close_round.py burst --sites 50 --encodings compact exact \\
         --flower flower-venv/bin/python --coframe 0.1.0=coframe-0.1.0/.venv/bin/coframe
-    python benchmarks/close_round.py uneven uneven-leader-killed
+    python benchmarks/rounds/close_round.py uneven uneven-leader-killed
 
 Each workload is a file in benchmarks/workloads/speed. Its last round is reported, so the earlier ones warm up.
 """
@@ -28,7 +28,7 @@ from roofline import compute_burst_floor, measure_limits
 from coframe.testbed.history import FaultChanged, RunStarted, read_history
 from coframe.testbed.summary import compute_quantile
 
-WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads" / "speed"
+WORKLOAD_DIRECTORY = Path(__file__).parents[1] / "workloads" / "speed"
 STORED_BYTES_PER_SITE = 25e6
 FLOWER_UPDATE_SIZES_MB = (80, 6)  # Those of an exact and of a compact delta.
 ROUND_FIELDS = ("round_s", "burst_s", "upload_s", "overhead_s", "publish_s", "distribution_s", "ack_p99_s")

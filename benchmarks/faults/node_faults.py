@@ -1,6 +1,6 @@
 """Injects faults at every step of a node's restart and of a change of the node count, on one machine.
 
-Run it from the checkout's root: ``python -m benchmarks.node_faults --help``. It prints one JSON line for each
+Run it from the checkout's root: ``python -m benchmarks.faults.node_faults --help``. It prints one JSON line for each
 case, and stops at the first loss, leaving the pool's logs in the directory.
 """
 

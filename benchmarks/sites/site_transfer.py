@@ -2,7 +2,7 @@
 
 The server is a separate process that discards uploads and serves blobs with sendfile, so only the client is timed.
 
-    python benchmarks/site_transfer.py [--directory /dev/shm] [--tls]
+    python benchmarks/sites/site_transfer.py [--directory /dev/shm] [--tls]
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Run the fault campaigns behind docs/faults.md, and print one Markdown table for each.
 
-    python benchmarks/fault_campaign.py random --output-directory runs/faults --jobs 3
+    python benchmarks/faults/fault_campaign.py random --output-directory runs/faults --jobs 3
 
 Each run keeps its history and the logs of its nodes, and after a violation also its bundle.
 """
@@ -160,7 +160,7 @@ def measure_failover(
 @app.command("resubmissions")
 def run_resubmissions(output_directory: OutputOption) -> None:
     """Run workloads/resubmissions.toml: 30% of 400 sites pause, then resubmit duplicate, changed or stale deltas."""
-    workload = load_workload(Path(__file__).parent / "workloads" / "resubmissions.toml")
+    workload = load_workload(Path(__file__).parents[1] / "workloads" / "resubmissions.toml")
     groups = run_alone("resubmissions", workload, output_directory).groups
     rows = ([name, group.submitted_count, group.accepted_count, group.refusals] for name, group in groups.items())
     print_table(["Group", "Submitted", "Accepted", "Refusals"], rows)

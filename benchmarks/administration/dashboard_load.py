@@ -1,4 +1,4 @@
-"""Page load times in headless Chromium on three nodes. Run as `python -m benchmarks.dashboard_load`.
+"""Page load times in headless Chromium on three nodes. Run as `python -m benchmarks.administration.dashboard_load`.
 
 The history is synthetic: each of the reports holds a verdict for every site, and no delta stands behind it.
 """

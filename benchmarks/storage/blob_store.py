@@ -1,6 +1,6 @@
 """Times a burst of uploads through the blob store alone: receive, hash, replicate, write and read back.
 
-    python benchmarks/blob_store.py run DIRECTORY --node-count 3 --redundancy coded --redundancy full_copies
+    python benchmarks/storage/blob_store.py run DIRECTORY --node-count 3 --redundancy coded --redundancy full_copies
 
 On separate machines, create the key file once, then start ``serve`` on each node and ``load`` on each client.
 """

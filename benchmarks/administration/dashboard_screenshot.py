@@ -1,6 +1,6 @@
 """Regenerates docs/images/dashboard.png from a real pool.
 
-Run as `python -m benchmarks.dashboard_screenshot DIRECTORY`.
+Run as `python -m benchmarks.administration.dashboard_screenshot DIRECTORY`.
 """
 
 import argparse
@@ -18,7 +18,7 @@ from coframe.testbed.runner import open_simulation
 from coframe.testbed.workload import Workload
 from tests.administration.browser import log_in, open_browser
 
-IMAGE_PATH = Path(__file__).parents[1] / "docs" / "images" / "dashboard.png"
+IMAGE_PATH = Path(__file__).parents[2] / "docs" / "images" / "dashboard.png"
 BEHAVIORS = {"rotated_frame": 5, "poisoned_data": 2, "random_delta": 1, "sheared_frame": 1}
 WORKLOAD = {
     "pool": {"node_count": 3, "quorum": 10},

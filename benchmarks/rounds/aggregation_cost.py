@@ -1,6 +1,6 @@
 """Time each stage of the revision function on the ``full`` preset, without the audit.
 
-Run as `python -m benchmarks.aggregation_cost`.
+Run as `python -m benchmarks.rounds.aggregation_cost`.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/bin/bash
-# One machine's part in repeating benchmarks/node_faults.py on separate machines. The load and the checks come from
+# One machine's part in repeating benchmarks/faults/node_faults.py on separate machines. The load and the checks come from
 # `coframe simulate --credentials`; see docs/simulation.md.
 #
 #   machine_faults.sh start NODE [STEP]   Start the node. With STEP, of node/etcd/steps.py, its supervisor stops there.

@@ -1,6 +1,6 @@
 """How often `pool explain` names a harmful site first in a regression, and how often it blames one in a clean round.
 
-Run as `python -m benchmarks.explain_ranking`.
+Run as `python -m benchmarks.administration.explain_ranking`.
 
 With the gates open, 400 honest and 160 harmful sites of uneven size
 train once from each of three revisions. Each round is a random subset of those deltas, combined by the real revision

@@ -1,6 +1,6 @@
 """Time the first and the cached indexing, and measure the peak memory, for 1 and 10 times a number of recordings.
 
-Run it from the checkout's root as `python -m benchmarks.log_indexing`. Each recording has 100 small frames. With
+Run it from the checkout's root as `python -m benchmarks.sites.log_indexing`. Each recording has 100 small frames. With
 --sample, it instead times `coframe data inspect` on about 1,000 episodes that are links to a real data set.
 """
 
