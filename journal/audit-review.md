@@ -92,3 +92,22 @@ steps (300), where each step gets several gradient checks.
 - Histories, strips and covariance strips are disclosed by design. That they show no frame is a measurement with known decoders, and this review ran no new one. With `relu`,
   a unit that one example activates makes a history entry the product of one feature and one gradient.
 - No sampled audit bounds the effect of a few false values, as the rates of 1% above show.
+
+## The argument for the mixture proof
+
+The symbols and the numbered checks are those of the [specification](../docs/formats/audit.md#mixture-proof).
+
+**Soundness.** This is an argument, not a proof. The root is fixed before the second seed selects γ and the units, and the proof before the third
+seed selects the points.
+
+- If the committed rows are codewords and a claim is false, then check 2 forces a false q, except with probability 2⁻⁶⁴ for each set of claims that the
+  site tries. A false q agrees with the true one at fewer than 2k of the 8k points, so it passes with probability below (1/4)³ = 1/64.
+- Otherwise, by correlated agreement (Ben-Sasson, Carmon, Ishai, Kopparty and Saraf, 2020), a u that agrees at more than √(1/8) of the points
+  comes from one of a few mixtures that the root fixes. Less agreement passes with probability at most (1/8)^1.5 = 0.044. Two mixtures
+  share under 1/8 of the points and a share s passes with probability s³, so a choice among several gains almost nothing over the best one.
+- Both rates are below the 1/16 of guessing the hidden share, and the site must choose between them in answer 1. So the proof lowers no bound.
+- Entries that no slot queries have no range check. One false element has 64 bits, and a chosen output costs 32 of them and about 14 for check 1. So in theory
+  one false entry fits 1.4 outputs of a matmul, and not 1.
+
+**Hiding.** Every value here is a function of m and of strips. Each entry of m has its own uniform blinding word, which appears elsewhere only under a
+mask. So even all of m is independent of the batch, and the proof needs no hiding of its own.

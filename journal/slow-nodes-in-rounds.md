@@ -73,3 +73,14 @@ starved sites of the larger run abandoned 42,000 requests. So these figures show
 |---|---|---|---|---|
 | 400 | 400 | 0.42 (0.34 in an earlier run) | 1.27 (1.17) | 885 |
 | 4,000 | 4,000 | 0.48 | 1.30 | 1,620 |
+
+## Every step, as of release 0.3.0
+
+| Step | How it avoids a slow or lost node |
+|---|---|
+| Upload, answer, download | Every reply names such nodes in `Coframe-Avoid-Nodes`. A site leaves them if it can reach another. |
+| Waiting to upload | A node whose queue is far longer than the others' sends its last waiters away, and one whose etcd member stalls takes no commitment. |
+| Evaluation | A slow node starts none. Idle nodes take deltas from the end of a long queue, and repeat an evaluation that takes four times the usual time. |
+| Partial sums | The other nodes rebuild the node's share from the blobs, without audits: at once near the round's end, and otherwise after 2 s. |
+| Reduction | The others wait for a lagging node as long as rebuilding its share would take, and then leave it out. |
+| Leadership | Slow and stalled nodes publish last, and give up etcd's leadership. So does, once, a leader whose followers mostly stall. |
