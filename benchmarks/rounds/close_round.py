@@ -85,6 +85,17 @@ def compute_verdict_delays(history_path: Path, round_number: int) -> list[float]
     return [time_s - min(started_times[site]) for site, time_s in verdict_times.items()]
 
 
+def compute_downloaded_bytes(history_path: Path, round_number: int) -> int:
+    """Return the mean bytes that a site receives from the first submission request of ``round_number`` onward."""
+    requests = [event for event in map(json.loads, history_path.read_text().splitlines()) if "target" in event]
+    prefix = f"/v1/rounds/{round_number}/"
+    submissions = [item for item in requests if item["target"].startswith(prefix) and item["method"] != "GET"]
+    sites = {item["client"] for item in submissions}
+    started_s = min((item["started_s"] for item in submissions), default=0.0)
+    downloads = (item for item in requests if item["client"] in sites and item["started_s"] >= started_s)
+    return sum(item.get("received_bytes", 0) for item in downloads) // max(1, len(sites))
+
+
 def run_coframe(command: list[str], workload: str, arguments: argparse.Namespace) -> dict:
     with tempfile.TemporaryDirectory(dir=arguments.directory) as scratch:
         workload_path, output_directory = Path(scratch, "workload.toml"), Path(scratch, "output")
@@ -104,6 +115,7 @@ def run_coframe(command: list[str], workload: str, arguments: argparse.Namespace
         opened_at, started_at, held_at = find_round_times(output_directory / "history.jsonl", len(summary["rounds"]))
         overhead_floor_s = compute_overhead_floor(output_directory / "history.jsonl")
         verdict_delays = compute_verdict_delays(output_directory / "history.jsonl", len(summary["rounds"]))
+        downloaded_bytes = compute_downloaded_bytes(output_directory / "history.jsonl", len(summary["rounds"]))
         fault_at = find_fault_time(output_directory / "history.jsonl")
     last_round, groups = summary["rounds"][-1], summary["groups"].values()
     is_complete = all(group["accepted_count"] == group["submitted_count"] for group in groups)
@@ -120,6 +132,8 @@ def run_coframe(command: list[str], workload: str, arguments: argparse.Namespace
         "verdict_p99_s": round(compute_quantile(verdict_delays, 0.99), 2),
         "overhead_floor_s": round(overhead_floor_s, 2),
         "uploaded_bytes": summary["uploaded_bytes_per_delta"],
+        "downloaded_bytes": downloaded_bytes,
+        "payload_bytes": summary.get("payload_bytes"),
         "stored_bytes": summary["stored_bytes_per_delta"],
     }
     if started_at is not None:
