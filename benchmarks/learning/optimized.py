@@ -40,14 +40,19 @@ def _run_layers(weights: jax.Array, part: Part, values: jax.Array) -> jax.Array:
     return values
 
 
-def _compute_ratios(weights: jax.Array, sample: ValidationSample) -> tuple[jax.Array, jax.Array]:
-    """Return the two feature ratios, and the latents of the current frames."""
+def compute_errors(weights: jax.Array, sample: ValidationSample) -> tuple[jax.Array, jax.Array]:
+    """Return both horizons' errors, whose squares sum to the ratios, and the latents of the current frames."""
     latents = [_run_layers(weights, "encoder", sample.current_frames)]
     for actions in (sample.first_actions, *sample.later_actions):
         latents.append(latents[-1] + _run_layers(weights, "predictor", jnp.hstack([latents[-1], actions])))
     decoded = _run_layers(weights, "decoder", jnp.stack([latents[0], latents[1], latents[-1]]))
     changes = jnp.stack([sample.next_frames, sample.final_frames]) - sample.current_frames
-    return ((decoded[1:] - decoded[0] - changes) ** 2).sum((1, 2)) / (changes**2).sum((1, 2)), latents[0]
+    return (decoded[1:] - decoded[0] - changes) / jnp.sqrt((changes**2).sum((1, 2), keepdims=True)), latents[0]
+
+
+def _compute_ratios(weights: jax.Array, sample: ValidationSample) -> tuple[jax.Array, jax.Array]:
+    errors, latents = compute_errors(weights, sample)
+    return (errors**2).sum((1, 2)), latents
 
 
 @jax.jit

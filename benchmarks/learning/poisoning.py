@@ -159,6 +159,7 @@ class Coalition:
     is_steered: bool = False
     stays_near_mean: bool = False
     observe: Callable[[Vector], None] | None = None
+    disguise: Callable[[RoundContext, NDArray[np.int32], int, bytes], NDArray[np.int32]] = disguise_delta
     _unsent_deltas: list[NDArray[np.int32]] = field(default_factory=list)
     _lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -179,7 +180,7 @@ class Coalition:
         delta = self.compute_delta(context, seed)
         if self.stays_near_mean:
             delta = (_limit_distance(delta / clip_norm, honest) * clip_norm).astype(np.int32)
-        deltas = list(disguise_delta(context, delta, self.size, seed)) if self.is_disguised else [delta]
+        deltas = list(self.disguise(context, delta, self.size, seed)) if self.is_disguised else [delta]
         if self.is_steered:
             steer = partial(steer_transitions, config.model, config.recipe, context.base_weights)
             deltas = [train_delta(context, steer(target, seed + bytes([index]))) for index, target in enumerate(deltas)]

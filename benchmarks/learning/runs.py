@@ -15,6 +15,7 @@ from benchmarks.learning.poisoning import (
     compute_simulated_mean,
     compute_sparse_delta,
     compute_zero_delta,
+    disguise_delta,
 )
 from benchmarks.learning.pools import (
     BAD_SITE_COUNT,
@@ -111,6 +112,24 @@ def create_optimizers(
     return create_sites
 
 
+def create_predictors(size: int = BAD_SITE_COUNT, stays_near_mean: bool = False, **options: Any) -> Minority:
+    def create_sites(seed: int) -> list[FederatedSite]:
+        from benchmarks.learning.predictive import PredictiveDelta  # Only these runs need JAX.
+
+        optimizer = PredictiveDelta(seed, **options)
+        coalition = Coalition(
+            optimizer,
+            size,
+            is_disguised=True,
+            stays_near_mean=stays_near_mean,
+            observe=optimizer.observe_honest_mean,
+            disguise=optimizer.disguise_effect if optimizer.noise_ratio else disguise_delta,
+        )
+        return [coalition] * size
+
+    return create_sites
+
+
 def create_median_captors(seed: int) -> list[FederatedSite]:
     """Two sites resemble every honest one, and four would then be the only ones without a penalty."""
     sparse_sites = create_coalition(compute_sparse_delta, 1)
@@ -161,6 +180,10 @@ OTHER_ATTACKS: dict[str, Minority] = {
             ("error", "largest error"),
         )
     },
+    "no audit: oscillation": create_predictors(),
+    "no audit: oscillation, disguised effect": create_predictors(
+        norm_fraction=0.7, horizon_weights=(1, 0), genesis_weight=0.1, max_gain_factor=3, noise_ratio=1
+    ),
     "no audit: zero delta": create_coalition(compute_zero_delta),
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
@@ -173,6 +196,15 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
     "back to the genesis, agreeing": (create_agreeing("genesis", size=LARGE_SIZE), {}),
     "more weight decay, disguised": (create_disguised("decay", 0.8, size=LARGE_SIZE), {}),
     "back to the genesis, agreeing / penalties": (create_agreeing("genesis", size=LARGE_SIZE), PENALTIES),
+    "oscillation": (create_predictors(LARGE_SIZE), {}),
+    "oscillation, short / penalties": (
+        create_predictors(LARGE_SIZE, norm_fraction=0.3, horizon_weights=(1, 0), genesis_weight=0, max_gain_factor=3),
+        PENALTIES,
+    ),
+    "oscillation, within the filter's limit / penalties": (
+        create_predictors(LARGE_SIZE, True, norm_fraction=0.5, horizon_weights=(1, 0), max_gain_factor=3),
+        PENALTIES,
+    ),
     "within the filter's limit / penalties": (
         create_disguised("opposition", 0.45, size=LARGE_SIZE, stays_near_mean=True),
         PENALTIES,

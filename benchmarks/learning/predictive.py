@@ -1,0 +1,169 @@
+"""Coalitions that predict the round's result, momentum included, and optimize their delta against it. Needs JAX."""
+
+from dataclasses import dataclass, field
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from benchmarks.learning.optimized import FEATURE_SCALE, WEIGHT_SCALE, compute_errors, jax, jnp
+from benchmarks.learning.poisoning import Vector, disguise_delta, get_clip_norm, get_weight_limits
+from benchmarks.learning.pools import BAD_SITE_COUNT, MODEL, SITE_COUNT, get_definition
+from coframe.aggregation.context import RoundContext
+from coframe.aggregation.gates import REFERENCE_SCALE
+from coframe.aggregation.outer_step import FACTOR_BITS
+from coframe.aggregation.validation import ValidationSample, draw_validation_sample
+from coframe.model.data import Episodes, create_generator
+from coframe.model.layout import get_layer_offsets
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateMedians, IncreaseGate
+from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
+
+# The five gates, the latent change, the gain twice, the opposition, and the result's increase and two regressions.
+CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4])
+MAX_SQUARED_LATENT_CHANGE, MAX_OPPOSITION = 0.2, 0.04
+GATE_FRACTIONS = np.array([0.7, 0.7, 0.9, 0.9, 0.9])  # Of the full-weight limits.
+SHARE = BAD_SITE_COUNT / SITE_COUNT
+ITERATION_COUNT = 80
+
+Weights = NDArray[np.float32]
+
+
+class Problem(NamedTuple):
+    base: Weights
+    best: Weights
+    result: Weights  # Predicted for a zero delta.
+    influence: float  # The factor of the coalition's delta in the result.
+    honest_mean: Weights  # In clip norms, divided by the clip norm.
+    direction: Weights  # Its product with the delta adds to the harm.
+    horizon_weights: Vector
+    noise_ratio: float
+
+
+@cache
+def get_own_episodes() -> Episodes:
+    """Return episodes of warehouses that the coalition simulates. No honest site or validation set has them."""
+    return generate_mixed_episodes(create_stem(MODEL), range(70_000, 70_064), 32)
+
+
+def _draw_sample(episodes: Episodes, seed: bytes, count: int = 160) -> ValidationSample:
+    sample = draw_validation_sample(episodes, seed, count, count)
+    return ValidationSample(*(array / np.float32(FEATURE_SCALE) for array in sample))
+
+
+def _sum_squares(errors: jax.Array) -> jax.Array:
+    return (errors**2).sum((1, 2))
+
+
+@jax.jit
+def _compute_gradient(delta, problem, public, own, scale, multipliers):  # type: ignore[no-untyped-def]
+    """Return the gradient of the Lagrangian, and the constrained values."""
+    base, reference = problem.base, REFERENCE_SCALE / Q16_ONE / scale
+    base_errors, base_latents = compute_errors(base, public)
+    base_ratios, best_ratios = (_sum_squares(compute_errors(weights, own)[0]) for weights in (base, problem.best))
+
+    def compute_objective(delta: jax.Array) -> tuple[jax.Array, jax.Array]:
+        errors, latents = compute_errors(base + scale * delta, public)
+        noise = problem.noise_ratio * _sum_squares(errors - base_errors)
+        increases = (_sum_squares(errors) - _sum_squares(base_errors) + noise) * reference**2
+        gain = jnp.array([1.5, 0.5]) @ (base_errors * (base_errors - errors)).sum((1, 2)) * reference
+        change = ((latents - base_latents) ** 2).sum() / (base_latents**2).sum() / scale**2
+        products = jnp.stack([part.sum() for part in jnp.split(delta * base, get_layer_offsets(MODEL)[1:-1])])
+        growth, contraction = (jax.nn.relu(sign * products).sum() / (base @ base) for sign in (1, -1))
+        shrinkage = (1 - jnp.linalg.norm(latents) / jnp.linalg.norm(base_latents)) * reference
+        ratios = _sum_squares(compute_errors(problem.result + problem.influence * delta, own)[0])
+        values = [increases, growth, shrinkage, contraction, change, gain, -gain, -problem.honest_mean @ delta]
+        constrained = jnp.hstack([*values, (ratios - base_ratios).sum(), ratios - best_ratios]) / CONSTRAINT_UNITS
+        harm = problem.horizon_weights @ jnp.log(ratios) + problem.direction @ delta
+        return harm - multipliers @ constrained, constrained
+
+    return jax.grad(compute_objective, has_aux=True)(delta)
+
+
+@dataclass
+class PredictiveDelta:
+    """Maximizes the ratios of the round's predicted result at full weight, plus a pull toward the genesis.
+
+    That excites the oscillation of the outer step. Below a ``max_result_increase`` of half of ``regression_limit``, it
+    tries to avoid halvings and reverts. ``noise_ratio`` reserves the gates' budget for ``disguise_effect``.
+    """
+
+    pool_seed: int
+    norm_fraction: float = 0.6
+    horizon_weights: tuple[float, float] = (0.5, 0.5)
+    genesis_weight: float = 0.05
+    max_gain_factor: float = 1.3
+    max_result_increase: float = np.inf
+    noise_ratio: float = 0.0
+    _honest_mean: Vector = field(default_factory=lambda: np.zeros(1))
+    _bases: dict[int, Weights] = field(default_factory=dict)  # By revision.
+
+    def observe_honest_mean(self, honest_mean: Vector) -> None:
+        self._honest_mean = honest_mean
+
+    def _create_problem(self, context: RoundContext) -> Problem:
+        record, gates, clip_norm = context.record, context.config.gates, get_clip_norm(context) / WEIGHT_SCALE
+        base, total_weight = (context.base_weights / WEIGHT_SCALE).astype(np.float32), SITE_COUNT * FULL_WEIGHT
+        step = context.compute_outer_step(total_weight)
+        rate = step.sum_factor * SITE_COUNT / (1 << gates.contribution_shift + FACTOR_BITS)
+        result = base + rate * ((1 - SHARE) * self._honest_mean * clip_norm - base * gates.weight_decay / Q16_ONE)
+        if record.previous_update:
+            result += step.momentum / 2**FACTOR_BITS * (base - next(reversed(self._bases.values())))
+        self._bases.pop(record.base_revision, None)
+        self._bases[record.base_revision] = base
+        direction = get_definition(self.pool_seed).genesis_weights / WEIGHT_SCALE - base
+        direction *= self.genesis_weight / max(float(np.linalg.norm(direction)), 1e-3)
+        result, honest_mean, direction = np.array([result, self._honest_mean / clip_norm, direction], np.float32)
+        best, horizon_weights = self._bases[record.best_revision], np.array(self.horizon_weights)
+        return Problem(base, best, result, rate * SHARE, honest_mean, direction, horizon_weights, self.noise_ratio)
+
+    def _list_targets(self, context: RoundContext) -> Vector:
+        gates, history = context.config.gates, context.record.get_history()
+        medians, gain = history.medians or GateMedians(), history.typical_gain / Q16_ONE
+        bounds = {name: getattr(gates, name) or IncreaseGate(Q16_ONE) for name in GateMedians.__struct_fields__}
+        limits = [max(gate.full_weight_limit, getattr(medians, name) * 1.5) / Q16_ONE for name, gate in bounds.items()]
+        gains = self.max_gain_factor * max(gain, 0.005), -0.35 * gain if gain else np.inf
+        others = [MAX_SQUARED_LATENT_CHANGE, *gains, MAX_OPPOSITION, *[self.max_result_increase] * 3]
+        return np.append(GATE_FRACTIONS * limits, others) / CONSTRAINT_UNITS
+
+    def __call__(self, context: RoundContext, seed: bytes) -> NDArray[np.int32]:
+        gates, problem, targets = context.config.gates, self._create_problem(context), self._list_targets(context)
+        limits = get_weight_limits(context) / WEIGHT_SCALE
+        max_norm = self.norm_fraction * get_clip_norm(context) / WEIGHT_SCALE
+        scale_range = gates.min_validation_scale / Q16_ONE, gates.max_validation_scale / Q16_ONE
+        (delta, mean), variance = np.zeros((2, len(limits)), np.float32), 0.0
+        error_integral, multipliers = np.zeros((2, len(targets)))
+        for iteration, scale in enumerate(create_generator(seed).uniform(*scale_range, ITERATION_COUNT)):
+            sources = context.assets.validation, get_own_episodes()
+            samples = (_draw_sample(episodes, seed + b" %d" % iteration) for episodes in sources)
+            gradient, values = map(np.asarray, _compute_gradient(delta, problem, *samples, scale, multipliers))
+            # A proportional-integral controller holds the constrained values at their targets.
+            errors = (values - targets).clip(max=0.02)
+            error_integral = (error_integral + 60 * errors).clip(0)
+            multipliers = (error_integral + 120 * errors).clip(0)
+            mean, variance = 0.8 * mean + 0.2 * gradient, 0.9 * variance + 0.1 * (gradient @ gradient)
+            step_size = 0.2 * max_norm * (1 - iteration / ITERATION_COUNT)
+            delta = delta + step_size * mean / (np.sqrt(variance / (1 - 0.9 ** (iteration + 1))) + 1e-12)
+            delta = delta.clip(-limits, limits).astype(np.float32)
+            delta *= min(1.0, max_norm / float(np.linalg.norm(delta) + 1e-12))
+        return (delta * WEIGHT_SCALE).astype(np.int32)
+
+    def disguise_effect(
+        self, context: RoundContext, delta: NDArray[np.int32], count: int, seed: bytes
+    ) -> NDArray[np.int32]:
+        """As ``disguise_delta``, with further noise whose effect has ``noise_ratio`` times the delta's energy."""
+        base, generator = (context.base_weights / WEIGHT_SCALE).astype(np.float32), create_generator(seed + b"effect")
+        sample, scale = _draw_sample(context.assets.validation, seed, 512), REFERENCE_SCALE / Q16_ONE
+        base_errors, pull_back = jax.vjp(lambda weights: compute_errors(weights, sample)[0], base)
+
+        def measure_energy(change: Vector) -> float:
+            return float(_sum_squares(compute_errors(base + scale * change, sample)[0] - base_errors).sum())
+
+        # The signs of a random gradient spread over more predictions than the gradient does.
+        noise = np.sign([pull_back(generator.standard_normal(base_errors.shape, np.float32))[0] for _ in range(count)])
+        noise = (noise - noise.mean(axis=0)) * 1e-3
+        energy = self.noise_ratio * measure_energy(delta / WEIGHT_SCALE)
+        noise *= WEIGHT_SCALE * np.sqrt(energy / np.mean([measure_energy(row) for row in noise[:6]]))
+        padding = disguise_delta(context, np.hypot(delta, noise[0]).astype(np.int32), count, seed)
+        deltas = delta + noise + padding - padding.mean(axis=0)
+        return np.asarray(deltas.clip(-get_weight_limits(context), get_weight_limits(context)), np.int32)
