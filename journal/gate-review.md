@@ -14,9 +14,9 @@ one seed. The attackers skip the audit and know the round's honest mean. We did 
 | Statistic | What a minority can do |
 |---|---|
 | Median norm, gates' medians, typical gain | Move them within the honest range. But an oscillation raises the honest gains up to fivefold, and with them the gain that looks usual. |
-| Copy penalty | Nothing to others. A short delta escapes it, because noise fills the rest of the clip norm. |
+| Copy penalty | We saw no way to apply it to others. A short delta escapes it, because noise fills the rest of the clip norm. |
 | Halving and momentum | **Force a halving in up to 14 of 16 rounds.** That halves the honest progress too, and drops the momentum. |
-| Reverts and the rate | Force one now and then. We found no way to force the eight that release the best revision. |
+| Reverts and the rate | Force one now and then. No run came near the eight that release the best revision, and none aimed at that. |
 | Spectral filter | Get an imitated site named: 1 of 14 in some rounds, beside 6 sites with its warehouse. That costs it weight only with the penalties on. |
 | Residual | Nothing. The frame prior can only raise it above that of the best rotation. |
 
