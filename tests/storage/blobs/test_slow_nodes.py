@@ -147,6 +147,15 @@ async def test_node_that_is_lost_twice_is_slow(start_cluster):
         await wait_until(lambda: 2 in peers.list_live_nodes())
 
 
+async def test_write_uses_suspected_nodes_that_do_not_lag(start_cluster):
+    cluster = await start_cluster(5)
+    for node_index in (3, 4):
+        cluster.stores[0].peers.health.mark_slow(node_index)
+    blob, data = create_blob(100_000)
+    await cluster.stores[0].put(blob, data)
+    assert cluster.get_holdings(blob) == {node: [3] for node in range(5)}
+
+
 async def test_a_stall_of_all_disks_names_no_node(start_cluster):
     cluster = await start_cluster(5)
     blob, data = create_blob(100_000)

@@ -44,14 +44,14 @@ class PeerHealth:
         self._node_index = node_index
         self._overdue_requests: dict[asyncio.Task[None], int] = {}
         self._suspected_nodes: frozenset[int] = frozenset()
-        self._elected_nodes: frozenset[int] = frozenset()
+        self.elected_nodes: frozenset[int] = frozenset()
         self._refresh_time = 0.0
         self._refresher: asyncio.Task[None] | None = None
         self._scorer: asyncio.Task[None] | None = None
         self._unwritten_markers: dict[int, asyncio.Task[None]] = {}
 
     def get_slow_nodes(self) -> frozenset[int]:
-        return self.get_suspected_nodes() | self._elected_nodes
+        return self.get_suspected_nodes() | self.elected_nodes
 
     def get_suspected_nodes(self) -> frozenset[int]:
         """Return the nodes that any process of this node has found slow. Never waits for the disk."""
@@ -69,18 +69,18 @@ class PeerHealth:
 
     async def refresh_slow_nodes(self) -> None:
         with contextlib.suppress(RefusalError):
-            self._suspected_nodes, self._elected_nodes = await run_compute_task(
+            self._suspected_nodes, self.elected_nodes = await run_compute_task(
                 lambda: (_read_markers(self._directory), _read_markers(self._elected_directory))
             )
 
     async def set_elected_nodes(self, node_indices: Collection[int]) -> None:
         """Only the core worker calls it. Raises ``RefusalError`` if the disk fails."""
         await self.refresh_slow_nodes()
-        for node_index in self._elected_nodes.difference(node_indices):
+        for node_index in self.elected_nodes.difference(node_indices):
             await run_compute_task((self._elected_directory / str(node_index)).unlink, True)
-        for node_index in set(node_indices) - self._elected_nodes:
+        for node_index in set(node_indices) - self.elected_nodes:
             await run_compute_task(_create_marker, self._elected_directory, node_index)
-        self._elected_nodes = frozenset(node_indices)
+        self.elected_nodes = frozenset(node_indices)
 
     def mark_slow(self, node_index: int) -> None:
         if node_index not in self.get_suspected_nodes():

@@ -139,9 +139,9 @@ class Replication:
         fault_tolerance = self._peers.fault_tolerance
         candidates = await self._wait_for_candidates()
         health = self._peers.health
-        avoided_nodes = set(candidates) & (
-            health.get_slow_nodes() | (self._errors.keys() & health.list_lagging_nodes())
-        )
+        # Under saturation, one node's suspicion is often wrong or outdated. It counts only while the peer lags.
+        suspected_nodes = health.get_suspected_nodes().union(self._errors).intersection(health.list_lagging_nodes())
+        avoided_nodes = set(candidates) & (health.elected_nodes | suspected_nodes)
         # Each further absent node costs the others more bytes, so a short lag excludes only one node.
         if len(candidates) - len(avoided_nodes) == self._peers.node_count:
             avoided_nodes = set(health.list_lagging_nodes()[:1])
