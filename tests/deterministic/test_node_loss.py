@@ -2,7 +2,7 @@
 
 import pytest
 
-from coframe.node.timing import FAILURE_TIMEOUT_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from tests.deterministic.metadata import MAX_ELECTION_S
 from tests.deterministic.node_loss import measure_stages, run_node_loss
 

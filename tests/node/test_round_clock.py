@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from coframe.concurrency.timing import TICK_S
 from coframe.node.rounds import clock
 from coframe.node.rounds.clock import MAX_STORAGE_OUTAGE_S, RoundClock
 from coframe.node.rounds.peers import Heartbeat, NodeProgress
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state import round_view
-from coframe.node.timing import TICK_S
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.round_budget import compute_version_3_budget
 

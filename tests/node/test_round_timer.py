@@ -5,10 +5,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from coframe.concurrency.timing import FAILOVER_S
 from coframe.formats.budget import compute_round_budget, describe_shortening, fit_round_policy
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state.ledger import Slot
-from coframe.node.timing import FAILOVER_S
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import Reason

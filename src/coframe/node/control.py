@@ -8,8 +8,8 @@ from typing import Self, TypeVar
 import aiohttp
 from aiohttp import web
 
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.runtime import NodeRuntime
-from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.formats import get_round_format
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.refusal_log import RefusalLog
@@ -14,7 +15,6 @@ from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.api import Challenge, SubmissionStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef

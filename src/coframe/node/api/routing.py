@@ -4,10 +4,10 @@ import asyncio
 
 from aiohttp import web
 
+from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, MIN_LAG_S
 from coframe.node.control import ControlClient
 from coframe.node.rounds.progress import Routing, fetch_routing
 from coframe.node.settings import NodeSettings
-from coframe.node.timing import HEARTBEAT_INTERVAL_S, MIN_LAG_S
 from coframe.protocol.routing import AVOID_NODES_HEADER, format_node_indices
 from coframe.storage.blobs.upload_scheduler import UploadScheduler
 

@@ -21,10 +21,10 @@ import numpy as np
 from coframe.aggregation.delta_audit import DeltaAudit
 from coframe.alignment.frames import fold_layers
 from coframe.concurrency.processes import build_module_command
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.formats import get_round_format
 from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count, split_layers
-from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import RefusalError
 

@@ -9,10 +9,10 @@ import math
 import time
 from contextlib import suppress
 
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, TICK_S
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
-from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, TICK_S
 from coframe.protocol.errors import UnavailableError
 
 STORAGE_FAILURE_LIFETIME_S = 4 * FAILURE_TIMEOUT_S  # Long enough for one site that backs off to try a majority.

@@ -11,6 +11,7 @@ import structlog
 from msgspec import UNSET
 
 from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
 from coframe.formats import get_round_format
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.evaluator import record_verdict
@@ -19,7 +20,6 @@ from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, STAGGER_S, TICK_S
 from coframe.protocol.errors import CoframeError
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 

@@ -11,11 +11,11 @@ from itertools import islice
 import structlog
 from msgspec.structs import replace
 
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.state.ledger import Ledger, Slot
-from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S
 from coframe.protocol.errors import CoframeError, Reason, UnavailableError
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.storage.blobs import BlobStore

@@ -8,11 +8,11 @@ from contextlib import aclosing
 
 import structlog
 
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.rounds.peers import Peers
 from coframe.node.runtime import NodeRuntime
-from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
 

@@ -10,6 +10,7 @@ import structlog
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
+from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.formats import get_round_format
 from coframe.formats.budget import compute_round_budget, describe_shortening
 from coframe.node.rounds.peers import Peers
@@ -19,7 +20,6 @@ from coframe.node.state.base_converter import BaseConverter
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message, hash_message

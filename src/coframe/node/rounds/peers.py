@@ -13,10 +13,10 @@ import structlog
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, SLOW_NODE_EXPIRY_S
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, SLOW_NODE_EXPIRY_S
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import RefusalError, UnavailableError
 

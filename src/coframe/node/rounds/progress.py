@@ -5,8 +5,8 @@ from collections.abc import Awaitable
 from contextlib import suppress
 from typing import TypeVar
 
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient
-from coframe.node.timing import FAILURE_TIMEOUT_S
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import UnavailableError
 

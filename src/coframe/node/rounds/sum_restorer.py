@@ -5,10 +5,10 @@ import time
 
 import structlog
 
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.node.rounds.active_round import RoundFollower
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.peers import Peers
-from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.protocol.errors import CoframeError
 
 logger = structlog.get_logger()

@@ -8,8 +8,8 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S
 from coframe.node.state.ledger import Slot
-from coframe.node.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy

@@ -7,8 +7,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.node.state.ledger import Ledger, RoundState
-from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.metadata import MAX_STALL_S

@@ -11,6 +11,7 @@ from typing import Self
 from aiohttp import web
 
 from coframe.concurrency.tasks import Notifier, run_until_first
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.dashboard.health import HEALTH_PATH, measure_health
 from coframe.node.http_buffers import build_reply
@@ -29,7 +30,6 @@ from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
 from coframe.node.transfers import TRANSFER_PATH, ReportSender, TransferReport, UploadQueues
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.encoding import decode_message, encode_message
