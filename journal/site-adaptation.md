@@ -61,3 +61,13 @@ Together these changes cost the synthetic views 0.02: the first version reached 
 The median round took 1.84, 2.20 and 2.15 s without a tuned export, and 2.31, 2.35 and 1.88 s with one, alternately. That is within the noise, and does not exclude a cost of 10%.
 
 Fine-tuning with the `full` preset was not measured.
+
+## Command times
+
+CPU seconds from `python -m benchmarks.site_models times`, for the `small` preset on a busy AMD EPYC, with empty and with filled caches:
+
+| Logs | `evaluate` | `finetune` |
+|---|---|---|
+| 100 synthetic episodes | 1.1, 1.2 | 2.0, 1.9 |
+| 20,000 synthetic episodes | 6.4, 1.4 | 28, 6.7 |
+| 93 real episodes, 480 x 640 AV1 | 7.6, 1.3 | 102, 5.6 |
