@@ -53,14 +53,15 @@ class StepSummaries:
     ) -> Words:
         """Add the blinding rows to the `mixtures` of `steps`, in place.
 
-        `first_rows` [step, leaf] has the first blinding row of every column. Without it, they are derived again.
+        `first_rows` [step, leaf] has the first blinding row of every column, which saves deriving it again.
         """
-        operand_leaves = self.layout.list_operand_leaves().astype(np.int64)
-        for matmul in self.layout.matmuls.values():
-            leaves = operand_leaves[matmul.mixture_slice]
-            for step, mixture in zip(steps.tolist(), mixtures[:, matmul.mixture_slice], strict=True):
-                if first_rows is not None and matmul.blinding_index == 0:
-                    mixture += first_rows[step].take(leaves)
-                else:
-                    mixture += derive_leaf_secrets(secret, step << 32 | leaves).blinding_rows[:, matmul.blinding_index]
+        leaves, matmuls = self.layout.list_operand_leaves().astype(np.int64), self.layout.matmuls.values()
+        if first_rows is not None and not any(matmul.blinding_index for matmul in matmuls):
+            for step, mixture in zip(steps, mixtures, strict=True):
+                mixture += first_rows[step].take(leaves)
+            return mixtures
+        for step, mixture in zip(steps, mixtures, strict=True):
+            blinding_rows = derive_leaf_secrets(secret, step << 32 | leaves).blinding_rows
+            for matmul in matmuls:
+                mixture[matmul.mixture_slice] += blinding_rows[matmul.mixture_slice, matmul.blinding_index]
         return mixtures
