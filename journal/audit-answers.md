@@ -23,7 +23,7 @@ Runs that were not interleaved varied by more than a single change gains.
 - **The product.** The proof transformed every row of the mixture and of the query. But a strip is int16 and a mixture int32, so the product for one claim is an exact int64 convolution.
   Only the sum over the 31 claims needs the field.
 - **The transform.** 8 has order 64 in the field, so a transform of 64 points needs only shifts and additions, on two parts of 48 bits that are reduced once.
-  Alone, encoding 40 mixtures went from 57 to 17 ms with AVX2, and from 34 to 8 ms with AVX-512.
+  Alone, encoding 40 mixtures went from 40 to 19 ms with AVX2, and from 25 to 11 ms with AVX-512 (medians of three alternating runs).
 - **Weights and delta.** The last answer mapped both files from the trace directory. On ext4 that is cheap, so `benchmarks/audit` never showed it. The simulator's directories
   are in tmpfs, where it took 1,565 page faults. The delta adds 21 MB to the trace, if the budget has room.
 
