@@ -41,3 +41,9 @@ fetched, written and read again. At 14 ms that is 41 GB/s. Timed alone, the upda
 `benchmarks/sites/site_threads.py` on three idle machines with 8 virtual cores, three alternated pairs each: 8 threads were 4.1 to
 4.3 times as fast as one in eight pairs, and 3.7 times in one. They used 1.45 times the CPU time, so the cores were busy for
 about three quarters of the run.
+
+## Whole runs of format version 2
+
+`python benchmarks/sites/site_threads.py` trains and commits 500 steps of `full`. On three idle virtual machines with 8 AMD EPYC cores and AVX-512,
+three runs each took 41 to 67 s with one thread and 10 to 17 s with eight, for format version 2. `benchmarks/model/model_kernels.py` times the kernels,
+of which `avx2` takes about 2.5 times as long.
