@@ -65,3 +65,23 @@ benchmark then showed a loss on small frames, probably because the threads spend
 | 500 v2.1 episodes, `--check all` | 5.8, 6.0, 6.3 | 9.6, 9.9, 11.7 |
 
 Export, backup and replay of a long chain handle one round at a time. That is slow only with very few sites, and was left.
+
+## The commands of release 0.3.0
+
+`python -m benchmarks.administration.command_times LOGS --sections encoder upgrade finetuning`, with 93 episodes of a Unitree G1. Each row is one run on
+three cores of a busy AMD EPYC, which other jobs shared. The upgrades are from format version 2, on three nodes with one active site.
+
+| Command | Input | Wall s | CPU s | Peak RSS, MiB |
+|---|---|---|---|---|
+| `pool upgrade --dry-run` | 5 invited sites, 1 round | 1.0 | 0.9 | 72 |
+| | 5,000 invited sites, 96 rounds | 1.2 | 0.8 | 74 |
+| `pool upgrade` | 5 invited sites, 1 round | 1.1 | 0.9 | 89 |
+| | 5,000 invited sites, 96 rounds | 2.0 | 0.8 | 91 |
+| `model encoder` | ResNet-18, already downloaded | 1.6 | 1.3 | 207 |
+| | ResNet-50, already downloaded | 2.3 | 1.8 | 353 |
+| `site finetune`, one thread | `small`, empty caches | 105 | 104 | 312 |
+| | `small`, filled caches | 5.5 | 5.4 | 292 |
+| | `full`, empty caches | 480 | 468 | 813 |
+| | `full`, filled caches | 555 | 436 | 798 |
+
+Decoding the video dominates the first `small` run, and training both `full` runs. No upgrade was timed with many active sites.

@@ -81,3 +81,15 @@ closed loop. The genesis scores as before, so the difference comes from the roun
 | MCAP message index layout, time ranges and chunk CRCs | The source of the `mcap` 1.7 package |
 
 Only LeRobot v2.1 was tried on real files. The tests write the other formats with h5py, pyarrow, av and mcap.
+
+## The manual's example under format version 3
+
+The three-site example of [the site page](../docs/site.md#example-three-sites-on-one-machine) gives these ratios on the held-out episode at revision 10.
+
+| Program | 1-step | 5-step |
+|---|---|---|
+| Release 0.2.0, one run | 0.537 | 0.342 |
+| Release 0.3.0 with `format_version = 2`, one run | 0.426 | 0.311 |
+| Release 0.3.0, three runs | 0.432, 0.438, 0.447 | 0.401, 0.418, 0.413 |
+
+Version 3's 5-step ratio is worse here. The cause was not isolated. The warm-up takes 12 of the example's 100 steps, and the withheld episodes now choose the best revision.
