@@ -9,6 +9,7 @@ from typing import NamedTuple
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.active_round import RoundFollower
+from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.publisher import Publisher
@@ -71,6 +72,9 @@ REVERTED_FIXES = {
     ),
     "restart_after_outage": Mutation(
         "honest penalty", 70_000_000_576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
+    ),
+    "jump_after_restart": Mutation(
+        "honest penalty", 59_880, [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})]
     ),
 }
 PLANTED_DEFECTS = {

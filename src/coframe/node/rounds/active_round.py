@@ -147,8 +147,7 @@ class RoundFollower:
         # A longer preparation may have been an outage.
         clock = RoundClock(round_number, max(checkpoint_s, min(seen_s, FAILURE_TIMEOUT_S)), timer, self._peers)
         if round_number == self._initial_round_number or checkpoint_s > seen_s:
-            # This process joins the round late, perhaps after an outage, and has seen no node fail.
-            timer.record_disturbance(clock.get_time())
+            clock.record_late_start()
         table = SlotTable(
             self._ledger,
             round_number,

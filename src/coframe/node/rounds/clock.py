@@ -34,6 +34,7 @@ class RoundClock:
         self._storage_failed_at: dict[int, float] = {}
         self._storage_outage_s = 0.0
         self._transfer_stalled_at = -math.inf
+        self._joined_at = -math.inf
 
     def get_time(self) -> float:
         elapsed_s = time.monotonic() - self._updated_at
@@ -44,6 +45,11 @@ class RoundClock:
         else:
             self._timer.record_disturbance(self._time_s)
         return self._time_s
+
+    def record_late_start(self) -> None:
+        """This process joins the round late, perhaps after an outage, and has seen no node fail."""
+        self._joined_at = time.monotonic()
+        self._timer.record_disturbance(self.get_time())
 
     def record_storage_failure(self, node_index: int) -> None:
         self._storage_failed_at[node_index] = time.monotonic()
@@ -73,6 +79,9 @@ class RoundClock:
             if heartbeat.progress.round_number == self._round_number and gap_s > 0:
                 self._time_s += gap_s
                 timer.record_gap(gap_s, self._time_s)
+                # The jump to the peers' time must not use up the sites' time for a failover.
+                if time.monotonic() - self._joined_at < FAILOVER_S and gap_s > TICK_S:
+                    timer.record_disturbance(self._time_s)
         is_serving = peers.node_index in available and not available[peers.node_index].is_stalled
         self._is_running = is_serving and not self._count_storage_outage()
         for node_index, _ in peers.lost_at.items() - self._known_losses.items():
