@@ -47,8 +47,9 @@ The seeds are those of the day. `mutations.py` has the current ones.
 | 948 | A core worker that started without a quorum exited after 5 s, and the supervisor's backoff delayed its return. | It waits. |
 | 159, 2553 | One API worker of two hung. The node's heartbeats and probes succeeded, so an honest site was charged its wait, and got `audit_timeout`. | An idle worker reports to its core worker, which announces 1 s of silence as a stall. |
 | 576 | Two of three nodes lost power, and the leader returned. It had seen no node fail, so it gave no time for a failover, and timed out a site that still waited for the other node. | A node that starts during a round counts that as a disturbance. |
+| 59880 | The same, but the returning node then adopted its peer's later round time, and that jump used up the failover time. It was the one violation in seeds 0 to 99,999. | A jump soon after the start renews the disturbance. |
 
-After these fixes, seeds 4,000 to 24,999 passed. So did 160 schedules whose faults lasted 10 to 70 s instead of at most 14. The suite's 1,000
+After the first three fixes, seeds 4,000 to 24,999 passed. So did 160 schedules whose faults lasted 10 to 70 s instead of at most 14. The suite's 1,000
 took 106 s on four shared cores.
 
 The first run under UndefinedBehaviorSanitizer found one more: the verifier's C code loaded integers from an answer that was not

@@ -121,3 +121,38 @@ Here a power loss drops unsynced writes. Each row is one run of `small` rounds, 
 | 5 | A power loss on two nodes. Two nodes wiped at a third's `after_log_replaced`, then a power loss on the other three. One node partitioned for 15 s. | 12 of 12 rounds, 180 of 180 honest deltas, the forger refused twice. No violation in the 13 checks of `benchmarks.promise_check`, with the inventories of all five disks. |
 
 Both replays matched. Seven nodes and a change of the node count were not run with a power loss.
+
+## Format version 3 (0.3.0)
+
+`docs/sizing.md` has the runs. Three groups of machines ran at once, and may have shared hosts.
+
+| Runs | Commit |
+|---|---|
+| 500 steps, even links | c930f3b |
+| 500 steps, uneven links; 1,000 to 4,000 sites; 3 of 7 lost; the first three healthy runs; the first with 2 cores, a kill and a freeze; flapping | 14a2efd |
+| Disks at 60 and 1 MiB/s, the link at 16 Mbit/s, and the first runs at 12 MiB/s and 160 Mbit/s | 111a947, whose healthy burst took 11.7 s |
+| The other slow-node runs | 253855a |
+
+| Finding | Evidence | Change | Result |
+|---|---|---|---|
+| The links were the bound | With the fast audit and a 9.0 MB upload, `round_s` was 12.4, and plain TCP needed 8.4 s for the bytes | The coarser upload, 6.9 MB | 11.3 to 13.5 on other machines, so no clear gain: evaluation became the bound |
+| Evaluation ended 2.8 s after the last answer, with half of the cores idle | 40 steps, `burst_s` 11.7 | 8 threads with 2 audit processes: 12.4. With 3 processes and no audit in the core worker: 10.5, 11.0, 10.9. | Kept the second, for 0.4 GB more |
+| One 500-step round at 14a2efd took 22.5 s | Four nodes each suspected a peer. One suspected two, wrote full copies through a poor link for 10 s, and finished alone. | A suspicion that no majority shares counts only while the peer lags | Not seen again in three runs; not measured alone |
+| The slowest machine finishes its last deltas alone | Its receipts end 2 s after the others' | Adopt after 0.25 s instead of 1 s, down to 10 waiting deltas instead of 16 | 12.6, 10.6, 11.7 against 11.0, 10.9, alternated. Dropped; publication took up to 1.6 s, probably for the subtractions of duplicates. |
+
+The target was a third of 0.2.0's `round_s`, and we reached 0.45 to 0.54 of it. Of a 12 s round, receipts take 6 s, the last answers 1 s, the last
+evaluations 2 s, publication 1 s and distribution 2 s. Untried: giving a node uploads in proportion to its speed, and a lower priority for evaluations
+while uploads wait.
+
+With a slow node, every burst took at most 1.44 times the healthy median of 10.7 s. Sites sent up to 10% more bytes, against a target of 5%, in six of the
+runs. Those of 253855a began their fault about 10 s before the burst, and the earlier ones 35 s before it; node 0 led etcd in four of the six later runs with
+a slow disk, link or CPU. A first run at 800 Mbit/s did not reach its burst within our 90 s limit, probably because a fifth of the sites downloaded the genesis through that link.
+At 111a947, three frozen nodes of seven delayed publication to 15.8 s after the fault. Not run: a slow node with the exact encoding.
+
+A node's RSS grows with the sites, from 3.0 GB with 1,000 to 3.9 GB with 4,000. We did not find what holds it.
+
+### Power loss
+
+At c930f3b, pools of 3 and 7 nodes each ran 16 `small` rounds through three faults: a power loss on the largest minority, one on all nodes, and the
+loss of a minority's disks together with a power loss on the others. Each accepted 240 of 240 honest deltas, replay matched, and the 15 checks of
+`benchmarks.promise_check` found no violation, with the inventories of all disks.
