@@ -38,4 +38,6 @@ The first variant failed for a reason that we had not expected. The congested no
 a probe failed instead of being slow, and named nobody. They had also lost their etcd quorum, and the shared verdict listed only *available* slow nodes.
 Each write tried them again, and uploads took 14 to 24 s. The last two changes were not measured apart.
 
+`separate-machines.md` and `promise-check.md` have two later corrections to how a suspicion counts.
+
 The one delta of seed 44 got `round_timeout`, without a penalty, at a load of over 100. Its logs were overwritten before we read them.

@@ -145,7 +145,7 @@ evaluations 2 s, publication 1 s and distribution 2 s. Untried: giving a node up
 while uploads wait.
 
 With a slow node, every burst took at most 1.44 times the healthy median of 10.7 s. Sites sent up to 10% more bytes, against a target of 5%, in six of the
-runs. Those of 253855a began their fault about 10 s before the burst, and the earlier ones 35 s before it; node 0 led etcd in four of the six later runs with
+runs. The disk and link faults at 253855a began about 10 s before the burst, and the earlier ones 35 s before it; node 0 led etcd in four of the six later runs with
 a slow disk, link or CPU. A first run at 800 Mbit/s did not reach its burst within our 90 s limit, probably because a fifth of the sites downloaded the genesis through that link.
 At 111a947, three frozen nodes of seven delayed publication to 15.8 s after the fault. Not run: a slow node with the exact encoding.
 
