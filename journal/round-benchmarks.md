@@ -79,3 +79,148 @@ for cheaper thread hand-offs, for fewer etcd reads, and for fusing the range che
 
 Only a node that has started to publish reaches the crash point `after_round_sealed`, and the benchmark rejects a run whose fault was
 not injected. From the kill to publication took 1.17 and 1.34 s, inside a `publish_s` of 1.20 and 1.38 s.
+
+## Release 0.2.0
+
+The figures that `docs/performance.md` gave for that release. "Coframe" is 0.2.0.
+
+### Targets
+
+| Target | Measured | Result |
+|---|---|---|
+| `round_s` a sixth of Flower's at 80 MB | 0.15, 0.37 and 0.33 of it; the first is against a slow Flower run | Missed |
+| `round_s` a third of version 0.1.0's | 0.63 of it (medians) | Missed |
+| 0.5 core-seconds a delta | 0.74 to 0.94 | Missed |
+| 1.5 GB of RSS a node | 2.1 to 2.2 GB | Missed |
+| `burst_s` within 1.5 times the roofline | 4.9 to 6.6 times | Missed |
+| With `exact`, no slower than 0.1.0 | `burst_s` 1.02, 1.04 and 0.96 times | Equal within the noise |
+| A `full` site uploads 15 MB; a `small` one 2.5 MB | 15.13 MB; 2.503 MB | Missed by under 1% |
+| Five nodes store 30 MB for a `full` site | 25.2 MB | Met |
+| 99% of the exact encoding's improvement | 1-step: `full` 99.9%, `small` 99.6%. 5-step: 100.3% and 98.0% | Met, except 5-step on `small` |
+| 97% of it with 3 sites on real logs | 102% over nine pairs, which range from 43 to 181% | Met on average |
+| Uneven links: `overhead_s` half of 0.1.0's | 0.58 to 0.70 of it | Missed |
+| Uneven links: first byte to verdict a quarter of 0.1.0's | 0.16 of it | Met |
+
+### A round of 50 sites
+
+Each cell lists all three runs.
+
+| System | `round_s` | `burst_s` | Last receipt, s | Core-seconds a delta | Peak RSS a node, GB | Upload, MB |
+|---|---|---|---|---|---|---|
+| **Coframe** | **4.5, 5.3, 5.5** | 4.2, 5.0, 5.1 | 0.7, 0.9, 1.1 | 0.74, 0.88, 0.94 | 2.17, 2.11, 2.12 | 13.4 |
+| Coframe, `exact` | 8.9, 8.1, 8.0 | 8.6, 7.8, 7.6 | 6.9, 5.8, 6.3 | 1.49, 1.44, 1.36 | 1.66, 1.75, 1.73 | 89.4 |
+| Coframe 0.1.0 | 8.7, 7.7, 8.3 | 8.4, 7.5, 8.0 | 6.3, 6.0, 6.3 | 1.56, 1.41, 1.32 | 1.78, 1.74, 1.73 | 91.7 |
+| Flower, 80 MB | 29.0, 14.3, 16.3 | 7.5, 5.9, 7.5 | | 0.61, 0.41, 0.33 | 18.6, 18.3, 18.2 | 80 |
+| Flower, 6 MB | 1.1, 1.1, 1.1 | 0.4, 0.4, 0.5 | | 0.03, 0.03, 0.03 | 1.53, 1.50, 1.54 | 6 |
+
+Coframe alternated with Flower, and its replay matched. `exact` alternated with 0.1.0 on another machine of the same kind, without replay,
+with audits verified in threads instead of processes, and with a slower prover. Compact rounds of slightly older code still took 6.1 to 8.1 s.
+So the difference between the first two rows is not from fewer bytes alone; that of the last receipt is.
+`compact-delta.md` separates the changes.
+
+### Where the time goes
+
+The round is limited by CPU, and more than half of that is the sites' own answers to the audit. Core-seconds for each delta during `round_s`:
+
+| Processes | Coframe | `exact` | 0.1.0 |
+|---|---|---|---|
+| Sites: upload, answer, apply the update | 0.71 to 0.85 | 0.94 to 1.00 | 0.83 to 1.00 |
+| Core workers and audit processes: audit, gates, sum, publication | 0.32 to 0.40 | 0.45 to 0.50 | 0.50 to 0.57 |
+| API workers: receive, hash, replicate, write | 0.14 to 0.18 | 0.58 to 0.63 | 0.54 to 0.64 |
+| etcd | 0.04 to 0.05 | 0.06 to 0.07 | 0.06 to 0.07 |
+
+Publication takes 0.35 to 0.37 s after the last verdict, and the 10.6 MB update reaches the sites in another 0.3 to 0.4 s. A site's answers
+take longer with more local steps, so a round of 500 steps closes later than these.
+
+### Roofline
+
+`benchmarks/rounds/roofline.py` measures the limits before each run, with all 16 CPUs at once.
+
+| Resource | Limit | Work for each delta |
+|---|---|---|
+| Disk, direct write and fsync | 2.0 to 3.1 GB/s | 20 MB |
+| Loopback TCP | 9.7 to 10.1 GB/s | 13 MB from the site, 13 MB between nodes |
+| AES-GCM | 27 to 32 GB/s | Those bytes, at both ends |
+| BLAKE3 | 33 GB/s | 13 MB |
+| Memory copy | 25 to 30 GB/s | The 82 MB sum |
+| int16 matrix product | 524 to 629 GMAC/s | 3.5 GMAC for the gates |
+
+Each node also applies, hashes, validates and stores the revision. The roofline is the longer of the disk's time, 0.4 to 0.6 s, and the CPUs'
+time, **0.8 s**. It leaves out the audit's computation on both sides, which is two thirds of the measured CPU time. With `exact` the disk
+decides, at 3.0 to 3.3 s.
+
+### Bytes
+
+500 steps, 3 sites and 5 nodes (`close_round.py burst --sites 3 --set quorum=2 --set node_count=5 --set local_steps=500`), one round.
+
+| Preset | Payload | With `exact` | Upload, audit included | Stored on all nodes |
+|---|---|---|---|---|
+| `full` | 6.3 MB | 82.0 MB | 15.13 MB | 25.2 MB |
+| `small` | 0.14 MB | 0.62 MB | 2.503 MB | 4.2 MB |
+
+### What rounding costs
+
+The decrease of the held-out feature ratio with the compact delta, as a share of that with the exact one. Both pools of a pair have the
+same genesis, sites and batches, and 500 steps (`benchmarks/model/delta_encoding.py`).
+
+| Pool | Pairs | 1-step | 5-step |
+|---|---|---|---|
+| `full`, 4 sites, 4 rounds | 1 | 99.9% | 100.3% |
+| `small`, 10 sites, 10 rounds | 3 | 100.5, 99.5, 98.8% | 98.9, 97.9, 97.4% |
+| `small` on real logs, 3 sites, 10 rounds | 9 | 102% in total; 43 to 181% | 101% in total; 97 to 108% |
+
+On the real logs each site has one episode. The seed alone changes the exact pool's 1-step improvement by up to a factor of 1.9, so nine
+pairs cannot resolve a loss of a few percent.
+
+### Uneven links
+
+20 sites with uplinks drawn between 3 and 1,000 Mbit/s, 6 of them straggling, and the leader killed at peak traffic. This is one cold round of
+40 steps, without replay, on a heavily loaded machine; the systems did not alternate. The floor is the time that the sites' own links and
+answers need (`benchmarks/rounds/link_floor.py`).
+
+| System | `round_s` | `overhead_s` | Its floor | First byte to verdict, p99, s |
+|---|---|---|---|---|
+| Coframe | 51, 50, 50 | 23.5, 21.9, 21.9 | 21.5, 20.2, 20.1 | 40, 39, 38 |
+| Coframe 0.1.0, two runs | 262, 257 | 37.9, 33.4 | 33.9, 32.3 | At least 248, 246 |
+
+The audit's answers have 7.4 MB, which take 20 s at 3 Mbit/s.
+
+## Release 0.3.0 at `c2fbc45`
+
+`docs/performance.md` has the three runs, which alternated with 0.2.0 (`6a3b266`) and Flower. `baseline` (`f22e456`) was not rerun.
+
+| Target | Measured | Result |
+|---|---|---|
+| `round_s` a sixth of Flower's at 80 MB | 0.16, 0.24 and 0.23 of it; the first is against a slow Flower run | Missed |
+| `burst_s` within twice the roofline | 3.3, 3.1 and 2.7 times | Missed |
+| 0.3 core-seconds a delta, set for separate machines | 0.46 to 0.50 during `round_s` | Missed here |
+| 1.5 GB of RSS a node | 2.0 GB | Missed |
+| A `full` site uploads 9 MB with 500 steps, and 6.5 MB in a large pool | 8.51 MB; 6.73 MB | Met; missed |
+| It downloads 6 MB | 5.6 MB | Met |
+
+| System | `overhead_s` | `publish_s` | Core-seconds a delta, training time included |
+|---|---|---|---|
+| `c2fbc45` | 2.65, 2.74, 2.55 | 0.31, 0.34, 0.32 | 0.87, 0.87, 0.84 |
+| 0.2.0 | 5.05, 4.87, 4.43 | 0.38, 0.43, 0.38 | 1.05, 0.99, 0.90 |
+
+The last column counts the nodes' whole round. Only `c2fbc45` ran with replay. The same 0.2.0 had taken 4.5 to 5.5 s on another machine
+of this kind, against 5.4 to 6.2 s here, so only alternated runs are comparable.
+
+### Replay at `c930f3b`
+
+`benchmarks/rounds/replay_speed.py` with 1,000 `small` deltas of 8 steps: the replay on 4 cores and one node on 4 others, on an otherwise
+idle machine, alternated.
+
+| Release | Upload a delta, MB | Wall time, s | Replay's core-seconds | Node's core-seconds |
+|---|---|---|---|---|
+| 0.1.0 (`8aef05b`) | 3.56 | 20.4, 18.8, 16.4 | 56.7, 52.7, 46.4 | 15.0, 13.6, 12.5 |
+| `c930f3b` | 1.62 | 16.6, 17.0, 15.3 | 63.0, 64.5, 58.0 | 12.4, 12.7, 9.3 |
+
+Replay is 1.1 to 1.2 times as fast as in 0.1.0, against a target of 4, and takes 1.1 to 1.25 times its core-seconds. Release 0.2.0 took 1.6
+times (`replay.md`); it was not rerun.
+
+### 400 `small` sites at `c930f3b`
+
+One step, one cold round, 3 nodes and all sites on 32 virtual CPUs, without replay: `round_s` was 9.6, 8.8 and 8.1 s. A site cost the nodes 0.22, 0.22
+and 0.21 core-seconds, uploaded 1.17 MB and downloaded 73 kB. The paired runs of 4,000 sites failed before they started, in the disk
+measurement, which was set to write 100 GB. It now writes at most 10 GB; the pair was not repeated.

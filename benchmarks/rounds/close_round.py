@@ -30,6 +30,7 @@ from coframe.testbed.summary import compute_quantile
 
 WORKLOAD_DIRECTORY = Path(__file__).parents[1] / "workloads" / "speed"
 STORED_BYTES_PER_SITE = 25e6
+MAX_DISK_MEASUREMENT_BYTES = 10e9
 FLOWER_UPDATE_SIZES_MB = (80, 6)  # Those of an exact and of a compact delta.
 ROUND_FIELDS = ("round_s", "burst_s", "upload_s", "overhead_s", "publish_s", "distribution_s", "ack_p99_s")
 
@@ -198,7 +199,8 @@ def main() -> int:
         workload = (WORKLOAD_DIRECTORY / f"{name}.toml").read_text()
         for entry in arguments.set + ([f"participant_count={site_count}"] if site_count else []):
             workload = set_value(workload, *entry.split("=", 1))
-        limits = measure_limits(arguments.directory, (site_count or 30) * STORED_BYTES_PER_SITE)
+        disk_bytes = min((site_count or 30) * STORED_BYTES_PER_SITE, MAX_DISK_MEASUREMENT_BYTES)
+        limits = measure_limits(arguments.directory, disk_bytes)
         report_result({"system": "limits"} | {key: float(f"{value:.3g}") for key, value in asdict(limits).items()})
         for update_mb in FLOWER_UPDATE_SIZES_MB if arguments.flower and site_count else ():
             result = run_flower(arguments.flower, site_count, update_mb)
