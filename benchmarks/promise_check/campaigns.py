@@ -81,7 +81,7 @@ def lose_disks_during_upgrade(pool: LocalPool, node_count: int, generator: rando
 
 
 def exhaust_margins_during_resizing(pool: LocalPool, node_count: int, generator: random.Random) -> Iterator[str]:
-    """Until each change has ended: restart some nodes, kill as many as the status allows, and await a round's end."""
+    """Until each change has ended: restart some nodes, wipe as many as the status allows, and await a round's end."""
     indexes, administrator = range(node_count + 2), pool.create_administrator()
 
     def count_results() -> int:
@@ -101,7 +101,7 @@ def exhaust_margins_during_resizing(pool: LocalPool, node_count: int, generator:
                 time.sleep(generator.uniform(0, 6))
                 status = administrator.get_json("/v1/status")
                 margin = status["durability"]["tolerated_failure_count"]
-                pool.kill_nodes(killed := generator.sample([node["index"] for node in status["nodes"]], margin))
+                pool.lose_disks(killed := generator.sample([node["index"] for node in status["nodes"]], margin))
                 pending_step, result_count = administrator.get_json("/v1/admin/nodes")["pending_step"], count_results()
                 print_step(f"{command}: {restarted=}, {killed=} of {len(status['nodes'])}; {pending_step}")
                 wait_until(partial(has_ended_round, result_count), "a round's end")
