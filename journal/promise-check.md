@@ -1,19 +1,23 @@
 # The independent check of the promises
 
 The simulator's checker shares its encoding, hashes and assumptions with the nodes. `benchmarks/promise_check` is written
-separately, from `docs/formats`. From the product it imports only the workload, to learn which site has which behavior.
+separately, from `docs/formats`. From the product it imports only the workload, to learn which site has which behavior, and the generator of
+synthetic logs. `tests/system/test_promise_check.py` runs `workloads/short.toml`, the check and the mutations.
 
 ```sh
 coframe simulate benchmarks/promise_check/workloads/local-faults.toml -o run --keep-pool
 python -m benchmarks.promise_check check run     # One line for each check
-python -m benchmarks.promise_check mutate run    # 22 changes to the record, each of which must be reported
-python -m benchmarks.promise_check campaign restarts run --node-count 5   # Or resizing, or links
+python -m benchmarks.promise_check mutate run    # 25 changes to the record, each of which must be reported
+python -m benchmarks.promise_check campaign restarts run --node-count 5   # Or resizing, margins, links, pairs, upgrade
+python -m benchmarks.promise_check momentum run                           # Archive, retention, skips, reverts, restores
+python -m benchmarks.promise_check mistakes run                           # One wrong value in each command
 python -m benchmarks.promise_check members run LOGS                       # Access, keys, restore and aborts
 python -m benchmarks.promise_check upgrade run LOGS OLD_PROGRAM
 ```
 
 On separate machines, run `inventory` on each node and pass the files to `check --inventory`. If a majority was down, add `--outages`.
-The `links` campaign runs with `--workload benchmarks/promise_check/workloads/external-schedule.toml --round-count 7`.
+`links` and `pairs` run as root under `unshare --net --mount`, with `--workload benchmarks/promise_check/workloads/external-schedule.toml`
+and a `--round-count` of 7 and 11. `campaign upgrade` needs `--old-program`.
 
 ## What is promised, and what checks it
 
@@ -40,15 +44,76 @@ The `links` campaign runs with `--workload benchmarks/promise_check/workloads/ex
 | A site's replay fails if its delta is left out or reweighted, or an auditor signed another head | access.md | `check_site_replay`, `members` |
 | A replaced or revoked key is refused, and a restore keeps the head and the new keys | administration.md, backup.md | `members` |
 | An aborted round publishes nothing, and lists its saved deltas | timing.md | `check_aborts` |
-| What 0.1.0 stored opens whole; an upgrade loses no receipt, and can be killed and repeated | CHANGELOG | `upgrade` |
+| What 0.1.0 and 0.2.0 stored opens whole; an upgrade loses no receipt, and can be killed and repeated | CHANGELOG | `upgrade` |
+| A mixture of releases keeps every promise above, and publishes in every round | operations.md | `campaign upgrade` |
+| Two different faults in a minority cost no round and no delta | timing.md | `campaign pairs` |
+| During a change of the nodes, as many disks may fail as `pool status` says, after any restarts | operations.md | `campaign margins` |
+| The base, the best revision and the previous update follow from the previous report; a skip, a halving, a revert and a lost round drop the momentum | aggregation.md | `check_succession`, `momentum` |
+| Eviction, retention and backups keep what the next round needs; the best revision is released after 8 reverts | storage.md, backup.md, aggregation.md | `momentum` |
+| No reply to a site names another site or its key; no site reads a report, a roster or withheld episodes | Guarantee 6, access.md | `check_anonymity`, `check_site_replies`, `check_readers` |
+| A restored pool refuses its auditors until they are reinstated | operations.md | `reinstate_auditor` |
+| A wrong value in a command changes no key or setting | operations.md | `mistakes` |
+| An upload at 3 Mbit/s that ends at the default deadline is included although the leader dies | timing.md | `default-schedule.toml` |
 
 The audit, the alignment and the sum are recomputed only by the product's own replay, and a canary finds a verbatim row but not a
 transformed one. These promises have tests, but no check on a record:
 
 - The site's cap on what an audit discloses (the second half of guarantee 6), and suspensions.
 - That no frame can be decoded from a delta, and the audit's detection rates.
-- An archive in S3, retention, certificate rotation and `--trust-disk`.
+- An archive in S3, certificate rotation and `--trust-disk`.
 - The limits in api.md and the bounds on memory. No workload has a site that abuses HTTP, so findings 9 and 11 came from reading.
+
+## Release 0.3.0
+
+A reviewer who wrote none of the code ran these on one 32-core machine. [docs/faults.md](../docs/faults.md) has the last pass. The first pass ran on
+`2557a46` to `1eb428d`, at load averages of 30 to 75.
+
+| Run of the first pass | Nodes | Faults | Honest deltas accepted | Longest gap between openings | Result |
+|---|---|---|---|---|---|
+| `campaign restarts`, `resizing`, `upgrade`, `margins` (kills only) | 3 | 10, 6, 6, 2 cycles | 180, 180, 195, 240: all | | Passed |
+| `campaign links --seed 44` | 7 | 6 | 98 of 98 | 40.1 s of 40 | Passed |
+| `campaign pairs` | 5 | 12 pairs | 154 of 154 | 41.0 s of 40 | Passed |
+| `double-faults` | 5 | 14 | 122 of 126 | 49.5 s of 40 | **Failed**: finding 21 |
+| `default-schedule` | 3 | 2 | 8 of 8 | 900.1 s of 900 | Passed |
+| `members`; `mistakes` | 3 | | | | Findings 19; 20 |
+| `momentum`, `upgrade` from 0.1.0 and 0.2.0 | 3 | | | | Passed |
+
+### Findings in 0.3.0
+
+No run lost a saved delta, forked the chain, took a wrong previous update or best revision, or showed a site another's data.
+
+| | Fault | Effect | Outcome |
+|---|---|---|---|
+| 19 | A restore loses a round | A site with a receipt was told that it had missed a deadline of 0.001 s, that of the placeholder report. An aborted round also blamed its deadline. | The reply names the restore or the abort |
+| 20 | `pool configure --set rounds.quorum=80` with 8 sites | No round opened again, and the command said nothing | It says so. It does not refuse, because a pool may raise its quorum before the sites join. |
+| 21 | A slow link on etcd's leader and a slow disk, through the simulator's relay, at a load of 70 | The healthy nodes lost their metadata quorum for most of the 36 s, and 4 honest sites missed the round | Attributed to the relay; see below |
+| 22 | Slow links or partitions on 3 of 7 nodes, seed 44, in a run before this check | One `round_timeout`, which is no offense | **Unexplained.** Its logs were gone, and RERUN44 |
+
+Finding 21: all traffic between the nodes passes through one event loop. In a repeat with slow links that also measured that loop, it stalled for 1.3 to 3.6 s
+throughout a 55 s loss of the quorum; the election timeout is 0.5 s. In the next round it stalled for at most 0.6 s, and the leadership left the slow node
+after 2 s. `campaign pairs` was written to inject such faults in the kernel, but has no slow disk. The unchanged workload passed at a load of 30.
+
+Left as found:
+
+- A restore that loses rounds makes the sites' newest revision the best one, since their reports are gone.
+- A site of 0.1.0 gets its verdict from upgraded nodes, but then retries the forbidden report until it is upgraded.
+- Replay accepts a round without momentum if its base is the best revision, because an administrator's revert to the head looks the same.
+  `check_succession` knows the reverts, and found no such round.
+
+Mistakes of the check itself:
+
+- Momentum is 0 below six sites of full weight, so the three sites of `members` could not cover it.
+- Withheld episodes with negated actions did not force reverts: the first round improved on them, and the scenario passed without one. It now uses a weight decay
+  of 0.9, and fails unless the best revision is released after exactly 8 reverts.
+
+### Changed tests
+
+The changes to existing tests of nodes, storage and the whole system since 0.2.0 were read, and elsewhere the changed assertions. No fault test's limit, timing or seed changed.
+
+- The test of stalled downloads now stalls auditors and reads as the administrator. Each role has its own queue, so it no longer showed that a stalled
+  site blocks no other site, and the new unit test's downloads all finished. A test with 16 downloads that never finish was added.
+- `test_rotated_sites_improve_the_model` has 16,384 transitions a site, not 2,048, for the same required gain. That is an easier workload.
+- The version 1 prover is gone, and with it the forgers' tests of that verifier. Its test now corrupts stored submissions.
 
 ## Release 0.2.0
 
