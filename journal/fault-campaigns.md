@@ -62,6 +62,47 @@ recycled buffers and free allocator space. From round 400 on, the total grows by
 Whether that remainder is fragmentation or a small leak is not known. Over three minutes of `soak`, `tracemalloc` found no line of a worker that
 gained more than 2 MB. What grew steadily was the cache of verified pieces, which is cleared at 1,024 entries, and the pooled connections.
 
+## Results of release 0.2.0
+
+On one 32-core AMD EPYC machine with other work, at a load average of 60 to 200.
+
+### Crashes and random faults
+
+`benchmarks/faults/fault_campaign.py crash-points` kills a node at each of the 18 named points, one a round. The quorum is every site, so a lost delta
+would also skip its round.
+
+`benchmarks/faults/fault_campaign.py random --first-seed 205 --seed-count 6 --faults-per-seed 15` draws one to three faults a round from all ten actions.
+They can overlap, while 10 sites rotate, straggle, duplicate, retry and forge.
+
+| Campaign | Nodes | Faults | Rounds | Published | Saved deltas | Violations |
+|---|---|---|---|---|---|---|
+| `crash-points` | 3 | 18 | 18 | 18 | 108 | 0 |
+| `crash-points` | 5 | 18 | 18 | 18 | 180 | 0 |
+| `random` | 3 | 60 | 37 | 37 | 347 | 0 |
+| `random` | 5 | 30 | 18 | 18 | 173 | 0 |
+
+Every round replayed to the same hash. The script's `--help` lists further campaigns.
+
+### The schedule
+
+`coframe simulate benchmarks/workloads/schedule.toml` runs six rounds at an interval of 60 s on 3 nodes. The leader pauses for 3 s in every 12. Four sites
+upload and answer 1 s before each limit, one is silent after its challenge, and one submits stale deltas.
+
+| Figure | One run |
+|---|---|
+| Gaps between openings | 60.03 to 60.09 s |
+| Accepted deltas of the honest sites, the slow ones included | 60 of 60 |
+
+### A slow or frozen node in a burst
+
+`benchmarks/faults/degraded_burst.py --site-count 100 --duration-s 40 --no-replay CONDITION` compares a burst on 5 nodes with the healthy one before it.
+Each row is one run, in which every delta was accepted.
+
+| Condition | `burst_s`, healthy and degraded | `ack_p99_s`, healthy and degraded | Uploaded bytes, relative |
+|---|---|---|---|
+| `slow_link:etcd_leader:1` (1 MB/s from the first byte) | 12.7, 15.1 | 1.4, 6.9 | 1.00 |
+| `pause:leader` (after half of the payloads) | 9.9, 9.1 | 0.8, 2.9 | 1.01 |
+
 ## Results of release 0.1.0
 
 All nodes and sites of a run shared one 8-core AMD EPYC virtual machine, with TLS on. A `full` delta had 81 MB.
