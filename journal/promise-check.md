@@ -87,14 +87,25 @@ No run lost a saved delta, forked the chain, took a wrong previous update or bes
 | 19 | A restore loses a round | A site with a receipt was told that it had missed a deadline of 0.001 s, that of the placeholder report. An aborted round also blamed its deadline. | The reply names the restore or the abort |
 | 20 | `pool configure --set rounds.quorum=80` with 8 sites | No round opened again, and the command said nothing | It says so. It does not refuse, because a pool may raise its quorum before the sites join. |
 | 21 | A slow link on etcd's leader and a slow disk, through the simulator's relay, at a load of 70 | The healthy nodes lost their metadata quorum for most of the 36 s, and 4 honest sites missed the round | Attributed to the relay; see below |
-| 22 | Slow links or partitions on 3 of 7 nodes, seed 44, in a run before this check | One `round_timeout`, which is no offense | **Unexplained.** Its logs were gone, and RERUN44 |
+| 22 | Slow links or partitions on 3 of 7 nodes, seed 44, in a run before this check | One `round_timeout`, which is no offense | Its logs were gone. Three repeats passed; probably finding 23. |
+| 23 | `campaign links` on 7 nodes in the last pass: slow links on three nodes, 5 s after three others had recovered | Writes of 130 kB on healthy nodes took 18 to 28 s, and 5 of 98 honest submissions got `late` | A stalled write returns to the nodes that were slow earlier; see below |
 
 Finding 21: all traffic between the nodes passes through one event loop. In a repeat with slow links that also measured that loop, it stalled for 1.3 to 3.6 s
 throughout a 55 s loss of the quorum; the election timeout is 0.5 s. In the next round it stalled for at most 0.6 s, and the leadership left the slow node
 after 2 s. `campaign pairs` was written to inject such faults in the kernel, but has no slow disk. The unchanged workload passed at a load of 30.
 
+Finding 23: a node counts as slow until five probes pass. With three such nodes, a write waited 27 times as long before it gave a holder up, and no node
+that counted as slow could replace one. The cause was read from the code and the timings; a unit test of that state hung before the fix. After 4 s and four
+times its lag limit, a write now accepts any replacement that is not lagging. Before the fix, 1 of 4 runs with this seed failed. After it, three passed
+(294 of 294), and their longest upload or answer took 9.9 s. Three runs do not show that the failure is gone, and saturated links were not measured again.
+
+The last pass ran on `c930f3b`, at load averages of 24 to 47, and every other run passed, as did `momentum`, `members`, `mistakes` and both `upgrade` scenarios.
+Only `links` was repeated after the fix. `default-schedule` ran once, in the first pass, and the failover table on `1c74f06`.
+
 Left as found:
 
+- A node took 34 s to regain its metadata quorum after its slow link had ended, once.
+- A node that is cut off can log `round_not_opened` with the advice to add disk space.
 - A restore that loses rounds makes the sites' newest revision the best one, since their reports are gone.
 - A site of 0.1.0 gets its verdict from upgraded nodes, but then retries the forbidden report until it is upgraded.
 - Replay accepts a round without momentum if its base is the best revision, because an administrator's revert to the head looks the same.

@@ -177,3 +177,13 @@ async def test_write_waits_for_a_slow_node_that_the_majority_needs(start_cluster
         assert not write.done()
     await write
     cluster.check_invariant(blob, data)
+
+
+async def test_stalled_write_returns_to_nodes_that_were_slow_earlier(start_cluster):
+    cluster = await start_cluster(5)
+    blob, data = create_blob(100_000)
+    await cluster.stores[0].peers.health.set_elected_nodes({1, 2})
+    with hang_disks(cluster, [3, 4]):
+        async with asyncio.timeout(20):
+            await cluster.stores[0].put(blob, data)
+        assert cluster.get_holdings(blob) == {0: [1], 1: [1], 2: [1]}

@@ -8,7 +8,7 @@ are live and keep up, ``k`` shrinks, down to full copies on a majority.
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
@@ -154,6 +154,7 @@ class Replication:
         candidates.sort(
             key=lambda node: (
                 node in avoided_nodes,
+                node in avoided_nodes and node in self._errors,
                 health.is_avoided(node),
                 node not in self._transfers,
                 node != self._peers.node_index,
@@ -227,9 +228,9 @@ class Replication:
         """Run one request for each node. Fail the transfers that lag far behind, if other nodes can replace them."""
         peers, holder_count = self._peers, len(self._transfers)
 
-        def can_replace(nodes: set[int]) -> bool:
+        def can_replace(nodes: set[int], avoided_nodes: Collection[int]) -> bool:
             others = (node for node in peers.list_live_nodes() if node not in nodes and node not in self._errors)
-            return sum(not peers.health.is_avoided(node) for node in others) > peers.fault_tolerance
+            return sum(node not in avoided_nodes for node in others) > peers.fault_tolerance
 
         async def run_request(transfer: Transfer) -> None:
             transfer.is_requested = True
