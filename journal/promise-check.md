@@ -85,7 +85,7 @@ No run lost a saved delta, forked the chain, took a wrong previous update or bes
 | | Fault | Effect | Outcome |
 |---|---|---|---|
 | 19 | A restore loses a round | A site with a receipt was told that it had missed a deadline of 0.001 s, that of the placeholder report. An aborted round also blamed its deadline. | The reply names the restore or the abort |
-| 20 | `pool configure --set rounds.quorum=80` with 8 sites | No round opened again, and the command said nothing | It says so. It does not refuse, because a pool may raise its quorum before the sites join. |
+| 20 | `pool configure --set rounds.quorum=80` with 8 sites | No round opened again, and the command said nothing | A running pool refuses it without `--force`. One that still waits for its sites only warns. |
 | 21 | A slow link on etcd's leader and a slow disk, through the simulator's relay, at a load of 70 | The healthy nodes lost their metadata quorum for most of the 36 s, and 4 honest sites missed the round | Attributed to the relay; see below |
 | 22 | Slow links or partitions on 3 of 7 nodes, seed 44, in a run before this check | One `round_timeout`, which is no offense | Its logs were gone. Three repeats passed; probably finding 23. |
 | 23 | `campaign links` on 7 nodes in the last pass: slow links on three nodes, 5 s after three others had recovered | Writes of 130 kB on healthy nodes took 18 to 28 s, and 5 of 98 honest submissions got `late` | A stalled write returns to the nodes that were slow earlier; see below |

@@ -45,6 +45,7 @@ REFUSED_COMMANDS = (
     "pool enroll site-1 --role auditor",
     "pool revert 99",
     "pool configure --set rounds.quorum=0",
+    "pool configure --set rounds.quorum=80",
     "pool configure --set rounds.deadline_s=0",
     "pool configure --set rounds.challenge_timeout_s=0",
     "pool configure --set recipe.local_steps=0",
@@ -79,9 +80,5 @@ def check_mistakes(pool: LocalPool) -> Iterator[str]:
         yield from check_command(pool, command, succeeds=False)
         if changes := {path for path, _ in hashes.items() - hash_files(pool.directory).items()}:
             yield f"{command} changed {sorted(changes)}"
-    # A quorum may be raised before its sites join, so that is reported and not refused.
-    if "No round opens" not in pool.run_command("pool", "configure", "--set", "rounds.quorum=80")[1]:
-        yield "a quorum above the site count was not reported"
-    pool.run_command("pool", "configure", "--set", "rounds.quorum=8")
     yield from stepped.run_round()
     yield from check_command(pool, "replay -c auditor")

@@ -138,9 +138,13 @@ def test_concurrent_configuration_change_is_kept(pool: LivePool, monkeypatch: py
     assert (rounds["quorum"], rounds["extension_s"]) == (9, 7)
 
 
-def test_a_quorum_above_the_site_count_is_reported(pool: LivePool) -> None:
+def test_a_quorum_that_stops_a_running_pool_needs_force(pool: LivePool) -> None:
     pool.add_site("first")
-    result = CliRunner().invoke(ROOT_GROUP, ["pool", "configure", f"-c{pool.admin_directory}", "--set=rounds.quorum=2"])
+    with pytest.raises(CoframeError, match="would stop the pool, and needs --force"):
+        pool.run_command("configure", "--set=rounds.quorum=2")
+    assert pool.run_json_command("configure")["rounds"]["quorum"] == 1
+    arguments = ["pool", "configure", f"-c{pool.admin_directory}", "--set=rounds.quorum=2", "--force"]
+    result = CliRunner().invoke(ROOT_GROUP, arguments)
     assert (result.exit_code, result.stderr) == (0, "No round opens until 2 sites have joined; the pool has 1.\n")
 
 

@@ -9,7 +9,6 @@ import click
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets
-from coframe.cli.client import run_with_client
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
@@ -31,6 +30,7 @@ def configure_pool(
     credentials: Path,
     assignments: Sequence[str],
     validation_logs: Path | None,
+    is_forced: bool,
     as_json: bool,
     **log_arguments: Any,
 ) -> None:
@@ -45,6 +45,8 @@ def configure_pool(
         before = after = await client.download_message(settings.config, PoolConfig)
         for tables, source in sources:
             after = apply_changes(after, tables, source)
+        if after.rounds.quorum > before.rounds.quorum:
+            await _check_quorum(client, before.rounds.quorum, after.rounds.quorum, is_forced)
         if validation_logs is not None:
             after = replace(after, withheld=await _upload_withheld(client, after, validation_logs, log_options))
         attempts.append((before, after))
@@ -54,10 +56,6 @@ def configure_pool(
     before, after = attempts[-1]
     if shortening := describe_shortening(after):
         click.echo(shortening, err=True)
-    if (quorum := after.rounds.quorum) > before.rounds.quorum:
-        site_count = sum(member.is_active_site for member in run_with_client(credentials, PoolClient.list_members))
-        if site_count < quorum:
-            click.echo(f"No round opens until {quorum} sites have joined; the pool has {site_count}.", err=True)
     if as_json:
         print_json(describe_config(after))
     elif not sources and validation_logs is None:
@@ -66,6 +64,16 @@ def configure_pool(
         click.echo("\n  ".join(["Changed for the next round:", *changes]))
     else:
         click.echo("The pool already has these values.")
+
+
+async def _check_quorum(client: PoolClient, current_quorum: int, quorum: int, is_forced: bool) -> None:
+    """Refuse a quorum that would stop a running pool. One that still waits for its sites may raise it."""
+    site_count = sum(member.is_active_site for member in await client.list_members())
+    if site_count < quorum:
+        message = f"No round opens until {quorum} sites have joined; the pool has {site_count}."
+        if site_count >= current_quorum and not is_forced:
+            raise CoframeError(f"rounds.quorum = {quorum} would stop the pool, and needs --force. {message}")
+        click.echo(message, err=True)
 
 
 async def _upload_withheld(client: PoolClient, config: PoolConfig, path: Path, options: LogOptions) -> BlobRef:

@@ -243,6 +243,7 @@ _ROUND_COMMANDS = (
         ),
         create_single_option("--validation-logs", PATH, "Replace the withheld logs that choose the best revision."),
         *LOG_SELECTION_OPTIONS,
+        Option(["--force", "is_forced"], is_flag=True, help="Set a quorum although the pool has fewer sites."),
         JSON_OPTION,
     ),
     LazyCommand(
