@@ -49,8 +49,8 @@ The seeds are those of the day. `mutations.py` has the current ones.
 | 576 | Two of three nodes lost power, and the leader returned. It had seen no node fail, so it gave no time for a failover, and timed out a site that still waited for the other node. | A node that starts during a round counts that as a disturbance. |
 | 59880 | The same, but the returning node then adopted its peer's later round time, and that jump used up the failover time. It was the one violation in seeds 0 to 99,999. | A jump soon after the start renews the disturbance. |
 
-After the first three fixes, seeds 4,000 to 24,999 passed. So did 160 schedules whose faults lasted 10 to 70 s instead of at most 14. The suite's 1,000
-took 106 s on four shared cores.
+After these fixes, at dd74899, seeds 0 to 100,011 passed. After the first three, seeds 4,000 to 24,999 passed. So did 160 schedules whose faults lasted 10 to 70 s instead of at most 14. The suite's 1,000
+took 106 s on four shared cores, and 19 s on 32.
 
 The first run under UndefinedBehaviorSanitizer found one more: the verifier's C code loaded integers from an answer that was not
 aligned. The reader now copies such a field.
