@@ -36,7 +36,7 @@ class PeerHealth:
     So a node that is a little slower than the others gets the share of the writes that it can take. One that lags most
     of the time, or fails the probes of ``probing.py``, is *suspected* until it passes them. This node's heartbeats vote
     against it, and a majority of such votes *elects* a node as slow. Marker files tell all processes of this node
-    about both kinds, and they treat both as *slow*.
+    about both kinds of *slow* node. A write leaves out an elected one, and a suspected one only while it lags.
     """
 
     def __init__(self, blobs_directory: Path, node_index: int) -> None:
