@@ -2,83 +2,126 @@
 
 The first touch of new memory costs more than receiving and hashing it (``journal/data-path.md``). Recycling on the
 last reference also makes cancellation safe: a thread or a transport that still uses a buffer keeps it from reuse.
+
+Buffers of all sizes share a few arenas, and each takes the lowest free range that fits. So a process keeps the peak of
+its total, and not the peak of every size (``journal/node-memory.md``).
 """
 
+import bisect
 import contextlib
+import ctypes
 import mmap
+import threading
 import weakref
-from collections import defaultdict, deque
-from typing import NamedTuple
-
-import numpy as np
+from collections import deque
+from functools import cache
 
 MIN_RECYCLED_SIZE = 1 << 18
-MIN_SIZE_STEP = 768 << 10  # The chunk sizes of most codes are multiples of this.
-MIN_MAPPING_SIZE = 6 << 20  # Smaller buffers share a mapping, so that they waste no part of a huge page.
+MIN_SIZE_STEP = 1 << 16
+# Untouched pages occupy no memory, but count against RLIMIT_DATA. So the arenas start small.
+MIN_ARENA_SIZE = 64 << 20
+MAX_ARENA_SIZE = 512 << 20  # Unless one buffer is larger.
 MAX_IDLE_BYTES = 416 << 20  # Four exact payloads of the full preset, and small buffers.
-MAX_SMALL_SIZE = 16 << 20
-# Before a small block is mapped, idle ones of other sizes are freed down to this. Payloads, answers and their chunks
-# vary in size, so a process would otherwise keep the peak of every size.
-MAX_UNUSABLE_BYTES = 24 << 20
 
 
-class _Block(NamedTuple):
-    mapping: mmap.mmap
-    offset: int
-    capacity: int
+class _Arena:
+    def __init__(self, size: int) -> None:
+        self.mapping = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+        with contextlib.suppress(AttributeError, OSError):  # Huge pages are specific to Linux, and optional there.
+            self.mapping.madvise(mmap.MADV_HUGEPAGE)
+        self.used_bytes = 0
+        self._touched_end = 0
+        self._free_ranges = [(0, size)]  # Start and end, in ascending order. No two are adjacent.
+
+    @property
+    def idle_bytes(self) -> int:
+        return self._touched_end - self.used_bytes
+
+    def take_range(self, size: int) -> int | None:
+        """Return the offset of the lowest free range of ``size`` bytes, if there is one."""
+        for index, (start, end) in enumerate(self._free_ranges):
+            if end - start >= size:
+                self._free_ranges[index : index + 1] = [(start + size, end)] if end - start > size else []
+                self.used_bytes += size
+                self._touched_end = max(self._touched_end, start + size)
+                return start
+        return None
+
+    def return_range(self, start: int, end: int) -> None:
+        self.used_bytes -= end - start
+        ranges = self._free_ranges
+        index = bisect.bisect(ranges, (start, end))
+        if index < len(ranges) and ranges[index][0] == end:
+            _, end = ranges.pop(index)
+        if index and ranges[index - 1][1] == start:
+            index -= 1
+            start, _ = ranges.pop(index)
+        ranges.insert(index, (start, end))
+
+    def free_last_pages(self, byte_count: int) -> int:
+        """Give up to ``byte_count`` idle bytes after the last buffer back to the system, and return their number."""
+        if not self._free_ranges or self._free_ranges[-1][1] < len(self.mapping):
+            return 0
+        start = max(self._free_ranges[-1][0], self._touched_end - byte_count)
+        if freed_bytes := self._touched_end - start:
+            self.mapping.madvise(mmap.MADV_DONTNEED, start, freed_bytes)
+            self._touched_end = start
+        return freed_bytes
 
 
-_idle_blocks: defaultdict[int, deque[_Block]] = defaultdict(deque)  # By capacity; the most recently used is last.
+class BufferPool:
+    """Thread-safe."""
+
+    def __init__(self, max_idle_bytes: int = MAX_IDLE_BYTES) -> None:
+        self._max_idle_bytes = max_idle_bytes
+        self._arenas: list[_Arena] = []
+        self._lock = threading.Lock()
+        # A finalizer can run in a thread that holds the lock, so it only queues its range.
+        self._returned_ranges: deque[tuple[_Arena, int, int]] = deque()
+
+    def allocate_buffer(self, size: int) -> memoryview:
+        """Return ``size`` writable bytes with arbitrary content."""
+        if size < MIN_RECYCLED_SIZE:
+            return memoryview(bytearray(size))
+        size_step = max(MIN_SIZE_STEP, 1 << (size.bit_length() - 7))  # Bounds the number of owner types.
+        capacity = -(-size // size_step) * size_step
+        with self._lock:
+            self._merge_returned_ranges()
+            arena, offset = self._take_range(capacity)
+        owner = _get_owner_type(capacity).from_buffer(arena.mapping, offset)
+        weakref.finalize(owner, self._return_range, arena, offset, offset + capacity).atexit = False
+        return memoryview(owner).cast("B")[:size]
+
+    def _take_range(self, size: int) -> tuple[_Arena, int]:
+        while True:
+            for arena in self._arenas:
+                if (offset := arena.take_range(size)) is not None:
+                    return arena, offset
+            mapped_bytes = sum(len(arena.mapping) for arena in self._arenas)
+            self._arenas.append(_Arena(max(size, MIN_ARENA_SIZE, min(4 * mapped_bytes, MAX_ARENA_SIZE))))
+
+    def _return_range(self, arena: _Arena, start: int, end: int) -> None:
+        self._returned_ranges.append((arena, start, end))
+        if self._lock.acquire(blocking=False):
+            try:
+                self._merge_returned_ranges()
+            finally:
+                self._lock.release()
+
+    def _merge_returned_ranges(self) -> None:
+        while self._returned_ranges:
+            arena, start, end = self._returned_ranges.popleft()
+            arena.return_range(start, end)
+        excess_bytes = sum(arena.idle_bytes for arena in self._arenas) - self._max_idle_bytes
+        for arena in reversed(self._arenas):
+            if excess_bytes > 0:
+                excess_bytes -= arena.free_last_pages(excess_bytes)
 
 
-def allocate_buffer(size: int) -> memoryview:
-    """Return ``size`` writable bytes with arbitrary content. Thread-safe."""
-    if size < MIN_RECYCLED_SIZE:
-        return memoryview(bytearray(size))
-    # Few size classes, so that blobs of similar size share blocks. Untouched pages occupy no memory.
-    size_step = max(MIN_SIZE_STEP, 1 << (size.bit_length() - 4))
-    capacity = -(-size // size_step) * size_step
-    block = _take_idle_block(capacity) or _map_block(capacity)
-    owner = np.frombuffer(block.mapping, np.uint8, size, block.offset)
-    weakref.finalize(owner, _recycle_block, block).atexit = False
-    return owner.data
+@cache
+def _get_owner_type(capacity: int) -> "type[ctypes.Array[ctypes.c_ubyte]]":
+    """Every view of a buffer refers to its owner. A slice of a memoryview would refer only to the arena."""
+    return ctypes.c_ubyte * capacity
 
 
-def _take_idle_block(capacity: int) -> _Block | None:
-    max_capacity = max(capacity, min(2 * capacity, MAX_SMALL_SIZE))
-    for candidate in sorted(_idle_blocks):
-        if capacity <= candidate <= max_capacity:
-            with contextlib.suppress(IndexError):
-                return _idle_blocks[candidate].pop()
-    return None
-
-
-def _map_block(capacity: int) -> _Block:
-    if capacity <= MAX_SMALL_SIZE:
-        while sum((idle_bytes := _measure_idle_bytes(MAX_SMALL_SIZE)).values()) > MAX_UNUSABLE_BYTES:
-            with contextlib.suppress(IndexError):
-                _free_block(_idle_blocks[max(idle_bytes, key=idle_bytes.__getitem__)].popleft())
-    mapping = mmap.mmap(-1, max(capacity, MIN_MAPPING_SIZE), flags=mmap.MAP_PRIVATE)
-    with contextlib.suppress(AttributeError, OSError):  # Huge pages are specific to Linux, and optional there.
-        mapping.madvise(mmap.MADV_HUGEPAGE)
-    other_offsets = range(capacity, len(mapping) - capacity + 1, capacity)
-    _idle_blocks[capacity].extendleft([_Block(mapping, offset, capacity) for offset in other_offsets])
-    return _Block(mapping, 0, capacity)
-
-
-def _recycle_block(block: _Block) -> None:
-    if sum(_measure_idle_bytes(MAX_IDLE_BYTES).values()) + block.capacity <= MAX_IDLE_BYTES:
-        _idle_blocks[block.capacity].append(block)
-    else:
-        _free_block(block)
-
-
-def _free_block(block: _Block) -> None:
-    """Other blocks may keep the mapping alive, so dropping the block would not be enough."""
-    block.mapping.madvise(mmap.MADV_DONTNEED, block.offset, block.capacity)
-
-
-def _measure_idle_bytes(max_capacity: int) -> dict[int, int]:
-    return {
-        capacity: capacity * len(blocks) for capacity, blocks in _idle_blocks.copy().items() if capacity <= max_capacity
-    }
+allocate_buffer = BufferPool().allocate_buffer
