@@ -52,6 +52,11 @@ def test_norm_is_exact_beyond_64_bits():
     assert _native.measure_values(DeltaLayer(values), -values // 2)[2] == -squared_norm // 2
 
 
+def test_norm_of_codes_is_exact_beyond_32_bits():
+    assert _native.measure_codes(np.full(300_001, -128, np.int8)) == (128, 300_001 * 128**2)
+    assert _native.measure_codes(np.array([-3, 0, 5], np.int8)) == (5, 34)
+
+
 def test_magnitude_of_the_most_negative_value():
     values = np.array([5, -(2**31)], np.int32)
     assert _native.measure_values(DeltaLayer(values), values)[0] == 2**31

@@ -65,6 +65,29 @@ def test_layer_matches_the_definition_at_any_density(kernel, batch_size, input_c
     check_layer(batch_size, input_count, 64 * panel_count, density)
 
 
+@pytest.mark.parametrize("input_count", [1, 128, 257, 300])
+@pytest.mark.parametrize("extreme_code", [None, -128, 127])
+def test_layer_quantizes_int8_codes_and_returns_their_dot_product(kernel, input_count, extreme_code):
+    generator, shape = np.random.default_rng(input_count), (input_count, 128)
+    weights, codes = draw_values(generator, shape, np.int32) >> 3, draw_values(generator, shape, np.int8)
+    if extreme_code is not None:  # The largest sums of the weights' low and high halves.
+        weights[:], codes[:] = 2**28 - 1, extreme_code
+    step, scale = int(generator.integers(1, 2**21)), int(generator.integers(0, 2**16, endpoint=True))
+    expected = quantize_weights(weights + shift_right(codes.astype(np.int64) * step * scale, 16))
+    activations = (
+        np.zeros((3, 128), np.int16),
+        np.zeros((3, input_count), np.int16),
+        allocate_layer_scratch(input_count),
+    )
+    products = np.zeros((1, 2), np.int64)
+    for operand in (None, products.view(np.int32)):
+        packed = PackedMatrix(*shape)
+        operands = *activations, weights, codes, packed.panels, operand
+        Program([Instruction(Opcode.APPLY_LAYER, operands, (0, scale, 0, step))]).run()
+        np.testing.assert_array_equal(packed.unpack(), expected)
+    np.testing.assert_array_equal(products[0], (weights.astype(np.int64) * codes).reshape(-1, 2, 64).sum(axis=(0, 2)))
+
+
 def test_layer_with_full_and_empty_rows_in_threads(kernel):
     densities = np.resize([1, 0, 0.5, 0.99, 0], (MAXIMUM_BATCH_SIZE, 1))
     check_layer(MAXIMUM_BATCH_SIZE, 513, 320, densities, thread_count=3)

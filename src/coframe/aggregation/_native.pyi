@@ -2,7 +2,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.aggregation.update import OuterStep
-from coframe.model.rounding import DeltaLayer
+from coframe.model.rounding import Codes, DeltaLayer
 from coframe.protocol.encoding import Bytes
 
 _Values = NDArray[np.int32]
@@ -12,6 +12,9 @@ def measure_values(delta: DeltaLayer, weights: _Values, /) -> tuple[int, int, in
 
     Both sums are exact if that magnitude is below 2**28.
     """
+
+def measure_codes(codes: Codes, /) -> tuple[int, int]:
+    """Return the largest magnitude and the sum of squares of int8 ``codes``."""
 
 def add_contribution(
     sums: _Values, delta: DeltaLayer, offset: int, factor: int, shift: int, key: int, sign: int, /

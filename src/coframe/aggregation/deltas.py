@@ -1,7 +1,7 @@
 """The passes over one delta that the gates need: its range, its alignment, its norm and its networks."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -32,23 +32,32 @@ class AlignedDelta(NamedTuple):
     alignment: Alignment
     layers: DeltaLayers  # The trained weights in the base frame, minus the base weights.
     norm: int  # Q24
-    outward_product: int  # The sum over the layers of the positive dot products with the base weights.
-    inward_product: int  # The same for the negative ones, negated.
+    dot_products: list[int | None]  # Of each layer with the base weights; None for int8 codes.
+
+
+class Products(NamedTuple):
+    outward: int  # The sum over the layers of the positive dot products with the base weights.
+    inward: int  # The same for the negative ones, negated.
 
 
 class Extent(NamedTuple):
     magnitude: int
     squared_norm: int
-    dot_product: int  # With the base weights.
+    dot_product: int | None  # With the base weights. None for int8 codes, whose pass does not read the weights.
 
 
 def _measure_delta(delta: DeltaLayer, base: NDArray[np.int32]) -> Extent:
+    if delta.codes.dtype == np.int8:
+        magnitude, squared_norm = _native.measure_codes(delta.codes)
+        return Extent(magnitude * delta.step, squared_norm * delta.step**2, None)
     return Extent(*_native.measure_values(delta, base))
 
 
 def _merge_extents(left: Extent, right: Extent) -> Extent:
-    magnitude = max(left.magnitude, right.magnitude)
-    return Extent(magnitude, left.squared_norm + right.squared_norm, left.dot_product + right.dot_product)
+    dot_product = (
+        None if left.dot_product is None or right.dot_product is None else left.dot_product + right.dot_product
+    )
+    return Extent(max(left.magnitude, right.magnitude), left.squared_norm + right.squared_norm, dot_product)
 
 
 class DeltaAligner:
@@ -92,8 +101,16 @@ class DeltaAligner:
         for index in list_frame_layers(self._model):
             extents[index] = _measure_delta(layers[index], self._base_layers[index])
         norm = math.isqrt(sum(extent.squared_norm for extent in extents))
-        outward, inward = (sum(max(sign * extent.dot_product, 0) for extent in extents) for sign in (1, -1))
-        return AlignedDelta(alignment, layers, norm, outward, inward)
+        return AlignedDelta(alignment, layers, norm, [extent.dot_product for extent in extents])
+
+    def sum_products(self, aligned: AlignedDelta, code_products: Mapping[int, NDArray[np.int64]]) -> Products:
+        """``code_products`` is from ``Network.record_code_products``. An int8 layer without an entry costs a pass."""
+        products = []
+        for index, (layer, product) in enumerate(zip(aligned.layers, aligned.dot_products, strict=True)):
+            if index in code_products:
+                product = layer.step * sum(code_products[index].ravel().tolist())
+            products.append(_native.measure_values(layer, self._base_layers[index])[2] if product is None else product)
+        return Products(*(sum(max(sign * product, 0) for product in products) for sign in (1, -1)))
 
     def check_range(self, payload: Payload, thread_count: int) -> list[Extent]:
         """Return the extent of each layer of the delta. The range check makes its sums exact."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.deltas import AlignedDelta, DeltaAligner
+from coframe.aggregation.deltas import AlignedDelta, DeltaAligner, Products
 from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.sketches import SketchProjection
@@ -99,10 +99,10 @@ class Gates(DeltaAligner):
         Each ``delta_id`` gets independent random draws. ``participant`` selects the penalty.
         """
         aligned = self._align_checked_delta(payload, start_layers, delta_id, thread_count)
-        alignment, layers, measurements = aligned.alignment, aligned.layers, self._measure_geometry(aligned)
-        if refusal := self._check_alignment(payload, alignment):
-            return GatedDelta(Verdict(refusal, measurements), layers)
-        verdict = self._validate_delta(layers, measurements, delta_id, thread_count)
+        layers = aligned.layers
+        if refusal := self._check_alignment(payload, aligned.alignment):
+            return GatedDelta(Verdict(refusal, self._measure_geometry(aligned, self.sum_products(aligned, {}))), layers)
+        verdict = self._validate_delta(aligned, delta_id, thread_count)
         return GatedDelta(self._apply_history(verdict, layers, self._history.penalties.get(participant, 0)), layers)
 
     def _align_checked_delta(
@@ -118,12 +118,14 @@ class Gates(DeltaAligner):
             self._check_probes(payload, start_layers, rows, thread_count)
         return aligned
 
-    def _measure_geometry(self, aligned: AlignedDelta) -> Measurements:
+    def _compute_clip(self, norm: int) -> int:
+        return min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
+
+    def _measure_geometry(self, aligned: AlignedDelta, products: Products) -> Measurements:
         """Return the measurements that need no validation."""
-        (rotation, residual), norm = aligned.alignment, aligned.norm
-        clip = min(Q16_ONE, min(self._limits.clip_norm, self._history.median_norm) * Q16_ONE // max(norm, 1))
+        (rotation, residual), norm, clip = aligned.alignment, aligned.norm, self._compute_clip(aligned.norm)
         # Validation does not see growth in directions that the model ignores, but it cancels the outer weight decay.
-        growth = self._normalize_product(aligned.outward_product, clip)
+        growth = self._normalize_product(products.outward, clip)
         return Measurements(compute_mean_cosine(rotation), residual, norm, clip, growth=growth)
 
     def _normalize_product(self, product: int, clip: int) -> int:
@@ -177,15 +179,16 @@ class Gates(DeltaAligner):
             return Refusal(Reason.RESIDUAL_LIMIT, message)
         return check_frame(payload.frame)
 
-    def _validate_delta(
-        self, layers: DeltaLayers, measurements: Measurements, delta_id: bytes, thread_count: int
-    ) -> Verdict:
+    def _validate_delta(self, aligned: AlignedDelta, delta_id: bytes, thread_count: int) -> Verdict:
         limits = self._limits
         # With a known scale, a coalition could make its delta harmless up to that scale and harmful beyond it.
         draw = int.from_bytes(derive_bytes("validation scale", self._seed, delta_id, length=8), "little")
         scale = limits.min_validation_scale + draw % (limits.max_validation_scale - limits.min_validation_scale + 1)
-        with self.borrow_scaled_network(layers, measurements.clip * scale >> 16, thread_count) as network:
+        clipped_scale = self._compute_clip(aligned.norm) * scale >> 16
+        with self.borrow_scaled_network(aligned.layers, clipped_scale, thread_count) as network:
+            code_products = network.record_code_products()
             scores, base = measure_network(network, self._sample), self._base_scores
+        measurements = self._measure_geometry(aligned, self.sum_products(aligned, code_products))
         # An honest delta's increase grows with the square of the scale.
         one_step = (scores.ratios.one_step - base.ratios.one_step) * REFERENCE_SCALE**2 // scale**2
         five_step = (scores.ratios.five_step - base.ratios.five_step) * REFERENCE_SCALE**2 // scale**2

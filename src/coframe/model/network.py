@@ -4,11 +4,17 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int16Array, Int32Array, check_shape
-from coframe.model.kernels import MAXIMUM_BATCH_SIZE, PackedMatrix, allocate_layer_scratch, allocate_left_operand
+from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int16Array, Int32Array, Int64Array, check_shape
+from coframe.model.kernels import (
+    MAXIMUM_BATCH_SIZE,
+    PANEL_WIDTH,
+    PackedMatrix,
+    allocate_layer_scratch,
+    allocate_left_operand,
+)
 from coframe.model.layout import LATENT_WIDTH, Layer, Part, get_layer_shapes, list_layers, split_layers
 from coframe.model.program import Instruction, Opcode, Program
-from coframe.model.rounding import DeltaLayer
+from coframe.model.rounding import Codes, DeltaLayer
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig
 
@@ -37,6 +43,7 @@ class Network:
         self._scratch = allocate_layer_scratch(max(widths) + 1)
         self._sources: list[tuple[Int32Array | None, DeltaLayer | None]] = []
         self._delta_scale = UNIT_SCALE
+        self._code_products: dict[int, Int64Array] | None = None
         if weights is not None:
             self.load(weights)
 
@@ -49,7 +56,16 @@ class Network:
         """
         deltas = [None] * len(self._shapes) if delta is None else self._split_delta(delta)
         self._sources = list(zip(self._split_weights(weights), deltas, strict=True))
-        self._delta_scale = delta_scale
+        self._delta_scale, self._code_products = delta_scale, None
+
+    def record_code_products(self) -> dict[int, Int64Array]:
+        """Return a dictionary that gains an entry, until the next `load`, for each layer that runs with int8 codes.
+
+        The entry for a layer's index sums to the dot product of its codes and its weights, which need no pass of
+        their own.
+        """
+        self._code_products = {}
+        return self._code_products
 
     def unload(self) -> None:
         """Drop the references to the loaded arrays."""
@@ -102,6 +118,12 @@ class Network:
             self._run_batch(layers, *(array[start : start + MAXIMUM_BATCH_SIZE] for array in (rows, outputs)))
         return outputs.reshape(*inputs.shape[:-1], outputs.shape[1])
 
+    def _allocate_code_products(self, layer: Layer, codes: Codes | None) -> Int32Array | None:
+        if self._code_products is None or codes is None or codes.dtype != np.int8:
+            return None
+        self._code_products[layer.index] = products = np.empty((1, layer.output_width // PANEL_WIDTH), np.int64)
+        return products.view(np.int32)
+
     def _run_batch(self, layers: Sequence[Layer], inputs: Int16Array, outputs: Int16Array) -> None:
         buffers, instructions = [self._inputs[layer.input_width][: len(inputs)] for layer in layers] + [outputs], []
         buffers[0][:, : inputs.shape[1]] = inputs
@@ -109,7 +131,8 @@ class Network:
             activations = target[:, : layer.output_width], source[:, : layer.input_width + 1], self._scratch
             weights, delta = self._sources[layer.index]
             codes, step = delta or (None, 1)
-            operands = *activations, weights, codes, self._packed_layers.get(layer.index)
+            products = self._allocate_code_products(layer, codes)
+            operands = *activations, weights, codes, self._packed_layers.get(layer.index), products
             minimum = 0 if layer.activation == "relu" else -INT16_LIMIT
             leak_shift = LEAK_SHIFT if layer.activation == "leaky_relu" else 0
             instructions.append(

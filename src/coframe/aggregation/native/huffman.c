@@ -6,6 +6,7 @@
 
 /* A 64-bit load yields at least 57 bits, which are enough for LOOKUP_COUNT table indices. */
 enum { TABLE_SIZE = 1 << MAX_CODEWORD_LENGTH, ENTRY_SYMBOL_COUNT = 6, LOOKUP_COUNT = 5 };
+enum { INPUT_PREFETCH_DISTANCE = 256 };
 
 /* The whole codewords that a table index starts with. */
 typedef struct {
@@ -32,22 +33,30 @@ static void assign_codewords(const uint8_t *lengths, uint16_t *codewords) {
         }
 }
 
-static void build_table(const uint8_t *lengths, Entry *table) {
+/* The table for w bits is at tables + 2**w. An entry is its first symbol, followed by the entry for its other bits in a
+ * smaller table. A site builds one table for each chunk of an update. */
+static const Entry *build_tables(const uint8_t *lengths, Entry tables[2 * TABLE_SIZE]) {
+    enum { COUNT_SHIFT = 8 * offsetof(Entry, symbol_count), BIT_COUNT_SHIFT = 8 * offsetof(Entry, bit_count) };
+    typedef uint64_t __attribute__((may_alias, aligned(1))) Word;
+    const uint64_t symbol_mask = ((uint64_t)1 << COUNT_SHIFT) - 1;
     uint16_t codewords[SYMBOL_COUNT];
-    uint8_t first_symbols[TABLE_SIZE];
     assign_codewords(lengths, codewords);
-    for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++)
-        for (int index = codewords[symbol]; lengths[symbol] && index < TABLE_SIZE; index += 1 << lengths[symbol]) first_symbols[index] = symbol;
-    for (int index = 0; index < TABLE_SIZE; index++) {
-        Entry entry = {{0}, 0, 0};
-        while (entry.symbol_count < ENTRY_SYMBOL_COUNT) {
-            uint8_t symbol = first_symbols[index >> entry.bit_count];
-            if (entry.bit_count + lengths[symbol] > MAX_CODEWORD_LENGTH) break;
-            entry.symbols[entry.symbol_count++] = symbol;
-            entry.bit_count += lengths[symbol];
+    memset(tables, 0, TABLE_SIZE * sizeof *tables);
+    for (int width = 1; width <= MAX_CODEWORD_LENGTH; width++)
+        for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) {
+            int length = lengths[symbol];
+            if (length == 0 || length > width) continue;
+            const Entry *tails = tables + (1 << (width - length));
+            Word *entries = (Word *)tables + (1 << width) + codewords[symbol];
+            uint64_t head = symbol | (uint64_t)1 << COUNT_SHIFT | (uint64_t)length << BIT_COUNT_SHIFT;
+            for (int index = 0; index < 1 << (width - length); index++) {
+                uint64_t tail = ((const Word *)tails)[index], counts = tail & ~symbol_mask;
+                if (tails[index].symbol_count == ENTRY_SYMBOL_COUNT) /* Its last symbol does not fit. */
+                    counts -= (uint64_t)1 << COUNT_SHIFT | (uint64_t)lengths[tails[index].symbols[ENTRY_SYMBOL_COUNT - 1]] << BIT_COUNT_SHIFT;
+                entries[index << length] = head + (tail << 8 & symbol_mask) + counts;
+            }
         }
-        table[index] = entry;
-    }
+    return tables + TABLE_SIZE;
 }
 
 /* Huffman's algorithm. Of two subtrees with equal counts, the one whose first leaf is the lower symbol is smaller. */
@@ -134,8 +143,8 @@ static inline uint64_t read_bits(const uint8_t *input, size_t position, size_t b
 }
 
 CPU_CLONES static int decode_streams(const uint8_t *lengths, const uint8_t *input, const uint32_t *sizes, size_t count, uint8_t *restrict symbols) {
-    Entry table[TABLE_SIZE];
-    build_table(lengths, table);
+    Entry tables[2 * TABLE_SIZE] __attribute__((aligned(64)));
+    const Entry *table = build_tables(lengths, tables);
     size_t positions[STREAM_COUNT], input_ends[STREAM_COUNT], offsets[STREAM_COUNT]; /* In bits, bytes and symbols. */
     for (size_t stream = 0, start = 0; stream < STREAM_COUNT; stream++) {
         positions[stream] = 8 * start;
@@ -168,7 +177,10 @@ CPU_CLONES static int decode_streams(const uint8_t *lengths, const uint8_t *inpu
                 outputs[lookup % STREAM_COUNT] += symbol_count;
             }
 #pragma GCC unroll 4
-            for (size_t stream = 0; stream < STREAM_COUNT; stream++) positions[stream] += __builtin_clzll(bits[stream]);
+            for (size_t stream = 0; stream < STREAM_COUNT; stream++) {
+                positions[stream] += __builtin_clzll(bits[stream]);
+                __builtin_prefetch(input + positions[stream] / 8 + INPUT_PREFETCH_DISTANCE);
+            }
         }
         for (size_t stream = 0; stream < STREAM_COUNT; stream++) offsets[stream] = outputs[stream] - symbols;
     }

@@ -35,6 +35,14 @@ static PyObject *call_measure_values(PyObject *module, PyObject *arguments) {
                          build_integer(extent.dot_product));
 }
 
+static PyObject *call_measure_codes(PyObject *module, PyObject *arguments) {
+    BUFFER(codes);
+    if (!PyArg_ParseTuple(arguments, "y*", &codes)) return NULL;
+    Extent extent;
+    WITHOUT_GIL(extent = measure_codes(codes.buf, codes.len));
+    return Py_BuildValue("LN", (long long)extent.max_magnitude, build_integer(extent.squared_norm));
+}
+
 static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {
     BUFFER(sums);
     BUFFER(delta);
@@ -175,6 +183,7 @@ static PyMethodDef methods[] = {
     {"encode_section", call_encode_section, METH_VARARGS, NULL},
     {"decode_section", call_decode_section, METH_VARARGS, NULL},
     {"measure_values", call_measure_values, METH_VARARGS, NULL},
+    {"measure_codes", call_measure_codes, METH_VARARGS, NULL},
     {"add_contribution", call_add_contribution, METH_VARARGS, NULL},
     {"compute_checksum", call_compute_checksum, METH_VARARGS, NULL},
     {"pack_sums", call_pack_sums, METH_VARARGS, NULL},

@@ -82,6 +82,24 @@ CPU_CLONES Extent measure_values(Delta delta, const int32_t *weights, size_t cou
     return extent;
 }
 
+CPU_CLONES Extent measure_codes(const int8_t *codes, size_t count) {
+    enum { RUN_LENGTH = 1 << 16 }; /* This many squares fit an int32. */
+    Extent extent = {0, 0, 0};
+    for (size_t start = 0; start < count; start += RUN_LENGTH) {
+        int8_t minimum = 0, maximum = 0;
+        int32_t squared_norm = 0;
+        for (size_t index = start, end = count - start < RUN_LENGTH ? count : start + RUN_LENGTH; index < end; index++) {
+            minimum = codes[index] < minimum ? codes[index] : minimum;
+            maximum = codes[index] > maximum ? codes[index] : maximum;
+            squared_norm += (int16_t)codes[index] * (int16_t)codes[index];
+        }
+        if (-minimum > extent.max_magnitude) extent.max_magnitude = -minimum;
+        if (maximum > extent.max_magnitude) extent.max_magnitude = maximum;
+        extent.squared_norm += squared_norm;
+    }
+    return extent;
+}
+
 CPU_CLONES uint32_t compute_checksum(const int32_t *values, size_t count, uint32_t offset, uint32_t key) {
     uint32_t checksum = 0;
     for (size_t index = 0; index < count; index++) checksum += (uint32_t)values[index] * get_checksum_multiplier(offset++, key);

@@ -30,6 +30,8 @@ static inline size_t get_update_block_size(int bits) { return 4 + BLOCK_LENGTH /
 
 /* The dot product is with weights, which are below 2**27 in magnitude. */
 Extent measure_values(Delta delta, const int32_t *weights, size_t count);
+/* The extent of the codes themselves, without a dot product. */
+Extent measure_codes(const int8_t *codes, size_t count);
 /* Add sign times the contribution of delta to sums, unless sums is NULL, and return its checksum.
  * factor is 0 to 2**24, and shift is 0 to 40. */
 uint32_t add_contribution(int32_t *sums, Delta delta, size_t count, uint32_t offset, int32_t factor, int shift, uint32_t key,

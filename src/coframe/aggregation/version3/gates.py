@@ -2,7 +2,7 @@
 
 from msgspec.structs import astuple, replace
 
-from coframe.aggregation.deltas import AlignedDelta
+from coframe.aggregation.deltas import AlignedDelta, Products
 from coframe.aggregation.gates import GatedValue, Gates
 from coframe.protocol.gate_config import GateMedians, IncreaseGate, Measurements
 
@@ -13,10 +13,10 @@ def _raise_to_median(gate: IncreaseGate, median: int) -> IncreaseGate:
 
 
 class Version3Gates(Gates):
-    def _measure_geometry(self, aligned: AlignedDelta) -> Measurements:
-        measured = super()._measure_geometry(aligned)
+    def _measure_geometry(self, aligned: AlignedDelta, products: Products) -> Measurements:
+        measured = super()._measure_geometry(aligned, products)
         # A delta that multiplies the weight decay is harmless in one round, and ruinous over ten.
-        return replace(measured, contraction=self._normalize_product(aligned.inward_product, measured.clip))
+        return replace(measured, contraction=self._normalize_product(products.inward, measured.clip))
 
     def _list_gated_values(self, measured: Measurements) -> list[GatedValue]:
         contraction = GatedValue(

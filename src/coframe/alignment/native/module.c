@@ -6,8 +6,10 @@
 
 enum { WIDTH = 64, CELL_COUNT = WIDTH * WIDTH, ROTATION_BITS = 24 };
 
-CPU_CLONES static void multiply_rows(const int32_t *restrict left, const int32_t *restrict right, int64_t *restrict product,
-                                     size_t row_count, size_t inner_count) {
+typedef void RowProduct(const int32_t *left, const int32_t *right, int64_t *product, size_t row_count, size_t inner_count);
+
+static void multiply_rows_portable(const int32_t *restrict left, const int32_t *restrict right, int64_t *restrict product,
+                                   size_t row_count, size_t inner_count) {
     for (size_t row = 0; row < row_count; row++) {
         int64_t sums[WIDTH] = {0};
         for (size_t inner = 0; inner < inner_count; inner++) {
@@ -17,6 +19,26 @@ CPU_CLONES static void multiply_rows(const int32_t *restrict left, const int32_t
         memcpy(product + row * WIDTH, sums, sizeof sums);
     }
 }
+
+static RowProduct *multiply_rows = multiply_rows_portable;
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#define MULTIPLY_TILES multiply_tiles_avx2
+#define TARGET "avx2"
+#define VECTOR __m256i
+#define INTRINSIC(name) _mm256_##name
+#define WIDEN(values) _mm256_cvtepi32_epi64(_mm_loadu_si128((const __m128i *)(values)))
+#include "product_tiles.h"
+
+#define MULTIPLY_TILES multiply_tiles_avx512
+#define TARGET "avx512f"
+#define VECTOR __m512i
+#define INTRINSIC(name) _mm512_##name
+#define WIDEN(values) _mm512_cvtepi32_epi64(_mm256_loadu_si256((const __m256i *)(values)))
+#include "product_tiles.h"
+#endif
 
 /* Rotate vectors of WIDTH values, rounding half up and clamping to limit. Value k of vector i is at i * WIDTH + k, or
  * if is_transposed at k * count + i. */
@@ -110,4 +132,10 @@ static PyMethodDef methods[] = {
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "coframe.alignment._native", NULL, -1, methods};
 
-PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__native(void) {
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("avx2")) multiply_rows = multiply_tiles_avx2;
+    if (__builtin_cpu_supports("avx512f")) multiply_rows = multiply_tiles_avx512;
+#endif
+    return PyModule_Create(&definition);
+}

@@ -54,11 +54,4 @@ static inline int32_t advance_weight(int32_t weight, int32_t momentum, int32_t s
     return clamp_value(weight - step, -MASTER_LIMIT, MASTER_LIMIT);
 }
 
-/* Returns weight + round(delta * scale / 2^16) modulo 2^32 for 0 <= scale <= 2^16. Splitting delta into halves
- * keeps both products within 32 bits. */
-static inline int32_t add_scaled_delta(int32_t weight, int32_t delta, int32_t scale) {
-    uint32_t low = ((uint32_t)delta & 0xffff) * (uint32_t)scale + (1u << (DELTA_SCALE_BITS - 1));
-    return weight + (delta >> DELTA_SCALE_BITS) * scale + (int32_t)(low >> DELTA_SCALE_BITS);
-}
-
 #endif

@@ -3,6 +3,9 @@
  *   EXECUTE          the name of the entry point
  *   multiply_tile    (const struct tile *, row_count) for the constant row counts 1, 2, 4 and 6
  *   transpose_pairs  (source, source_stride, target, target_stride) for 8 x 8 pairs
+ *   LANE_COUNT       the int32 values of the vector type lanes
+ *   load_codes       (const int8_t *) returns lanes
+ *   pack_pairs       (even, odd) returns lanes of int16 pairs, each value clamped to INT16_LIMIT in magnitude
  *   SKIPS_ZEROS      optionally, if it defines the functions of sparse_avx2.h */
 #include <string.h>
 

@@ -49,5 +49,16 @@ TARGET static inline __attribute__((always_inline)) void multiply_tile(const str
     } while (first_pair < tile->pair_count);
 }
 
+#define LANE_COUNT 8
+typedef int32_t lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(2), may_alias));
+
+TARGET static inline lanes load_codes(const int8_t *codes) { return (lanes)_mm256_cvtepi8_epi32(_mm_loadl_epi64((const __m128i *)codes)); }
+
+TARGET static inline lanes pack_pairs(lanes even, lanes odd) {
+    __m256i order = _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15));
+    __m256i pairs = _mm256_shuffle_epi8(_mm256_packs_epi32((__m256i)even, (__m256i)odd), order);
+    return (lanes)_mm256_max_epi16(pairs, _mm256_set1_epi16(-INT16_MAX));
+}
+
 #include "execute.h"
 #endif

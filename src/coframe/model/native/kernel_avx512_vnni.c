@@ -33,5 +33,16 @@ TARGET static inline __attribute__((always_inline)) void multiply_tile(const str
         _mm512_storeu_si512(output + 16 * index, sums[index / 4][index % 4]);
 }
 
+#define LANE_COUNT 16
+typedef int32_t lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(2), may_alias));
+
+TARGET static inline lanes load_codes(const int8_t *codes) { return (lanes)_mm512_cvtepi8_epi32(_mm_loadu_si128((const __m128i *)codes)); }
+
+TARGET static inline lanes pack_pairs(lanes even, lanes odd) {
+    __m512i order = _mm512_broadcast_i32x4(_mm_setr_epi8(0, 1, 8, 9, 2, 3, 10, 11, 4, 5, 12, 13, 6, 7, 14, 15));
+    __m512i pairs = _mm512_shuffle_epi8(_mm512_packs_epi32((__m512i)even, (__m512i)odd), order);
+    return (lanes)_mm512_max_epi16(pairs, _mm512_set1_epi16(-INT16_MAX));
+}
+
 #include "execute.h"
 #endif

@@ -25,4 +25,16 @@ static inline void transpose_pairs(const pair *source, ptrdiff_t source_stride, 
             target[column * target_stride + row] = source[row * source_stride + column];
 }
 
+#define LANE_COUNT 4
+typedef int32_t lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(2), may_alias));
+
+static inline lanes load_codes(const int8_t *codes) { return (lanes){codes[0], codes[1], codes[2], codes[3]}; }
+
+static inline lanes clamp_lanes(lanes values) {
+    lanes is_low = values < -INT16_MAX, is_high = values > INT16_MAX;
+    return (values & ~(is_low | is_high)) | (is_low & -INT16_MAX) | (is_high & INT16_MAX);
+}
+
+static inline lanes pack_pairs(lanes even, lanes odd) { return (clamp_lanes(even) & 0xffff) | clamp_lanes(odd) * 65536; }
+
 #include "execute.h"

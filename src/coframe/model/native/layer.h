@@ -27,60 +27,139 @@ static inline const int8_t *get_delta_address(const struct matrix *delta, ptrdif
     return (const int8_t *)delta->data + (row * delta->stride + panel * PANEL_WIDTH) * delta->item_size;
 }
 
-/* Writes one row of a panel: the weights plus the scaled delta. */
-TARGET static inline __attribute__((always_inline)) void add_delta_row(int32_t *restrict target, const struct instruction *instruction,
-                                                                       ptrdiff_t row, ptrdiff_t panel) {
-    const struct matrix *delta = &instruction->operands[4];
-    const int32_t *weights = get_row32(&instruction->operands[3], row) + panel * PANEL_WIDTH;
-    int32_t scale = instruction->parameters[1];
-    if (!delta->data) memcpy(target, weights, PANEL_WIDTH * sizeof *target);
-    else if (delta->item_size == 4) {
-        const int32_t *values = get_row32(delta, row) + panel * PANEL_WIDTH;
-        for (int column = 0; column < PANEL_WIDTH; column++) target[column] = add_scaled_delta(weights[column], values[column], scale);
-    } else {
-        /* Equal to add_scaled_delta of code * step. Splitting step * scale keeps both products within 32 bits. */
-        const int8_t *codes = get_delta_address(delta, row, panel);
-        int64_t factor = (int64_t)instruction->parameters[3] * scale;
-        int32_t high = factor >> DELTA_SCALE_BITS, low = factor - ((int64_t)high << DELTA_SCALE_BITS);
-        for (int column = 0; column < PANEL_WIDTH; column++)
-            target[column] = weights[column] + codes[column] * high + ((codes[column] * low + (1 << (DELTA_SCALE_BITS - 1))) >> DELTA_SCALE_BITS);
-    }
+/* The state of quantize_codes. Each lane of the sums takes at most 256 products between two calls of take_product. */
+struct code_pass {
+    int32_t high_factor, low_factor; /* Splitting step * scale keeps both products within 32 bits. */
+    lanes wrapped_sums, high_sums;   /* Of code * weight modulo 2^32, and of code * (weight >> 16). */
+};
+
+/* Returns the sum of code * weight. The products with the weights' low 16 bits sum to less than 2^31 in each lane. */
+TARGET static inline int64_t take_product(struct code_pass *pass) {
+    lanes low_sums = pass->wrapped_sums - pass->high_sums * 65536;
+    int64_t product = 0;
+    for (int lane = 0; lane < LANE_COUNT; lane++) product += (int64_t)pass->high_sums[lane] * 65536 + low_sums[lane];
+    pass->wrapped_sums = pass->high_sums = (lanes){0};
+    return product;
 }
 
-/* Writes row_count weight rows of a panel, from first_row on, in the packed order. */
-TARGET static void quantize_pairs(int16_t *target, const struct instruction *instruction, ptrdiff_t first_row,
-                                  ptrdiff_t row_count, ptrdiff_t panel) {
+/* Returns round_weight, without the clamp, of weight + round(code * step * scale / 2^16). */
+TARGET static inline __attribute__((always_inline)) lanes quantize_codes(struct code_pass *pass, const int32_t *weight_row,
+                                                                         const int8_t *code_row, int measures_product) {
+    const int32_t both_halves = (1 << (DELTA_SCALE_BITS - 1)) + (1 << (DELTA_SCALE_BITS + FORWARD_SHIFT - 1));
+    lanes weights = *(const lanes *)weight_row, codes = load_codes(code_row);
+    if (measures_product) {
+        pass->wrapped_sums += codes * weights;
+        pass->high_sums += codes * (weights >> 16);
+    }
+    return (weights + codes * pass->high_factor + ((codes * pass->low_factor + both_halves) >> DELTA_SCALE_BITS)) >> FORWARD_SHIFT;
+}
+
+/* quantize_pairs for an int8 delta. */
+TARGET static inline __attribute__((always_inline)) int64_t quantize_code_pairs(int16_t *target, const struct instruction *instruction,
+                                                                                ptrdiff_t first_row, ptrdiff_t row_count,
+                                                                                ptrdiff_t panel, int measures_product) {
+    static const int32_t zero_row[PANEL_WIDTH];
+    const struct matrix weights = instruction->operands[3], delta = instruction->operands[4];
+    int64_t factor = (int64_t)instruction->parameters[3] * instruction->parameters[1], product = 0;
+    struct code_pass pass = {factor >> DELTA_SCALE_BITS, factor & ((1 << DELTA_SCALE_BITS) - 1), {0}, {0}};
     for (ptrdiff_t index = 0; index < row_count; index += 2, target += PAIR_ROW_LENGTH) {
-        int32_t even[PANEL_WIDTH] ALIGNED, odd[PANEL_WIDTH] ALIGNED;
-        add_delta_row(even, instruction, first_row + index, panel);
-        if (index + 1 < row_count) add_delta_row(odd, instruction, first_row + index + 1, panel);
-        else memset(odd, 0, sizeof odd);
-        /* Building each pair in an int32 lane needs no shuffle. */
-        for (int column = 0; column < PANEL_WIDTH; column++)
-            ((pair *)target)[column] = (round_weight(even[column]) & 0xffff) | (uint32_t)round_weight(odd[column]) << 16;
+        const int32_t *even = get_row32(&weights, first_row + index) + panel * PANEL_WIDTH;
+        const int8_t *even_codes = get_delta_address(&delta, first_row + index, panel);
+        const int32_t *odd = index + 1 < row_count ? even + weights.stride : zero_row;
+        const int8_t *odd_codes = index + 1 < row_count ? even_codes + delta.stride : (const int8_t *)zero_row;
+#pragma GCC unroll 2
+        for (int column = 0; column < PANEL_WIDTH; column += LANE_COUNT) {
+            lanes even_weights = quantize_codes(&pass, even + column, even_codes + column, measures_product);
+            lanes odd_weights = quantize_codes(&pass, odd + column, odd_codes + column, measures_product);
+            *(lanes *)(target + 2 * column) = pack_pairs(even_weights, odd_weights);
+        }
+        if (measures_product && (index + 2) % (256 * LANE_COUNT / PANEL_WIDTH) == 0) product += take_product(&pass);
     }
+    return product + take_product(&pass);
 }
 
-/* Rows past the last one continue in the next panel. Without always_inline, GCC drops the call as having no effect. */
-static inline __attribute__((always_inline)) void prefetch_weight_row(const struct matrix *output, ptrdiff_t row,
-                                                                      ptrdiff_t panel) {
+/* Returns round_weight, without the clamp, of LANE_COUNT weights plus their scaled int32 delta, if there is one. */
+TARGET static inline __attribute__((always_inline)) lanes quantize_values(const struct matrix *weights, const struct matrix *delta,
+                                                                          int32_t scale, ptrdiff_t row, ptrdiff_t column) {
+    lanes values = *(const lanes *)(get_row32(weights, row) + column);
+    if (delta->data) {
+        /* Splitting the delta into halves keeps both products within 32 bits, for 0 <= scale <= 2^16. */
+        lanes changes = *(const lanes *)(get_row32(delta, row) + column);
+        lanes low = (changes & 0xffff) * scale + (1 << (DELTA_SCALE_BITS - 1));
+        values += (changes >> DELTA_SCALE_BITS) * scale + (low >> DELTA_SCALE_BITS & 0xffff);
+    }
+    return ((values >> (FORWARD_SHIFT - 1)) + 1) >> 1;
+}
+
+/* Writes row_count weight rows of a panel, from first_row on, in the packed order. Returns the sum of code * weight if
+ * the instruction has an operand for it. */
+TARGET static int64_t quantize_pairs(int16_t *target, const struct instruction *instruction, ptrdiff_t first_row,
+                                     ptrdiff_t row_count, ptrdiff_t panel) {
+    const struct matrix weights = instruction->operands[3], delta = instruction->operands[4];
+    if (instruction->operands[6].data) return quantize_code_pairs(target, instruction, first_row, row_count, panel, 1);
+    if (delta.item_size == 1) return quantize_code_pairs(target, instruction, first_row, row_count, panel, 0);
+    int32_t scale = instruction->parameters[1];
+    for (ptrdiff_t row = first_row, end_row = first_row + row_count; row < end_row; row += 2)
+        for (ptrdiff_t column = panel * PANEL_WIDTH; column < (panel + 1) * PANEL_WIDTH; column += LANE_COUNT, target += 2 * LANE_COUNT) {
+            lanes odd = row + 1 < end_row ? quantize_values(&weights, &delta, scale, row + 1, column) : (lanes){0};
+            *(lanes *)target = pack_pairs(quantize_values(&weights, &delta, scale, row, column), odd);
+        }
+    return 0;
+}
+
+/* Rows of equal size that are fetched into the L2 cache a few lines at a time. A burst would stall the products. */
+struct prefetch_stream {
+    const char *row;
+    ptrdiff_t offset, row_size, stride, lines_per_tile;
+};
+
+enum { WEIGHT_STREAM, DELTA_STREAM, PACKED_STREAM, STREAM_COUNT };
+
+static inline struct prefetch_stream create_stream(const void *start, ptrdiff_t row_count, ptrdiff_t row_size, ptrdiff_t stride,
+                                                   ptrdiff_t tile_count) {
+    ptrdiff_t misalignment = (uintptr_t)start % CACHE_LINE_SIZE;
+    ptrdiff_t line_count = row_count * divide_up(row_size + misalignment, CACHE_LINE_SIZE);
+    return (struct prefetch_stream){(const char *)start - misalignment, 0, row_size + misalignment, stride, divide_up(line_count, tile_count)};
+}
+
+/* Without always_inline, GCC drops the call as having no effect. */
+static inline __attribute__((always_inline)) void advance_stream(struct prefetch_stream *stream) {
+    const char *row = stream->row;
+    ptrdiff_t offset = stream->offset;
+    for (ptrdiff_t line = 0; line < stream->lines_per_tile; line++) {
+        __builtin_prefetch(row + offset, 0, 2);
+        if ((offset += CACHE_LINE_SIZE) >= stream->row_size) offset = 0, row += stream->stride;
+    }
+    stream->row = row, stream->offset = offset;
+}
+
+/* Sets the streams to the block after the one from row start on, which may be in the next panel. */
+static void select_next_block(struct prefetch_stream *streams, const struct matrix *output, ptrdiff_t start, ptrdiff_t panel) {
     const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5;
-    ptrdiff_t input_count = output[1].column_count;
-    if (row >= input_count) row -= input_count, panel++;
-    if (row >= input_count || panel * PANEL_WIDTH >= output->column_count) return;
-    /* A row that does not start on a cache line touches one more. */
-    for (int index = 0; weights->data && index <= PANEL_WIDTH; index += CACHE_LINE_SIZE / sizeof(int32_t))
-        __builtin_prefetch(get_row32(weights, row) + panel * PANEL_WIDTH + index, 0, 2);
-    for (int index = 0; delta->data && index <= PANEL_WIDTH * delta->item_size; index += CACHE_LINE_SIZE)
-        __builtin_prefetch(get_delta_address(delta, row, panel) + index, 0, 2);
-    for (int index = 0; packed->data && index < PANEL_WIDTH; index += CACHE_LINE_SIZE / sizeof(int16_t))
-        __builtin_prefetch(get_row16(packed, panel) + row * PANEL_WIDTH + index, 0, 2);
+    ptrdiff_t input_count = output[1].column_count, tile_count = divide_up(output->row_count, TILE_ROW_COUNT);
+    memset(streams, 0, STREAM_COUNT * sizeof *streams);
+    /* A block with only the bias row is too short for a fetch, so its predecessor makes that fetch. */
+    if (start + 1 == input_count) return;
+    if ((start += BLOCK_LENGTH) + 1 >= input_count) start = 0, panel++;
+    if (panel * PANEL_WIDTH == output->column_count) return;
+    ptrdiff_t row_count = get_minimum(BLOCK_LENGTH, input_count - start);
+    if (weights->data)
+        streams[WEIGHT_STREAM] = create_stream(get_row32(weights, start) + panel * PANEL_WIDTH, row_count, PANEL_WIDTH * sizeof(int32_t),
+                                               weights->stride * sizeof(int32_t), tile_count);
+    if (delta->data)
+        streams[DELTA_STREAM] = create_stream(get_delta_address(delta, start, panel), row_count, PANEL_WIDTH * delta->item_size,
+                                              delta->stride * delta->item_size, tile_count);
+    if (packed->data)
+        streams[PACKED_STREAM] = create_stream(get_row16(packed, panel) + start * PANEL_WIDTH, 1, row_count * PANEL_WIDTH * sizeof(int16_t),
+                                               0, tile_count);
 }
 
 /* Adds the products of one block of inputs and its packed weights to sums. */
 TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct matrix *output, const int16_t *weights,
                                       ptrdiff_t start, ptrdiff_t length, ptrdiff_t panel) {
-    ptrdiff_t batch_size = output->row_count, prefetched_count = 0;
+    ptrdiff_t batch_size = output->row_count;
+    struct prefetch_stream streams[STREAM_COUNT];
+    select_next_block(streams, output, start, panel);
     struct input_block inputs = get_input_block(output + 2, start / BLOCK_LENGTH, batch_size);
     struct tile tile = {NULL, BLOCK_LENGTH / 2, 1, divide_up(length, 2), weights, NULL, NULL, 1};
 #ifdef SKIPS_ZEROS
@@ -89,8 +168,7 @@ TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct 
     if (is_sparse) split_pairs(weight_rows, weights, tile.pair_count);
 #endif
     for (ptrdiff_t row = 0, row_count; row < batch_size; row += row_count) {
-        for (; prefetched_count * batch_size < get_minimum(row + TILE_ROW_COUNT, batch_size) * length; prefetched_count++)
-            prefetch_weight_row(output, start + BLOCK_LENGTH + prefetched_count, panel);
+        for (int index = 0; index < STREAM_COUNT; index++) advance_stream(streams + index);
 #ifdef SKIPS_ZEROS
         if (is_sparse) {
             row_count = get_minimum(TILE_ROW_COUNT, batch_size - row);
@@ -109,16 +187,18 @@ TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct 
 }
 
 TARGET static void apply_layer_panel(const struct instruction *instruction, ptrdiff_t panel) {
-    const struct matrix *output = instruction->operands, *weights = output + 3, *packed = output + 5;
+    const struct matrix *output = instruction->operands, *weights = output + 3, *packed = output + 5, *products = output + 6;
     int32_t sums[MAXIMUM_BATCH_SIZE][PANEL_WIDTH] ALIGNED;
     int16_t buffer[BLOCK_LENGTH * PANEL_WIDTH] ALIGNED;
+    int64_t code_product = 0; /* A row adds at most 2^44. */
     memset(sums, 0, output->row_count * sizeof sums[0]);
     for (ptrdiff_t start = 0; start < output[1].column_count; start += BLOCK_LENGTH) {
         ptrdiff_t length = get_minimum(BLOCK_LENGTH, output[1].column_count - start);
         int16_t *block = packed->data ? get_row16(packed, panel) + start * PANEL_WIDTH : buffer;
-        if (weights->data) quantize_pairs(block, instruction, start, length, panel);
+        if (weights->data) code_product += quantize_pairs(block, instruction, start, length, panel);
         add_block_products(sums, output, block, start, length, panel);
     }
+    if (products->data) memcpy(get_row32(products, 0) + 2 * panel, &code_product, sizeof code_product);
     int32_t minimum = instruction->parameters[0], leak_shift = instruction->parameters[2];
     for (ptrdiff_t row = 0; row < output->row_count; row++) {
         int16_t *target = get_row16(output, row) + panel * PANEL_WIDTH;

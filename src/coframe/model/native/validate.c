@@ -42,7 +42,7 @@ static int is_delta_scale(int32_t scale) { return scale >= 0 && scale <= 1 << DE
 
 static int is_layer(const struct instruction *instruction) {
     const struct matrix *output = instruction->operands, *inputs = output + 1, *scratch = output + 2;
-    const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5;
+    const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5, *products = output + 6;
     ptrdiff_t batch_size = output->row_count, unit_count = output->column_count, input_count = inputs->column_count;
     return output->item_size == 2 && batch_size > 0 && batch_size <= MAXIMUM_BATCH_SIZE && unit_count % PANEL_WIDTH == 0 &&
            input_count > 0 && has_shape(inputs, 2, batch_size, input_count) && is_delta_scale(instruction->parameters[1]) &&
@@ -50,7 +50,8 @@ static int is_layer(const struct instruction *instruction) {
            scratch->column_count >= batch_size * (2 * BLOCK_LENGTH + 1) && scratch->stride >= scratch->column_count &&
            (weights->data ? has_shape(weights, 4, input_count, unit_count) : packed->data != NULL) &&
            (!delta->data || is_like(delta, 4, weights) || is_like(delta, 1, weights)) &&
-           (!packed->data || is_packed(packed, input_count, unit_count));
+           (!packed->data || is_packed(packed, input_count, unit_count)) &&
+           (!products->data || (weights->data && delta->item_size == 1 && has_shape(products, 4, 1, 2 * unit_count / PANEL_WIDTH)));
 }
 
 static int is_expression(const struct instruction *instruction) {
