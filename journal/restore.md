@@ -59,3 +59,26 @@ Neither the backup nor any roster knows the new key, so the restore enabled the 
 | **The pool certifies each key with its time of change** | Chosen. The time only orders one member's keys, and never falls. |
 
 A thief could still rotate first and get a later time, so sites cannot rotate while the pool is read-only.
+
+## Revocations and suspensions after the backup
+
+Sites first kept an encrypted copy of the roster. It showed who was absent, but not why, so the administrator had to revoke a suspended site for good or let it back in.
+It missed a revocation after the last opening, the offense counts that double a suspension, the penalties, and the settings: a pool that had closed
+`delta_access` after its backup opened it again.
+
+| Option | Outcome |
+|---|---|
+| Each site reports its own entry and proof | Rejected. A forger withholds its own offense. |
+| The auditors' replays | Rejected. They are optional, and store only a cosignature. |
+| Revoke every site, as for auditors | Safe, but the administrator then reinstates 400 names with no better knowledge. |
+| Put the state in the signed round record | Rejected. It would not fit etcd's small records, and changes only at an opening. |
+| **An encrypted checkpoint of members, standings and configuration** | Chosen, in place of the roster copy. One honest holder suffices, and none can forge one. |
+
+Member records have no order that survives a restore, and a new field would break a rolling upgrade. So the merge is commutative: the newest key wins, and a revocation
+always does. A site that was revoked and reinstated after the backup may therefore stay revoked; `reconcile` lists the revoked.
+
+Sites lag by up to 15 s, so each command also stores the checkpoint in its own credentials before it returns, and `pool restore` applies that one before any node starts.
+Another administrator's directory cannot be seen, so `reconcile` then stops and asks. No evidence exists for a verdict of the last 15 s, or for a revocation of those 15 s whose
+credentials directory was lost as well.
+
+Reading the code also showed that a backup from before any site had joined waited for nobody, and could fork. It now waits for the invited sites.

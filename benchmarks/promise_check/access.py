@@ -16,9 +16,9 @@ SITE_TARGETS = (
         f"/v1/{name}"
         for name in ("head", "round?version=3", "member", "readers", "cosignatures", "capacity", "restore")
     ),
-    *("/v1/revisions?start=0&limit=1000", "/v1/results?start=1&limit=1000"),
+    *("/v1/revisions?start=0&limit=1000", "/v1/results?start=1&limit=1000", "/v1/checkpoint"),
 )
-ROUND_RESOURCES = ("outcome", "submission", "proof", "extract", "roster-entry", "roster-copy")
+ROUND_RESOURCES = ("outcome", "submission", "proof", "extract", "roster-entry")
 PRIVILEGED_ROUTES = {
     "GET": (
         *(f"/v1/admin/{name}" for name in ("members", "settings", "nodes", "restore")),

@@ -9,7 +9,6 @@ from coframe.protocol.hash_tree import HashTree, is_included
 from coframe.protocol.members import Standing
 from coframe.protocol.record_rules import VERSION_3_RECORDS
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
-from coframe.protocol.roster_copies import decrypt_roster, encrypt_roster
 from coframe.protocol.rounds import Receipt, RoundReport
 from coframe.protocol.signatures import SigningKey
 from tests.release import vectors
@@ -132,12 +131,3 @@ def test_hashes_of_rosters_and_reports_do_not_confirm_a_guess() -> None:
     )
     assert first == second != guess
     assert VERSION_3_RECORDS.complete_report(report, {}) != VERSION_3_RECORDS.complete_report(report, {})
-
-
-def test_only_the_pool_decrypts_an_intact_roster_copy() -> None:
-    blob, content = vectors.RECORD.roster, encode_message(vectors.ROSTER)
-    ciphertext = encrypt_roster(vectors.KEY, blob, content).ciphertext
-    assert decrypt_roster(vectors.KEY, blob, ciphertext) == content and b"north" not in ciphertext
-    assert decrypt_roster(SigningKey.generate(), blob, ciphertext) is None
-    assert decrypt_roster(vectors.KEY, blob, ciphertext[:-1]) is None
-    assert decrypt_roster(vectors.KEY, vectors.RECORD.config, ciphertext) is None

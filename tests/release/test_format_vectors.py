@@ -27,12 +27,12 @@ from coframe.model.rounding import DeltaLayer
 from coframe.node.settings import NodeSettings, build_address, read_settings, save_settings
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.authorization import RequestClaim, build_authorization, verify_authorization
+from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, encrypt_checkpoint
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.read_tokens import create_read_token, verify_read_token
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
-from coframe.protocol.roster_copies import RosterCopy, decrypt_roster
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.status import MaintenanceStatus
 from coframe.replay.pool_history import PoolHistory
@@ -94,9 +94,11 @@ def test_report_proof(participant: str, expected: Any) -> None:
     assert decode_message(vector, EntryProof).verify_submission(vectors.RESULT_3.summary, receipt) == expected
 
 
-def test_roster_copy() -> None:
-    copy = decode_message(read_vector("proofs", "RosterCopy"), RosterCopy)
-    assert decrypt_roster(KEY, copy.roster, copy.ciphertext) == read_vector("messages", "Roster")
+def test_checkpoint() -> None:
+    checkpoint = decode_message(vector := read_vector("backup", "Checkpoint"), Checkpoint)
+    encrypted = encrypt_checkpoint(KEY, checkpoint)
+    assert encode_message(checkpoint) == vector and decrypt_checkpoint(KEY, encrypted) == checkpoint
+    assert f"{encrypted.tag} {hash_bytes(encrypted.ciphertext)}".encode() == read_vector("backup", "Tag and hash")
 
 
 def append_site_history(directory: Path) -> None:

@@ -15,7 +15,6 @@ from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
-from coframe.protocol.roster_copies import encrypt_roster
 from coframe.protocol.rounds import Commitment, Receipt, Refusal
 from coframe.protocol.signatures import Signed
 from tests.site.mock_pool import MockPool, Slot, wait_until
@@ -54,14 +53,14 @@ class MockNode:
                 web.get("/v1/member", self._get_member),
                 web.post("/v1/recover-key", self._get_member),
                 web.get("/v1/member/certificate", self._get_certificate),
-                web.get("/v1/restore", self._get_restore_status),
+                web.get("/v1/restore", self._reply_null),
                 web.get("/v1/readers", self._list_readers),
                 web.put("/v1/error-report", self._receive_error_report),
                 web.get("/v1/capacity", self._get_capacity),
                 web.get("/v1/rounds/{round}/roster-entry", self._get_roster_entry),
                 web.get("/v1/rounds/{round}/proof", self._get_proof),
                 web.post("/v1/rounds/{round}/proof", self._get_proof),
-                web.get("/v1/rounds/{round}/roster-copy", self._get_roster_copy),
+                web.get("/v1/checkpoint", self._reply_null),
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/revisions", self._list_revisions),
@@ -154,7 +153,7 @@ class MockNode:
         certificate = KeyCertificate(name, request.headers["Authorization"].split()[1], KeyChange())
         return build_reply(self.pool.key.sign_message(certificate))
 
-    async def _get_restore_status(self, _: web.Request) -> web.Response:
+    async def _reply_null(self, _: web.Request) -> web.Response:
         return build_reply(None)
 
     async def _list_readers(self, _: web.Request) -> web.Response:
@@ -174,10 +173,6 @@ class MockNode:
         else:
             proof = index.build_proof(next(iter(self.pool.roster.public_keys)))
         return build_reply(replace(proof, **self.pool.proof_changes))
-
-    async def _get_roster_copy(self, request: web.Request) -> web.Response:
-        blob = self.pool.records[int(request.match_info["round"]) - 1].roster
-        return build_reply(encrypt_roster(self.pool.key, blob, self.pool.blobs[blob.digest]))
 
     async def _wait_for_change(self, request: web.Request, condition: Callable[[], bool]) -> None:
         with contextlib.suppress(TimeoutError):

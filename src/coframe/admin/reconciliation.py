@@ -35,13 +35,20 @@ async def attempt_reconciliation(client: PoolClient, keep_members: bool = False)
         return progress
     if progress.is_roster_outdated and not keep_members:
         raise CoframeError(
-            f"no site has supplied the roster of round {progress.round_number}; repeat each enrollment and revocation "
-            f"since round {max(progress.roster_round, progress.backup_round)}, then pass --keep-members"
+            f"no site has supplied the members of round {progress.round_number}, so a revoked or suspended site could "
+            f"take part again; repeat each `pool revoke` and `pool enroll` since round {progress.members_round}, "
+            "revoke each site that was suspended, then pass --keep-members"
         )
     if absent_sites:
         raise CoframeError(
             f"sites {format_names(absent_sites)} were not on the roster of round {progress.roster_round}, so they "
             "were revoked or suspended; revoke them again, or pass --keep-members"
+        )
+    if progress.other_administrators and not keep_members:
+        raise CoframeError(
+            f"administrators {format_names(progress.other_administrators)} may have revoked a site or replaced its key "
+            f"after the last checkpoint, in round {progress.members_round}; ask them, repeat any `pool revoke` or "
+            "`pool enroll --reissue` that `pool members` does not show, then pass --keep-members"
         )
     await client.request("POST", "/v1/admin/restore/finish", object)
     return progress

@@ -1,6 +1,7 @@
 """Builds the node directories of a restored pool. It opens no round until it is reconciled with its sites."""
 
 import secrets
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,11 +23,13 @@ from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.reconciliation import RESTORE_KEY, RestoreState
 from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.pool_history import ProgressCallback
+from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.storage.blobs import store_local_blob
 from coframe.storage.files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
@@ -35,13 +38,13 @@ COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memo
 READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
 
 
-def _choose_administrator(backup: Backup, credentials: Credentials) -> tuple[Credentials, Member]:
+def _choose_administrator(members: Collection[Member], credentials: Credentials) -> tuple[Credentials, Member]:
     """Return the credentials for the restored ``admin/``, and their member record.
 
-    A key that is not an administrator's in the backup could not reconcile the pool. It may have been rotated after
+    A key that is not an administrator's among ``members`` could not reconcile the pool. It may have been rotated after
     the backup or revoked before it, so it is replaced with a new key and not enrolled.
     """
-    for member in backup.manifest.members:
+    for member in members:
         if (member.public_key, member.role, member.is_revoked) == (
             credentials.key.public_key,
             Role.ADMINISTRATOR,
@@ -54,18 +57,30 @@ def _choose_administrator(backup: Backup, credentials: Credentials) -> tuple[Cre
     )
 
 
-def build_initial_records(backup: Backup, administrator: Member) -> InitialRecords:
+def _recover_members(backup: Backup, checkpoint: Checkpoint | None) -> Collection[Member]:
+    members = {member.name: member for member in backup.manifest.members}
+    is_newer = checkpoint is not None and checkpoint.opened_round >= backup.manifest.opened_round
+    return merge_members(members, checkpoint.members if checkpoint and is_newer else ()).values()
+
+
+def build_initial_records(backup: Backup, recovered: Collection[Member], administrator: Member) -> InitialRecords:
     manifest, report = backup.manifest, backup.read_last_report()
-    # No site knows whether an auditor or an administrator was revoked after the backup, and both read every delta.
-    restored = (item if item.role is Role.SITE else replace(item, is_revoked=True) for item in manifest.members)
-    members = {member.name: member for member in (*restored, administrator)}.values()
+    members = {member.name: member for member in (*map(revoke_reader, recovered), administrator)}.values()
+    others = sorted({item.name for item in recovered if item.is_active_administrator} - {administrator.name})
     revisions = [signed.message for signed in manifest.history.revisions]
     results = [signed.message for signed in manifest.history.results]
     head, record, result = revisions[-1], report.record if report else None, results[-1] if results else None
     messages: dict[str, Message] = {
         ledger.STATE_KEY: ledger.RoundState("ended", head, record, result=result),
         ledger.SETTINGS_KEY: manifest.settings,
-        RESTORE_KEY: RestoreState(secrets.token_hex(32), manifest.opened_round, head, backup.get_base_revision()),
+        RESTORE_KEY: RestoreState(
+            secrets.token_hex(32),
+            manifest.opened_round,
+            head,
+            backup.get_base_revision(),
+            backup_settings=manifest.settings,
+            other_administrators=tuple(others),
+        ),
         **{ledger.format_numbered_key(ledger.REVISION_PREFIX, item.number): item for item in revisions},
         **{ledger.format_numbered_key(ledger.RESULT_PREFIX, item.round_number): item for item in results},
         **{ledger.MEMBER_PREFIX + member.name: member for member in members},
@@ -85,9 +100,12 @@ def restore_pool(
     if record.identity.public_key != pool:
         raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.public_key}")
     all_settings = read_target_settings(pool_directory)
-    credentials, administrator = _choose_administrator(backup, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME))
+    pool_key = SigningKey(bytes.fromhex(first_node.load_secrets().signing_key))
+    encrypted = load_checkpoint(pool_directory / ADMIN_DIRECTORY_NAME)
+    members = _recover_members(backup, decrypt_checkpoint(pool_key, encrypted) if encrypted else None)
+    credentials, administrator = _choose_administrator(members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME))
     blobs = backup.list_blobs()
-    initial_records = encode_message(build_initial_records(backup, administrator))
+    initial_records = encode_message(build_initial_records(backup, members, administrator))
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
@@ -112,6 +130,8 @@ def restore_pool(
     authorities.save(output_directory)
     node_urls = tuple(settings.get_api_url(settings.node_index) for settings in all_settings)
     save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials.with_node_urls(node_urls))
+    if encrypted is not None:
+        save_checkpoint(output_directory / ADMIN_DIRECTORY_NAME, encrypted)
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_data_directory(directory, settings.node_index)

@@ -6,11 +6,14 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+import click
+
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.syntax.parameters import CREDENTIALS_VARIABLE
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import Revision
+from coframe.site.checkpoint_file import update_checkpoint
 from coframe.site.credentials import load_credentials
 from coframe.site.key_recovery import recover_key
 from coframe.site.network_settings import NetworkSettings, build_client_options, load_network_settings
@@ -47,6 +50,20 @@ def run_with_client(
             return await operation(client)
 
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)
+
+
+def run_with_checkpoint(directory: Path, operation: Callable[[PoolClient], Awaitable[T]]) -> T:
+    """Change the members or the settings, and keep the result in ``directory``, so that a restore recovers it."""
+
+    async def run_operation(client: PoolClient) -> T:
+        result = await operation(client)
+        try:
+            await update_checkpoint(client, directory)
+        except (CoframeError, OSError) as error:
+            click.echo(f"warning: the change is made, but only the sites keep it for a restore: {error}", err=True)
+        return result
+
+    return run_with_client(directory, run_operation)
 
 
 def choose_source(credentials: Path | None, bundle_directory: Path | None) -> Path:

@@ -74,6 +74,10 @@ class Member(Message, frozen=True):
     def is_active_site(self) -> bool:
         return self.role == Role.SITE and self.public_key is not None and not self.is_revoked
 
+    @property
+    def is_active_administrator(self) -> bool:
+        return self.role == Role.ADMINISTRATOR and self.public_key is not None and not self.is_revoked
+
 
 class Roster(Message, frozen=True):
     """The sites that may submit in a round."""

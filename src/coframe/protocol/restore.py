@@ -2,8 +2,6 @@
 
 from typing import Literal
 
-from msgspec import UNSET, UnsetType
-
 from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.members import MemberName, Roster
 from coframe.protocol.rounds import Revision, RoundRecord
@@ -25,9 +23,8 @@ class HeadReport(Message, frozen=True):
     restore_id: Digest  # A report cannot be replayed in a later restore.
     head: Signed[Revision] | None
     record: Signed[RoundRecord] | None
-    roster: Roster | None  # The roster that ``record`` names, if the site has it in plain text.
+    roster: Roster | None  # The roster that ``record`` names, which sites keep up to format version 2.
     version: Literal[1] = 1
-    encrypted_roster: bytes | UnsetType = UNSET  # Otherwise, the ciphertext of its ``RosterCopy``.
 
 
 class RestoreProgress(Message, frozen=True):
@@ -40,6 +37,13 @@ class RestoreProgress(Message, frozen=True):
     reported_revision: Count  # The newest revision that a site knows of. ``head_revision`` must reach it.
     round_number: Count  # The newest round that is known to have opened.
     pending_sites: tuple[MemberName, ...]
-    roster: Roster | None  # The newest that a site has supplied, if its round opened after the backup.
+    roster: Roster | None  # The newest that a site has supplied, if it is newer than the backup and the checkpoint.
     roster_round: Count = 0
-    is_roster_outdated: bool = False  # A later round had another roster, which no site has supplied.
+    is_roster_outdated: bool = False  # Neither a roster nor a checkpoint gives the members of the newest round.
+    checkpoint_round: Count = 0  # The newest round that had opened at the newest checkpoint.
+    other_administrators: tuple[MemberName, ...] = ()  # They may have made revocations that no checkpoint has.
+
+    @property
+    def members_round(self) -> int:
+        """The newest round whose members are known."""
+        return max(self.backup_round, self.roster_round, self.checkpoint_round)

@@ -14,6 +14,7 @@ from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
 from coframe.site.advice import ACCEPTED_CODE, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
+from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.client import SiteClient
 from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.evidence import ForkError
@@ -36,13 +37,15 @@ logger = structlog.get_logger()
 
 
 async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
-    """Watch for the two conditions in which no round opens: a restore and full disks. Runs until it is cancelled."""
+    """Watch for a restore, full disks and a new checkpoint, which open no round. Runs until it is cancelled."""
     async with PoolClient(credentials, replace(options, retry_timeout_s=MAX_ERROR_DELAY_S)) as pool:
         while True:
             try:
                 pool.connection.set_node_urls(load_credentials(directory).identity.node_urls)
                 if not await report_head(pool, directory):
                     await record_pool_capacity(pool, directory)
+                    if (directory / CHECKPOINT_FILE_NAME).exists():
+                        await update_checkpoint(pool, directory)
             except (CoframeError, OSError) as error:
                 logger.debug("the pool's condition is unknown", cause=str(error))
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -16,6 +16,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.protocol.signatures import Signed
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
+from coframe.site.checkpoint_file import remove_checkpoint, update_checkpoint
 from coframe.site.credentials import Credentials, save_node_urls
 from coframe.site.evidence import Evidence, Violation, save_evidence
 from coframe.site.options import SiteOptions
@@ -23,7 +24,7 @@ from coframe.site.state import SiteStore
 from coframe.site.transport import PoolClient
 from coframe.site.weights import WeightsFile
 
-ROSTER_COPY_COUNT = 32  # This many sites keep a copy of the roster, for a pool that is restored from a backup.
+ROSTER_COPY_COUNT = 32  # This many sites keep a checkpoint up to date, for a pool that is restored from a backup.
 
 logger = structlog.get_logger()
 
@@ -94,6 +95,10 @@ class PoolFollower:
         await self.chain.save_head(record=status.record)
         await self._adopt_node_urls(record)
         entry = await self._load_roster_entry(record)
+        if is_roster_replica(entry):
+            await update_checkpoint(self.pool, self.store.directory)
+        elif entry.public_key is not None:
+            await asyncio.to_thread(remove_checkpoint, self.store.directory)
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
         assets = await self._cache.get_assets(self.pool, config.assets)
@@ -119,7 +124,7 @@ class PoolFollower:
 
     async def _copy_roster(self, record: RoundRecord) -> None:
         if get_round_format(record.version).records.hides_sites:
-            await asyncio.to_thread(self.store.save_roster_copy, await self.pool.get_roster_copy(record.round_number))
+            await asyncio.to_thread(self.store.remove_roster)
             return
         try:
             await asyncio.to_thread(self.store.save_roster, await self._cache.get_roster(self.pool, record.roster))

@@ -7,8 +7,6 @@ from pathlib import Path
 from typing import Any
 
 import structlog
-from msgspec import UNSET, UnsetType
-from msgspec.structs import replace
 
 from coframe.protocol.api import MAX_PAGE_SIZE
 from coframe.protocol.blobs import verify_blob
@@ -16,22 +14,20 @@ from coframe.protocol.encoding import decode_message, hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Roster
 from coframe.protocol.restore import HeadReport, RestoreStatus
-from coframe.protocol.roster_copies import RosterCopy
 from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.protocol.tolerant_decoding import decode_tolerantly
+from coframe.site.checkpoint_file import send_checkpoint
 from coframe.site.connection import Request
 from coframe.site.key_recovery import recover_key
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
 from coframe.site.work_directory import (
     REVISIONS_FILE_NAME,
-    ROSTER_COPY_FILE_NAME,
     ROSTER_FILE_NAME,
     WEIGHTS_FILE_NAME,
     get_work_directory,
 )
-from coframe.storage.files import read_message_file
 
 _STATUS_TYPE: Any = RestoreStatus | None
 
@@ -43,6 +39,8 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
     status: RestoreStatus | None = await pool.request("GET", "/v1/restore", _STATUS_TYPE)
     if status is None:
         return False
+    if not status.has_reported:
+        await send_checkpoint(pool, directory)  # First, so that a revoked site cannot read what follows.
     state = await asyncio.to_thread(read_state, directory)
     first_number, pool_key = status.weights_revision + 1, pool.credentials.identity.public_key
     revisions = await asyncio.to_thread(dict, _read_revisions(directory, first_number, pool_key))
@@ -61,7 +59,6 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
     if not status.has_reported:
         await recover_key(pool, directory)  # Also if the key works: the pool then refuses older certificates.
         report = HeadReport(status.restore_id, state.head, state.record, _read_roster(directory, state.record))
-        report = replace(report, encrypted_roster=_read_encrypted_roster(directory, state.record))
         await pool.request("POST", "/v1/restore/report", object, report)
         logger.info("reported the head to the restored pool", revision=state.head and state.head.message.number)
     return True
@@ -83,14 +80,6 @@ def _read_roster(directory: Path, record: Signed[RoundRecord] | None) -> Roster 
             verify_blob(record.message.roster, data)
             return decode_message(data, Roster)
     return None
-
-
-def _read_encrypted_roster(directory: Path, record: Signed[RoundRecord] | None) -> bytes | UnsetType:
-    with suppress(FileNotFoundError, CoframeError):
-        copy = read_message_file(get_work_directory(directory) / ROSTER_COPY_FILE_NAME, RosterCopy, decode_tolerantly)
-        if record is not None and copy.roster == record.message.roster:
-            return copy.ciphertext
-    return UNSET
 
 
 async def _send_weights(pool: PoolClient, directory: Path, revisions: list[Revision]) -> None:

@@ -15,14 +15,12 @@ from msgspec.structs import replace
 from coframe.protocol.encoding import Count, Message, PositiveCount, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.members import Roster
-from coframe.protocol.roster_copies import RosterCopy
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.protocol.tolerant_decoding import decode_tolerantly
 from coframe.site.work_directory import (
     HISTORY_FILE_NAME,
     REVISIONS_FILE_NAME,
-    ROSTER_COPY_FILE_NAME,
     ROSTER_FILE_NAME,
     WorkDirectoryBuilder,
     format_round_directory_name,
@@ -203,8 +201,7 @@ class SiteStore:
     def save_roster(self, roster: Roster) -> None:
         write_file_atomically(self.work_directory / ROSTER_FILE_NAME, encode_message(roster))
 
-    def save_roster_copy(self, copy: RosterCopy) -> None:
-        write_file_atomically(self.work_directory / ROSTER_COPY_FILE_NAME, encode_message(copy))
+    def remove_roster(self) -> None:
         (self.work_directory / ROSTER_FILE_NAME).unlink(missing_ok=True)
 
     def get_round_directory(self, round_number: int) -> Path:

@@ -28,7 +28,6 @@ from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.report_proofs import ReportProof
-from coframe.protocol.roster_copies import RosterCopy
 from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.site.attempt import Attempt
@@ -134,9 +133,6 @@ class PoolClient:
 
     async def get_roster_entry(self, round_number: int) -> RosterEntry:
         return await self.request("GET", f"/v1/rounds/{round_number}/roster-entry", RosterEntry)
-
-    async def get_roster_copy(self, round_number: int) -> RosterCopy:
-        return await self.request("GET", f"/v1/rounds/{round_number}/roster-copy", RosterCopy)
 
     async def get_report_proof(
         self, round_number: int, proof_type: type[ReportProof | EntryProof]

@@ -19,7 +19,6 @@ WORK_DIRECTORY_NAME = ".coframe-work"
 HISTORY_FILE_NAME = "history.json"
 REVISIONS_FILE_NAME = "revisions.jsonl"
 ROSTER_FILE_NAME = "roster.json"
-ROSTER_COPY_FILE_NAME = "roster-copy.json"
 WEIGHTS_FILE_NAME = "weights.bin"
 MAX_MESSAGE_FILE_SIZE = 64 << 20
 

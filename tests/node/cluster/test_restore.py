@@ -10,13 +10,16 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Member, Role, Roster
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.restore import HeadReport, RestoreStatus
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
+from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.connection import Request
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.enrollment import rotate_key
@@ -25,7 +28,7 @@ from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.restore_reporter import report_head
 from coframe.site.transport import PoolClient
 from coframe.site.work_directory import WEIGHTS_FILE_NAME
-from tests.administration.live_pool import invoke_command
+from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
 from tests.node.cluster.training_pool import TrainingPool
@@ -72,7 +75,7 @@ async def test_a_restore_from_an_old_backup_continues_the_chain_of_the_sites(poo
             await wait_until(has_refused_to_open)
             assert (await administrator.get_head()).message.number == 1
             await report_heads(pool, "ab")
-            # Only the roster shows that c, which was enrolled after the backup, may hold a later revision.
+            # Only the checkpoint shows that c, which was enrolled after the backup, may hold a later revision.
             with expect_refusal(Reason.CONFLICT, "1 sites have not reported their heads, among them 'c'"):
                 await administrator.request("POST", "/v1/admin/restore/finish", object)
             assert (await attempt_reconciliation(administrator)).pending_sites == ("c",)
@@ -106,14 +109,69 @@ async def test_lost_weights_and_a_revocation_after_the_backup(pool_path):
         (pool.sites["a"].store.work_directory / WEIGHTS_FILE_NAME).unlink()
 
         async with restore_cluster(pool):
-            await report_heads(pool, "ab")
-            with pytest.raises(CoframeError, match="sites 'b' were not on the roster of round 2"):
-                await attempt_reconciliation(pool.administrator)
-            await revoke_site(pool, "b")
+            await report_heads(pool, "a")
+            with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+                await pool.sites["b"].pool.get_head()
             await attempt_reconciliation(pool.administrator)
             await pool.run_round(3, "a")
             head = (await pool.administrator.get_head()).message
             assert (head.number, head.base_revision) == (3, 1)
+
+
+async def run_command(directory, *arguments: object) -> str:
+    return await asyncio.to_thread(invoke_command, "pool", *arguments, "--credentials", directory / "admin")
+
+
+async def test_suspension_and_settings_after_the_backup_are_recovered(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.enroll_sites("b", contributor_type=WrongRootContributor)
+            await run_command(pool_path, "configure", "--set", "delta_access=open")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_command(pool_path, "configure", "--set", "delta_access=restricted")
+            (pool_path / "admin" / CHECKPOINT_FILE_NAME).unlink()
+            assert (await pool.run_round(1))[1].verdict.refusal.reason == Reason.AUDIT_FAILED
+            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)  # As the daemon's poll does.
+
+        async with restore_cluster(pool):
+            # The restored pool must not replace the site's checkpoint by its own, older one.
+            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)
+            await report_heads(pool, "ab")
+            await attempt_reconciliation(pool.administrator)
+            honest, forger = await pool.run_round(2)
+            assert (honest.revision, forger.receipt) == (2, None)
+            record = (await pool.administrator.get_round()).record.message
+            assert list((await pool.administrator.download_message(record.roster, Roster)).public_keys) == ["a"]
+            assert not (await pool.administrator.download_message(record.config, PoolConfig)).has_open_deltas
+            assert list((await replay_pool(pool.administrator, 1)).lost_rounds) == [1]
+
+
+@pytest.mark.parametrize("command", [("revoke", "b"), ("enroll", "b", "--reissue", "--public-key", "1" * 64)])
+async def test_key_that_was_withdrawn_after_the_last_round_never_works_again(pool_path, command):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "b")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.run_round(1)
+            await run_command(pool_path, *command)
+
+        async with restore_cluster(pool) as cluster:
+            for _ in ("before the other site's report", "after it"):
+                with expect_refusal(Reason.UNAUTHENTICATED):
+                    await pool.sites["b"].pool.get_head()
+                await report_heads(pool, "a")
+            if command[0] == "revoke":
+                assert "These members are revoked: 'b'." in await run_command(cluster.directory, "reconcile")
+
+
+async def test_backup_from_before_any_site_joined_waits_for_the_invited(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.administrator.put_members([Member("a", invitation_hash="1" * 64)])
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+        async with restore_cluster(pool):
+            assert (await attempt_reconciliation(pool.administrator)).pending_sites == ("a",)
 
 
 @pytest.mark.parametrize("is_recovered_before_reconciliation", [True, False])
@@ -152,18 +210,17 @@ async def test_key_that_was_replaced_after_the_newest_roster_stays_replaced(
                 await old_client.get_member()
 
 
-async def test_roster_that_no_site_supplies_stops_the_reconciliation(pool_path):
+async def test_checkpoint_that_no_site_supplies_stops_the_reconciliation(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await pool.run_round(1)
-        (path,) = pool.sites["a"].store.work_directory.glob("roster*.json")
-        path.unlink()
+        (pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME).unlink()
 
         async with restore_cluster(pool):
             await report_heads(pool, "a")
-            with pytest.raises(CoframeError, match="no site has supplied the roster of round 1"):
+            with pytest.raises(CoframeError, match="no site has supplied the members of round 1"):
                 await attempt_reconciliation(pool.administrator)
             assert (await attempt_reconciliation(pool.administrator, keep_members=True)).head_revision == 1
 
@@ -200,7 +257,8 @@ async def test_tampered_reports_are_refused(pool_path):
             # Weights that another site has supplied meanwhile are acknowledged without being read.
             request = Request("PUT", "/v1/restore/weights/0", object, body=bytes(80_000_000))
             await client.connection.run_operation(lambda attempt: attempt.send_request(request))
-            await client.request("POST", "/v1/restore/report", object, replace(report, encrypted_roster=b"damaged"))
+            await client.request("POST", "/v1/restore/checkpoint", object, EncryptedCheckpoint("0" * 64, b"damaged"))
+            await client.request("POST", "/v1/restore/report", object, report)
             with expect_refusal(Reason.CONFLICT, "none has supplied the header of revision 2"):
                 await attempt_reconciliation(
                     pool.administrator, keep_members=True
@@ -231,7 +289,10 @@ async def test_a_restore_gives_no_access_to_a_reader_that_was_revoked_after_the_
             await write_backup(pool.administrator, pool_path.parent / "backup")
             await revoke_site(pool, reader.name)
         async with restore_cluster(pool) as cluster, PoolClient(reader) as client:
-            await attempt_reconciliation(pool.administrator)
+            if role is Role.ADMINISTRATOR:
+                with pytest.raises(CoframeError, match="administrators 'reader' may have revoked a site"):
+                    await attempt_reconciliation(pool.administrator)
+            await attempt_reconciliation(pool.administrator, keep_members=role is Role.ADMINISTRATOR)
             with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
                 await client.get_head()
             await asyncio.to_thread(

@@ -55,11 +55,11 @@ class TrainingPool(AsyncExitStack):
         self.push_async_callback(self.administrator.close)
         self.sites: dict[str, SiteClient] = {}
 
-    async def enroll_sites(self, *names: str) -> None:
+    async def enroll_sites(self, *names: str, contributor_type: type[Contributor] = Contributor) -> None:
         for name in names:
             credentials = Credentials(self.credentials.identity, name, SigningKey.generate())
             source = EpisodeSource(generate_episodes(create_stem(MODEL), len(self.sites), 32))
-            site = SiteClient(self.directory.parent / "sites" / name, credentials, Contributor(source))
+            site = SiteClient(self.directory.parent / "sites" / name, credentials, contributor_type(source))
             self.sites[name] = await self.enter_async_context(site)
             await self.administrator.put_members([Member(name, public_key=credentials.key.public_key)])
 

@@ -11,7 +11,7 @@ from msgspec.structs import astuple, replace
 
 from coframe.admin.node_changes import fetch_node_status
 from coframe.cli.addresses import DEFAULT_FIRST_PORT, parse_address
-from coframe.cli.client import run_with_client
+from coframe.cli.client import run_with_checkpoint
 from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
 from coframe.protocol.encoding import hash_bytes
@@ -50,7 +50,7 @@ def enroll_members(
     else:
         raise CoframeError("give either a name, with or without --public-key, or --roster")
     addresses = [parse_address(host, DEFAULT_FIRST_PORT) for host in hosts]
-    enrollments = run_with_client(
+    enrollments = run_with_checkpoint(
         credentials, lambda client: _enroll_entries(client, entries, output_directory, is_reissue, addresses)
     )
     if csv_path is not None:

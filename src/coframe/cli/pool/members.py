@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from coframe.cli.client import run_with_client
+from coframe.cli.client import run_with_checkpoint
 from coframe.cli.pool.roster import normalize_name
 from coframe.protocol.config_files import suggest_nearest
 from coframe.protocol.errors import CoframeError
@@ -29,7 +29,7 @@ def revoke_members(names: Sequence[str], credentials: Path) -> None:
             message = f"warning: {site_count} sites remain and the quorum is {config.rounds.quorum}; no round can open"
             click.echo(message, err=True)
 
-    run_with_client(credentials, put_revocations)
+    run_with_checkpoint(credentials, put_revocations)
 
 
 def reinstate_members(names: Sequence[str], credentials: Path) -> None:
@@ -39,7 +39,7 @@ def reinstate_members(names: Sequence[str], credentials: Path) -> None:
         await client.request("POST", "/v1/admin/reinstatements", object, reinstated)
         click.echo(f"Reinstated from the next round: {', '.join(reinstated)}")
 
-    run_with_client(credentials, put_reinstatements)
+    run_with_checkpoint(credentials, put_reinstatements)
 
 
 def _resolve_names(members: Sequence[Member], names: Sequence[str]) -> list[str]:

@@ -7,18 +7,21 @@ from pathlib import Path
 import click
 
 from coframe.admin.reconciliation import attempt_reconciliation, format_names
-from coframe.cli.client import run_with_client
+from coframe.cli.client import run_with_checkpoint
 from coframe.cli.output import print_json
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.restore import RestoreProgress
+from coframe.site.checkpoint_file import send_checkpoint
 from coframe.site.transport import PoolClient
 
 POLL_INTERVAL_S = 1.0
 
 
 def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json: bool) -> None:
-    async def wait_for_reports(client: PoolClient) -> RestoreProgress:
+    async def wait_for_reports(client: PoolClient) -> tuple[RestoreProgress, list[str]]:
         deadline = time.monotonic() + wait_s
+        if await client.request("GET", "/v1/restore", object) is not None:
+            await send_checkpoint(client, credentials)
         click.echo(f"Waiting up to {wait_s:g} s for every site's report.", err=True)
         while (progress := await attempt_reconciliation(client, keep_members)).pending_sites:
             if time.monotonic() >= deadline:
@@ -27,18 +30,16 @@ def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json
                     f"{progress.head_revision}; have them start `coframe site run`, or revoke them"
                 )
             await asyncio.sleep(POLL_INTERVAL_S)
-        return progress
+        return progress, [member.name for member in await client.list_members() if member.is_revoked]
 
-    progress = run_with_client(credentials, wait_for_reports)
+    progress, revoked_names = run_with_checkpoint(credentials, wait_for_reports)
     if as_json:
         print_json(progress)
         return
     click.echo(f"The backup ended at revision {progress.backup_revision}; the head is {progress.head_revision}.")
     if progress.round_number > progress.backup_round:
         click.echo(f"The reports of rounds {progress.backup_round + 1} to {progress.round_number} are lost.")
-    click.echo(
-        f"Repeat each revocation since round {max(progress.roster_round, progress.backup_round)} opened. A key "
-        "that a site replaced since then works until the site next contacts the pool. All other administrators and all "
-        "auditors are revoked: `pool reinstate` those that you still trust, or enroll them again."
-    )
+    click.echo(f"The members and their suspensions are those of round {progress.members_round}.")
+    if revoked_names:
+        click.echo(f"These members are revoked: {format_names(revoked_names)}. `pool reinstate` those that you trust.")
     click.echo(f"Round {progress.round_number + 1} can open, with the weights of revision {progress.weights_revision}.")

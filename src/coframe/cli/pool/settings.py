@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from coframe.cli.client import check_revision_number, run_with_client
+from coframe.cli.client import check_revision_number, run_with_checkpoint, run_with_client
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
@@ -82,4 +82,4 @@ def update_settings(credentials: Path, change: Callable[[PoolClient, PoolSetting
                 if error.reason != Reason.CONFLICT or remaining_count == 0:
                     raise
 
-    run_with_client(credentials, compare_and_swap)
+    run_with_checkpoint(credentials, compare_and_swap)

@@ -162,7 +162,7 @@ _SETUP_COMMANDS = (
         "Let a restored pool open rounds again, once every site has reported the newest revision that it holds.",
         _CREDENTIALS_OPTION,
         Option(["--wait-s"], type=DurationRange(min=0), default=60, help="How long to wait for the sites' reports."),
-        Option(["--keep-members"], is_flag=True, help="Do not compare the members with the newest roster."),
+        Option(["--keep-members"], is_flag=True, help="Confirm that the pool has every revocation."),
         JSON_OPTION,
     ),
 )

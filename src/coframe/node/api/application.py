@@ -10,6 +10,7 @@ from aiohttp import web
 
 from coframe.node.api import (
     chain_routes,
+    checkpoint_routes,
     error_report_routes,
     member_routes,
     node_routes,
@@ -33,6 +34,7 @@ from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 ROUTES = [
     *submission_routes.ROUTES,
     *chain_routes.ROUTES,
+    *checkpoint_routes.ROUTES,
     *error_report_routes.ROUTES,
     *member_routes.ROUTES,
     *node_routes.ROUTES,

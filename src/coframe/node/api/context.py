@@ -14,6 +14,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.state.site_releases import ReleaseRecorder
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.report_proofs import ReportIndex
 
@@ -32,6 +33,7 @@ class ApiContext:
     head_update: TaskCache[BlobRef, memoryview] = field(default_factory=lambda: TaskCache(1))
     public_blobs: set[BlobRef] = field(default_factory=set)  # Configurations, assets and the genesis weights.
     content_checks: TaskCache[BlobRef, bool] = field(default_factory=lambda: TaskCache(8))
+    checkpoints: TaskCache[str, EncryptedCheckpoint] = field(default_factory=lambda: TaskCache(1))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
 

@@ -11,7 +11,6 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.report_extracts import ReportExtract, build_extract
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
-from coframe.protocol.roster_copies import RosterCopy, encrypt_roster
 from coframe.protocol.rounds import Receipt
 from coframe.protocol.signatures import Signed, verify_message
 
@@ -41,11 +40,6 @@ async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
 
     indices = await context.roster_indices.get_result(blob, build_index)
     return RosterEntry(public_keys.get(member.name), indices.get(member.name, len(indices)), len(indices))
-
-
-async def get_roster_copy(call: Call, _: Member) -> RosterCopy:
-    runtime, blob = call.context.runtime, await _get_roster_blob(call)
-    return encrypt_roster(runtime.signing_key, blob, await runtime.blobs.get(blob))
 
 
 async def _get_report_index(call: Call) -> ReportIndex | EntryIndex:
@@ -115,7 +109,6 @@ ROUTES = [
     Route("GET", "/v1/rounds/{round_number}/proof", SITE_ROLE, get_report_proof),
     Route("POST", "/v1/rounds/{round_number}/proof", SITE_ROLE, prove_receipt),
     Route("GET", "/v1/rounds/{round_number}/extract", SITE_ROLE, get_report_extract),
-    Route("GET", "/v1/rounds/{round_number}/roster-copy", SITE_ROLE, get_roster_copy),
     Route("GET", "/v1/readers", ANY_ROLE, list_readers),
     Route("GET", "/v1/cosignatures", ANY_ROLE, list_cosignatures),
     Route("PUT", "/v1/cosignature", frozenset({Role.AUDITOR}), put_cosignature),

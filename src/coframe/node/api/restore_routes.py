@@ -4,15 +4,16 @@ import asyncio
 
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.state.reconciliation import Reconciliation
+from coframe.protocol.checkpoints import MAX_CHECKPOINT_SIZE, EncryptedCheckpoint
 from coframe.protocol.members import Member
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import Signed
 
 MAX_BODY_SIZE = 4 << 20  # A page of revisions, or a roster.
-MAX_WEIGHTS_UPLOAD_COUNT = 2
+MAX_LARGE_UPLOAD_COUNT = 2
 
-_weights_uploads = asyncio.Semaphore(MAX_WEIGHTS_UPLOAD_COUNT)  # Every site offers the same weights at once.
+_large_uploads = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)  # Every site offers the same weights at once.
 
 
 def _create_reconciliation(call: Call) -> Reconciliation:
@@ -29,9 +30,17 @@ async def append_revisions(call: Call, _: Member) -> None:
 
 async def put_weights(call: Call, _: Member) -> None:
     reconciliation = _create_reconciliation(call)
-    async with _weights_uploads:
+    async with _large_uploads:
         if (revision := await reconciliation.find_missing_weights(call.get_count("number"))) is not None:
             await reconciliation.store_weights(revision, await call.read_body(revision.weights.size))
+
+
+async def record_checkpoint(call: Call, _: Member) -> None:
+    reconciliation = _create_reconciliation(call)
+    await reconciliation.require_open_state()
+    async with _large_uploads:
+        encrypted = await call.read_message(EncryptedCheckpoint, MAX_CHECKPOINT_SIZE)
+        await reconciliation.record_checkpoint(encrypted, call.context.membership)
 
 
 async def record_report(call: Call, member: Member) -> None:
@@ -56,6 +65,7 @@ ROUTES = [
     Route("GET", "/v1/restore", ANY_ROLE, get_status),
     Route("POST", "/v1/restore/revisions", SITE_ROLE, append_revisions),
     Route("PUT", "/v1/restore/weights/{number}", SITE_ROLE, put_weights),
+    Route("POST", "/v1/restore/checkpoint", ANY_ROLE, record_checkpoint),
     Route("POST", "/v1/restore/report", SITE_ROLE, record_report),
     Route("GET", "/v1/admin/restore", STATUS_READER_ROLES, get_progress),
     Route("POST", "/v1/admin/restore/roster", ADMINISTRATOR_ROLE, adopt_roster),

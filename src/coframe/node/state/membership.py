@@ -8,6 +8,7 @@ from coframe.aggregation.partial_sum import MAX_CONTRIBUTION_COUNT
 from coframe.concurrency.tasks import Notifier
 from coframe.node.rate_limits import TokenBucket
 from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger
+from coframe.protocol.checkpoints import merge_members, revoke_reader
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member, Role, Roster, find_name_defect
@@ -37,6 +38,10 @@ class Membership:
                 if member.invitation_hash is not None:
                     self._names_by_invitation[member.invitation_hash] = member.name
             self._changes.notify()
+
+    def list_members(self) -> list[Member]:
+        """Return this process's copy, sorted by name."""
+        return [self._by_name[name] for name in sorted(self._by_name)]
 
     def list_readers(self) -> list[Member]:
         """Return the members that may read every site's payloads and answers, sorted by name."""
@@ -162,6 +167,16 @@ class Membership:
             ]
         )
 
+    async def adopt_members(self, members: Sequence[Member]) -> None:
+        """Merge a checkpoint's members into a restored pool, in which only the administrator changes the readers."""
+
+        def list_updates(current: dict[str, Member]) -> list[Member]:
+            readers = {name for name, item in current.items() if item.role != Role.SITE and not item.is_revoked}
+            merged = merge_members(current, members)
+            return [revoke_reader(member) for name, member in merged.items() if name not in readers]
+
+        await self._update_members(list_updates)
+
     async def adopt_roster(self, roster: Roster, round_number: int) -> None:
         """Enroll the keys on the roster of a round that a restore lost, except where the member's key is newer."""
 
@@ -184,7 +199,7 @@ class Membership:
             changes = [(current.get(name), member) for name, member in requested.items() if current.get(name) != member]
             if not changes:
                 return
-            if not any(map(_is_active_administrator, (current | requested).values())):
+            if not any(member.is_active_administrator for member in (current | requested).values()):
                 raise RefusalError(Reason.CONFLICT, "the change would leave the pool without an administrator key")
             site_count = sum(
                 member.role == Role.SITE and not member.is_revoked for member in (current | requested).values()
@@ -197,7 +212,7 @@ class Membership:
                 for previous, member in changes
                 if member.public_key is not None and (previous is None or previous.public_key != member.public_key)
             )
-            changes.sort(key=lambda change: not _is_active_administrator(change[1]))
+            changes.sort(key=lambda change: not change[1].is_active_administrator)
             for start in range(0, len(changes), MEMBERS_PER_TRANSACTION):
                 if not await self._ledger.swap_members(changes[start : start + MEMBERS_PER_TRANSACTION]):
                     break
@@ -214,7 +229,3 @@ def _require_members(members: dict[str, Member], names: Sequence[str]) -> list[M
 
 def _build_key_change(member: Member, round_number: int) -> KeyChange:
     return KeyChange(max(get_unix_time_ms(), member.get_key_change().time_ms + 1), round_number)
-
-
-def _is_active_administrator(member: Member) -> bool:
-    return member.role == Role.ADMINISTRATOR and member.public_key is not None and not member.is_revoked

@@ -23,14 +23,16 @@ from coframe.node.state.ledger import (
     RoundState,
     format_numbered_key,
 )
+from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
+from coframe.protocol.api import PoolSettings
 from coframe.protocol.blobs import BlobRef, describe_blob
+from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, decrypt_checkpoint
 from coframe.protocol.encoding import Bytes, Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.gate_config import RoundReview
-from coframe.protocol.members import Role, Roster
+from coframe.protocol.gate_config import GateHistory, RoundReview
+from coframe.protocol.members import MemberName, Role, Roster, Standing
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
-from coframe.protocol.roster_copies import decrypt_roster
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 
@@ -50,6 +52,10 @@ class RestoreState(Message, frozen=True):
     is_final: bool = False  # The administrator has ended the reports.
     version: Literal[1] = 1
     roster_round: Count | UnsetType = UNSET  # The round of ``roster``; UNSET means that of ``record``.
+    backup_settings: PoolSettings | UnsetType = UNSET
+    other_administrators: tuple[MemberName, ...] | UnsetType = UNSET  # Those that the restore has revoked.
+    checkpoint: BlobRef | UnsetType = UNSET  # The newest that a member has supplied, decrypted and without members.
+    checkpoint_round: Count | UnsetType = UNSET  # Its ``opened_round``.
 
     def get_roster_round(self) -> int:
         if self.roster is None or self.record is None:
@@ -58,7 +64,12 @@ class RestoreState(Message, frozen=True):
 
     @property
     def round_number(self) -> int:
-        return max(self.backup_opened_round, self.head.round_number, self.record.round_number if self.record else 0)
+        return max(self.members_round, self.head.round_number, self.record.round_number if self.record else 0)
+
+    @property
+    def members_round(self) -> int:
+        """The newest round that had opened when the restored members were read."""
+        return max(self.backup_opened_round, self.checkpoint_round or 0)
 
 
 class Reconciliation:
@@ -73,7 +84,7 @@ class Reconciliation:
         value = await self._metadata.get(RESTORE_KEY)
         return None if value is None else decode_message(value, RestoreState)
 
-    async def _require_open_state(self) -> RestoreState:
+    async def require_open_state(self) -> RestoreState:
         state = await self._get_state()
         if state is None or state.is_final:
             raise RefusalError(Reason.CONFLICT, "the pool is not waiting for the reports of a restore")
@@ -95,7 +106,7 @@ class Reconciliation:
     async def append_revisions(self, signed_revisions: Sequence[Signed[Revision]]) -> None:
         """Extend the chain. Revisions that it already has are ignored."""
         while True:
-            state = await self._require_open_state()
+            state = await self.require_open_state()
             head, puts = state.head, {}
             for signed in signed_revisions:
                 if signed.message.number > head.number:
@@ -110,7 +121,7 @@ class Reconciliation:
 
     async def find_missing_weights(self, number: int) -> Revision | None:
         """Return revision ``number`` if its weights would be the newest that the pool has."""
-        state = await self._require_open_state()
+        state = await self.require_open_state()
         if number > state.head.number:
             raise RefusalError(Reason.NOT_FOUND, f"revision {number} is after the head, revision {state.head.number}")
         # Weights from before the end of the backup would undo a pending revert.
@@ -119,7 +130,7 @@ class Reconciliation:
 
     async def store_weights(self, revision: Revision, data: Bytes) -> None:
         await self._store_blob(revision.weights, data)
-        while (state := await self._require_open_state()).weights_revision.number < revision.number:
+        while (state := await self.require_open_state()).weights_revision.number < revision.number:
             await self._swap_state(state, replace(state, weights_revision=revision), {})
 
     async def _store_blob(self, blob: BlobRef, data: Bytes) -> None:
@@ -129,6 +140,28 @@ class Reconciliation:
             raise RefusalError(Reason.PAYLOAD_HASH_MISMATCH, message)
         await self._runtime.blobs.put(blob, data)
 
+    async def _read_checkpoint(self, state: RestoreState) -> Checkpoint | None:
+        return None if state.checkpoint is UNSET else await self._records.read_message(state.checkpoint, Checkpoint)
+
+    async def record_checkpoint(self, encrypted: EncryptedCheckpoint, membership: Membership) -> None:
+        """Adopt its members at once, so that a revoked site reads no recovered revision. Keep the rest for the end."""
+        # A site cannot check its copy, so a damaged one must not block its report.
+        if (checkpoint := decrypt_checkpoint(self._runtime.signing_key, encrypted)) is None:
+            return
+        while True:
+            state = await self.require_open_state()
+            if checkpoint.opened_round < max(state.members_round, state.get_roster_round()):
+                return
+            await membership.adopt_members(checkpoint.members)
+            readers = {member.name for member in await self._ledger.list_members() if not member.is_revoked}
+            names = {member.name for member in checkpoint.members if member.is_active_administrator} - readers
+            updated = replace(state, other_administrators=tuple(sorted(names.union(state.other_administrators or ()))))
+            if (known := await self._read_checkpoint(state)) is None or checkpoint.position > known.position:
+                blob = await self._records.store_message(replace(checkpoint, members=()))
+                updated = replace(updated, checkpoint=blob, checkpoint_round=checkpoint.opened_round)
+            if updated == state or await self._swap_state(state, updated, {}):
+                return
+
     async def record_report(self, name: str, report: HeadReport) -> None:
         head = verify_message(report.head, self._pool_key) if report.head else None
         record = verify_message(report.record, self._pool_key) if report.record else None
@@ -136,11 +169,8 @@ class Reconciliation:
         hashes += [(record.parent_revision, record.parent_hash)] if record else []
         puts = {REPORT_PREFIX + name: str(max((number for number, _ in hashes), default=0)).encode()}
         roster = None if report.roster is None else encode_message(report.roster)
-        if record is not None and report.encrypted_roster is not UNSET:
-            # A site cannot check its copy, so a damaged one must not block its report.
-            roster = decrypt_roster(self._runtime.signing_key, record.roster, report.encrypted_roster)
         while True:
-            state = updated = await self._require_open_state()
+            state = updated = await self.require_open_state()
             if report.restore_id != state.restore_id:
                 message = f"the report is for restore {report.restore_id}, expected {state.restore_id}"
                 raise RefusalError(Reason.CONFLICT, message)
@@ -168,10 +198,12 @@ class Reconciliation:
         values = await self._metadata.get_prefix(REPORT_PREFIX)
         reports = {key.removeprefix(REPORT_PREFIX): int(value) for key, value in values.items()}
         roster = None
-        if state.roster and state.get_roster_round() > state.backup_opened_round:
+        if state.roster and state.get_roster_round() > state.members_round:
             roster = await self._records.get_roster(state.roster)
         members = await self._ledger.list_members()
-        sites = {member.name for member in members if member.role == Role.SITE and member.public_key is not None}
+        sites = {member.name for member in members if member.is_active_site}
+        # If every site joined after the backup, no other site can name them. Each recovers its key by itself.
+        sites = sites or {member.name for member in members if member.role == Role.SITE}
         sites |= roster.public_keys.keys() if roster else set()
         sites -= {member.name for member in members if member.is_revoked}
         backup_state = await self._ledger.get_state()
@@ -186,8 +218,10 @@ class Reconciliation:
             roster=roster,
             roster_round=state.get_roster_round(),
             is_roster_outdated=state.record is not None
-            and state.record.round_number > state.backup_opened_round
+            and state.record.round_number > state.members_round
             and state.record.roster != state.roster,
+            checkpoint_round=state.checkpoint_round or 0,
+            other_administrators=state.other_administrators or (),
         )
 
     async def finish_restore(self) -> None:
@@ -217,12 +251,16 @@ class Reconciliation:
     async def _adopt_recovered_chain(self, state: RestoreState) -> None:
         """End each round after the backup as lost, and move the head. Every step is safe to repeat."""
         round_state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
-        head, base, updated_settings = state.head, state.weights_revision, settings
+        head, base, checkpoint = state.head, state.weights_revision, await self._read_checkpoint(state)
+        updated_settings = replace(settings, config=await self._recover_config(state, settings, checkpoint))
+        if checkpoint is not None:  # The checkpoints of this pool must outrank those from before the restore.
+            generation = max(settings.generation or 0, checkpoint.settings_generation) + 1
+            updated_settings = replace(updated_settings, generation=generation)
         if head != round_state.head:
-            updated_settings = replace(settings, revert_to=None if base == head else base.number)
+            updated_settings = replace(updated_settings, revert_to=None if base == head else base.number)
         puts = {SETTINGS_KEY: encode_message(updated_settings)}
         if lost_rounds := range(round_state.ended_round_number + 1, state.round_number + 1):
-            report = await self._build_placeholder_report(state, round_state)
+            report = await self._build_placeholder_report(state, round_state, checkpoint)
             first_number = round_state.head.number
             revisions = await self._ledger.list_revisions(first_number, head.number - first_number + 1)
 
@@ -242,7 +280,21 @@ class Reconciliation:
         expected = {RESTORE_KEY: encode_message(state), SETTINGS_KEY: encode_message(settings)}
         await self._metadata.transact(expected, puts, [RESTORE_PREFIX], [READ_ONLY_KEY])
 
-    async def _build_placeholder_report(self, state: RestoreState, backup_state: RoundState) -> RoundReport:
+    async def _recover_config(
+        self, state: RestoreState, settings: PoolSettings, checkpoint: Checkpoint | None
+    ) -> BlobRef:
+        """Return the newest configuration, unless the administrator has configured or upgraded the restored pool."""
+        backup = state.backup_settings
+        if checkpoint is None or backup is UNSET or settings.config != backup.config:
+            return settings.config
+        config = await self._records.get_config(settings.config)
+        if checkpoint.settings_generation <= (backup.generation or 0) or checkpoint.config.version != config.version:
+            return settings.config
+        return await self._records.store_message(replace(checkpoint.config, withheld=config.withheld))
+
+    async def _build_placeholder_report(
+        self, state: RestoreState, backup_state: RoundState, checkpoint: Checkpoint | None
+    ) -> RoundReport:
         """It carries the standings, the best revision and the gates' history on, and names only blobs that exist."""
         previous, base = await self._records.get_latest_report(backup_state), state.weights_revision
         best_revision = (
@@ -264,10 +316,16 @@ class Reconciliation:
             secret_hash=ZERO_DIGEST,
         )
         message = f"the pool was restored from a backup of round {backup_state.ended_round_number}"
-        standings = previous.standings if previous else {}
+        standings: dict[str, Standing] = {}
+        history, version = GateHistory(), None
+        if previous is not None:
+            standings, history, version = previous.standings, previous.get_next_history(), previous.version
+        if checkpoint is not None and checkpoint.ended_round > backup_state.ended_round_number:
+            standings, history = checkpoint.standings, replace(history, penalties=checkpoint.penalties)
+            version = checkpoint.config.version
         skip = Refusal(Reason.ROUND_LOST, message)
         report = RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
-        if previous is None:
+        if version is None:
             return report
-        report = replace(report, version=previous.version, review=RoundReview({}, previous.get_next_history()))
-        return get_round_format(previous.version).records.complete_report(report, {})
+        report = replace(report, version=version, review=RoundReview({}, history))
+        return get_round_format(version).records.complete_report(report, {})

@@ -1,0 +1,94 @@
+"""The members, standings and configuration, as sites and administrators keep them for a restore.
+
+Only the holder of the pool's key can read or make a checkpoint. See journal/restore.md.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Literal
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from msgspec.structs import replace
+
+from coframe.protocol.encoding import (
+    Count,
+    Digest,
+    Message,
+    PositiveCount,
+    decode_message,
+    derive_bytes,
+    encode_message,
+)
+from coframe.protocol.members import Member, MemberName, Role, Standing
+from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.signatures import SigningKey
+
+MAX_CHECKPOINT_SIZE = 32 << 20  # Of the encoded ``EncryptedCheckpoint``: 20,000 members take at most 28 MB.
+# The size of the plaintext is a multiple of this times the member count plus the margin, so it shows no name's length.
+PADDING_BYTES_PER_MEMBER = 512
+PADDING_MEMBER_MARGIN = 16
+_NONCE = bytes(12)  # Each key encrypts one plaintext, because it is derived from that plaintext's tag.
+
+
+class Checkpoint(Message, frozen=True):
+    opened_round: Count  # The newest round that had opened before ``members`` was read.
+    ended_round: Count  # The round whose report gave ``standings`` and ``penalties``.
+    members: tuple[Member, ...]
+    standings: dict[MemberName, Standing]
+    penalties: dict[MemberName, PositiveCount]
+    config: PoolConfig  # For the next round.
+    settings_generation: Count
+    version: Literal[3] = 3
+
+    @property
+    def position(self) -> tuple[int, int, int]:
+        """A later checkpoint has no lower position. Two of equal position can differ only in ``members``."""
+        return self.opened_round, self.ended_round, self.settings_generation
+
+
+class EncryptedCheckpoint(Message, frozen=True):
+    tag: Digest
+    ciphertext: bytes
+
+
+def compute_tag(pool_key: SigningKey, checkpoint: Checkpoint) -> str:
+    return derive_bytes("checkpoint tag", pool_key.seed, encode_message(checkpoint)).hex()
+
+
+def _create_cipher(pool_key: SigningKey, tag: str) -> ChaCha20Poly1305:
+    return ChaCha20Poly1305(derive_bytes("checkpoint key", pool_key.seed, bytes.fromhex(tag)))
+
+
+def encrypt_checkpoint(pool_key: SigningKey, checkpoint: Checkpoint) -> EncryptedCheckpoint:
+    tag, content = compute_tag(pool_key, checkpoint), encode_message(checkpoint)
+    block_size = PADDING_BYTES_PER_MEMBER * (len(checkpoint.members) + PADDING_MEMBER_MARGIN)
+    padded = content + b" " * (-len(content) % block_size)
+    return EncryptedCheckpoint(tag, _create_cipher(pool_key, tag).encrypt(_NONCE, padded, None))
+
+
+def decrypt_checkpoint(pool_key: SigningKey, encrypted: EncryptedCheckpoint) -> Checkpoint | None:
+    """Return None if ``encrypted`` is damaged, or of another pool."""
+    try:
+        padded = _create_cipher(pool_key, encrypted.tag).decrypt(_NONCE, encrypted.ciphertext, None)
+    except InvalidTag:
+        return None
+    return decode_message(padded.rstrip(b" "), Checkpoint)
+
+
+def merge_members(current: Mapping[str, Member], members: Iterable[Member]) -> dict[str, Member]:
+    """Add ``members`` of a checkpoint to ``current``. Each member gets its newest key, and no revocation is lifted."""
+    merged = dict(current)
+    for member in members:
+        known = current.get(member.name, member)
+        newest = max(known, member, key=lambda item: (item.get_key_change().time_ms, item.public_key is not None))
+        merged[member.name] = replace(
+            newest,
+            is_revoked=known.is_revoked or member.is_revoked,
+            reinstated_round=max(known.reinstated_round, member.reinstated_round),
+        )
+    return merged
+
+
+def revoke_reader(member: Member) -> Member:
+    """An auditor or an administrator reads every delta, so a restore revokes it even if no checkpoint does."""
+    return member if member.role is Role.SITE else replace(member, is_revoked=True)

@@ -1,0 +1,38 @@
+"""The encryption of a checkpoint, and the merge of its members."""
+
+from itertools import permutations
+
+from msgspec.structs import replace
+
+from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, encrypt_checkpoint, merge_members
+from coframe.protocol.encoding import decode_message
+from coframe.protocol.members import KeyChange, Member, Standing
+from coframe.protocol.signatures import SigningKey
+from tests.release.vectors import KEY, read_vector
+
+CHECKPOINT = decode_message(read_vector("backup", "Checkpoint"), Checkpoint)
+
+
+def test_only_the_pool_decrypts_an_intact_checkpoint() -> None:
+    encrypted = encrypt_checkpoint(KEY, CHECKPOINT)
+    assert decrypt_checkpoint(KEY, encrypted) == CHECKPOINT and b"north" not in encrypted.ciphertext
+    assert decrypt_checkpoint(SigningKey.generate(), encrypted) is None
+    assert decrypt_checkpoint(KEY, replace(encrypted, ciphertext=encrypted.ciphertext[:-1])) is None
+    assert decrypt_checkpoint(KEY, replace(encrypted, tag="0" * 64)) is None
+
+
+def test_size_shows_no_offense_and_no_name() -> None:
+    name = "n" * 128
+    changed = replace(CHECKPOINT, members=(Member(name),), standings={name: Standing(3)}, penalties={name: 70_000})
+    assert len({len(encrypt_checkpoint(KEY, item).ciphertext) for item in (CHECKPOINT, changed)}) == 1
+
+
+def test_merge_keeps_the_newest_key_and_every_revocation_in_any_order() -> None:
+    invited = Member("north", invitation_hash="0" * 64)
+    reissued = replace(invited, invitation_hash="2" * 64, key_change=KeyChange(5, 1))
+    versions = [invited, replace(invited, public_key="1" * 64, is_revoked=True), reissued]
+    for ordered in permutations(versions):
+        members: dict[str, Member] = {}
+        for member in ordered:
+            members = merge_members(members, [member])
+        assert members == {"north": replace(reissued, is_revoked=True)}
