@@ -106,7 +106,7 @@ Left as found:
 
 - A node took 34 s to regain its metadata quorum after its slow link had ended, once.
 - A node that is cut off can log `round_not_opened` with the advice to add disk space.
-- A restore that loses rounds makes the sites' newest revision the best one, since their reports are gone.
+- A restore makes the sites' newest revision the best one if the true best is later than the backup, since no site keeps its weights.
 - A site of 0.1.0 gets its verdict from upgraded nodes, but then retries the forbidden report until it is upgraded.
 - Replay accepts a round without momentum if its base is the best revision, because an administrator's revert to the head looks the same.
   `check_succession` knows the reverts, and found no such round.

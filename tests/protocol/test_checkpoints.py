@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, encrypt_checkpoint, merge_members
 from coframe.protocol.encoding import decode_message
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import KeyChange, Member, Standing
 from coframe.protocol.signatures import SigningKey
 from tests.release.vectors import KEY, read_vector
@@ -23,7 +24,9 @@ def test_only_the_pool_decrypts_an_intact_checkpoint() -> None:
 
 def test_size_shows_no_offense_and_no_name() -> None:
     name = "n" * 128
-    changed = replace(CHECKPOINT, members=(Member(name),), standings={name: Standing(3)}, penalties={name: 70_000})
+    changed = replace(
+        CHECKPOINT, members=(Member(name),), standings={name: Standing(3)}, history=GateHistory({name: 70_000})
+    )
     assert len({len(encrypt_checkpoint(KEY, item).ciphertext) for item in (CHECKPOINT, changed)}) == 1
 
 

@@ -14,11 +14,11 @@ from coframe.protocol.encoding import (
     Count,
     Digest,
     Message,
-    PositiveCount,
     decode_message,
     derive_bytes,
     encode_message,
 )
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, MemberName, Role, Standing
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import SigningKey
@@ -32,10 +32,11 @@ _NONCE = bytes(12)  # Each key encrypts one plaintext, because it is derived fro
 
 class Checkpoint(Message, frozen=True):
     opened_round: Count  # The newest round that had opened before ``members`` was read.
-    ended_round: Count  # The round whose report gave ``standings`` and ``penalties``.
+    ended_round: Count  # The round whose report gave ``standings``, ``history`` and ``best_revision``.
     members: tuple[Member, ...]
     standings: dict[MemberName, Standing]
-    penalties: dict[MemberName, PositiveCount]
+    history: GateHistory
+    best_revision: Count
     config: PoolConfig  # For the next round.
     settings_generation: Count
     version: Literal[3] = 3

@@ -16,6 +16,7 @@ from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.restore import HeadReport, RestoreStatus
+from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
@@ -145,6 +146,26 @@ async def test_suspension_and_settings_after_the_backup_are_recovered(pool_path)
             assert list((await pool.administrator.download_message(record.roster, Roster)).public_keys) == ["a"]
             assert not (await pool.administrator.download_message(record.config, PoolConfig)).has_open_deltas
             assert list((await replay_pool(pool.administrator, 1)).lost_rounds) == [1]
+
+
+async def test_best_revision_of_the_backup_stays_the_best_if_no_lost_round_beat_it(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_command(pool_path, "configure", "--set", "gates.weight_decay=0.5")  # Ruins the revision.
+            await pool.run_round(1)
+            (result,) = await pool.administrator.list_results()
+            report = await pool.administrator.download_message(result.message.report, RoundReport)
+            assert (result.message.head_revision, report.best_revision) == (1, 0)
+            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)
+
+        async with restore_cluster(pool):
+            await report_heads(pool, "a")
+            await attempt_reconciliation(pool.administrator)
+            await pool.allow_rounds(2)
+            record = (await pool.administrator.get_round(after=1, wait_ms=20_000)).record.message
+            assert (record.parent_revision, record.best_revision) == (1, 0)
 
 
 @pytest.mark.parametrize("command", [("revoke", "b"), ("enroll", "b", "--reissue", "--public-key", "1" * 64)])

@@ -5,6 +5,7 @@ from coframe.node.api.context import ApiContext
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, compute_tag, encrypt_checkpoint
+from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
 
 
@@ -17,7 +18,8 @@ async def _build_checkpoint(
         ended_round=state.ended_round_number,
         members=tuple(members),
         standings=report.standings if report else {},
-        penalties=report.get_next_history().penalties if report else {},
+        history=report.get_next_history() if report else GateHistory(),
+        best_revision=report.best_revision if report else 0,
         config=await context.records.get_config(settings.config),
         settings_generation=settings.generation or 0,
     )

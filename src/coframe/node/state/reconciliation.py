@@ -321,8 +321,9 @@ class Reconciliation:
         if previous is not None:
             standings, history, version = previous.standings, previous.get_next_history(), previous.version
         if checkpoint is not None and checkpoint.ended_round > backup_state.ended_round_number:
-            standings, history = checkpoint.standings, replace(history, penalties=checkpoint.penalties)
-            version = checkpoint.config.version
+            standings, history, version = checkpoint.standings, checkpoint.history, checkpoint.config.version
+            if checkpoint.best_revision == (previous.best_revision if previous else 0):  # The backup has its weights.
+                best_revision = checkpoint.best_revision
         skip = Refusal(Reason.ROUND_LOST, message)
         report = RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
         if version is None:
