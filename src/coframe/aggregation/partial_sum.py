@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from coframe.aggregation import _native
 from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
 from coframe.model.rounding import DeltaLayer
+from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError
 
@@ -82,7 +83,7 @@ class PartialSum:
         """Return the sums of ``stripe``, each block in as few bytes as its values need. No addition may be running."""
         block_count = get_block_count(stripe.end - stripe.start)
         sums = self._sums[stripe.start : stripe.start + block_count * BLOCK_LENGTH]
-        output = np.empty(_EXPORT_HEADER.size + block_count + sums.nbytes, np.uint8).data
+        output = allocate_buffer(_EXPORT_HEADER.size + block_count + sums.nbytes)
         output[: _EXPORT_HEADER.size] = _encode_export_header(stripe)
         return output[: _EXPORT_HEADER.size + _native.pack_sums(sums, output[_EXPORT_HEADER.size :])]
 

@@ -1,7 +1,6 @@
 """Ends a sealed round: obtains its revision, and commits its report."""
 
 import asyncio
-import time
 
 import structlog
 
@@ -10,6 +9,7 @@ from coframe.formats import get_round_format
 from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.ending import Combination, commit_report, end_aborted_round
+from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.node.state.records import Records
 from coframe.protocol.errors import Reason
@@ -27,7 +27,7 @@ class Publisher:
 
     async def end_round(self, state: RoundState, active: ActiveRound) -> RoundState | None:
         """Publish or skip the closed round, as ``commit_report`` does. Every attempt computes the same result."""
-        started_at, record = time.monotonic(), active.record
+        times, record = StageTimes(), active.record
         attempts = start_task(self._ledger.list_attempts(record.round_number))
         submissions = await active.table.read_sealed_submissions()
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
@@ -39,10 +39,11 @@ class Publisher:
             message = f"{len(accepted)} deltas were accepted, but the quorum is {record.quorum}"
             combination = Combination(None, Refusal(Reason.BELOW_QUORUM, message))
         else:
-            combination = await self._director.combine_deltas(active, accepted)
+            combination = await times.measure_stage("reduction_s", self._director.combine_deltas(active, accepted))
         review = rules.review_result(active.config.gates, await comparison, combination.metrics)
-        ended = await commit_report(
-            self._ledger, self._records, state, submissions, await attempts, combination, review
+        ended = await times.measure_stage(
+            "report_s",
+            commit_report(self._ledger, self._records, state, submissions, await attempts, combination, review),
         )
         if ended is not None:
             logger.info(
@@ -51,7 +52,7 @@ class Publisher:
                 head_revision=ended.head.number,
                 accepted_count=len(accepted),
                 skip=combination.skip and combination.skip.message,
-                duration_s=round(time.monotonic() - started_at, 3),
+                **times.summarize(),
             )
         return ended
 

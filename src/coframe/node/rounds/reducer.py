@@ -5,7 +5,6 @@ then collects the whole update, applies it and stores the revision. No node move
 """
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -23,6 +22,7 @@ from coframe.node.http_buffers import build_reply, receive_buffer, send_buffer
 from coframe.node.rounds.active_round import ActiveRound, RoundFollower
 from coframe.node.rounds.ending import Combination
 from coframe.node.rounds.peers import Peers
+from coframe.node.rounds.stage_times import StageTimes
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
@@ -153,28 +153,33 @@ class Reducer:
 
     async def _combine_stripe(self, plan: Plan) -> tuple[Bytes, int]:
         active, accepted = await self._get_sealed_round(plan)
-        exports = await self._collect_stripes(active, plan, self._get_sum_stripe)
-        stripe = _get_stripe(active, plan, self._node_index)
-        result = await asyncio.to_thread(active.accumulator.context.combine_stripe, stripe, exports, accepted)
+        stripe, times = _get_stripe(active, plan, self._node_index), StageTimes()
+        exports = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, self._get_sum_stripe))
+        result = await times.measure_stage(
+            "encoding_s", asyncio.to_thread(active.accumulator.context.combine_stripe, stripe, exports, accepted)
+        )
+        logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result
 
     async def _combine_round(self, plan: Plan) -> Combination:
         active, accepted = await self._get_sealed_round(plan)
-        context, started_at = active.accumulator.context, time.monotonic()
-        stripes = await self._collect_stripes(active, plan, self._get_update_stripe)
+        context, times = active.accumulator.context, StageTimes()
+        stripes = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, self._get_update_stripe))
         update, checksums = b"".join(data for data, _ in stripes), [checksum for _, checksum in stripes]
-        exchanged_at = time.monotonic()
         output = np.frombuffer(allocate_buffer(context.base_weights.nbytes), np.int32)
         try:
-            applied = await asyncio.to_thread(context.apply_revision, update, checksums, accepted, output)
+            applied = await times.measure_stage(
+                "apply_s", asyncio.to_thread(context.apply_revision, update, checksums, accepted, output)
+            )
         except IntegrityError:
             # Some node's sum has a torn or repeated addition. Every node gets here, and rebuilds its sum.
             await active.accumulator.clear_sum()
             raise
         # The blobs are stored while the weights are validated. Any that the report does not name are collected.
         finished, blobs = await asyncio.gather(
-            asyncio.to_thread(context.validate_revision, applied, accepted), self._store_revision(plan, update, output)
+            times.measure_stage("validation_s", asyncio.to_thread(context.validate_revision, applied, accepted)),
+            times.measure_stage("storage_s", self._store_revision(plan, update, output)),
         )
         final_update, (weights, metrics, skip, is_new_best) = await asyncio.to_thread(
             context.halve_update, update, finished, accepted
@@ -182,12 +187,7 @@ class Reducer:
         if final_update is not update:
             blobs = await self._store_revision(plan, final_update, weights)
         reach_crash_point(CrashPoint.AFTER_REVISION_STORED)
-        logger.info(
-            "revision_stored",
-            round=plan.round_number,
-            exchange_s=round(exchanged_at - started_at, 3),
-            duration_s=round(time.monotonic() - started_at, 3),
-        )
+        logger.info("revision_stored", round=plan.round_number, **times.summarize())
         rules = get_round_format(active.record.version).records
         revision = None if skip else rules.build_revision(active.record, accepted, *blobs)
         return Combination(revision, skip, metrics, is_new_best)
