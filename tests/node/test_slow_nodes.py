@@ -6,10 +6,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from coframe.node.balancing import compute_excess_counts
 from coframe.node.rounds import peers
 from coframe.node.rounds.director import assign_participants
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
 from coframe.node.transfers import TransferReport, UploadQueues
+from coframe.protocol.rounds import Verdict
 from coframe.storage.blobs.health import SLOW_DIRECTORY_NAME
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 
@@ -30,13 +32,32 @@ def test_node_is_slow_only_if_a_majority_works_without_it(votes, expected):
     assert select_slow_nodes(available, majority=3) == expected
 
 
-@pytest.mark.parametrize(("counts", "expected"), [((60, 5, 0), True), ((300, 280, 250), False), ((3, 0, 0), False)])
-def test_node_is_backlogged_only_against_shorter_queues(counts, expected):
+@pytest.mark.parametrize(
+    ("payload_counts", "pending_counts", "verdict_counts", "expected"),
+    [
+        ((60, 6, 0), (0, 0, 0), (0, 0, 0), (38, -16, -22)),
+        ((300, 280, 260), (0, 0, 0), (0, 0, 0), (0, 0, -20)),
+        ((3, 0, 0), (0, 0, 0), (0, 0, 0), (0, -1, -1)),
+        ((20, 20, 20), (30, 0, 0), (0, 0, 0), (20, -10, -10)),
+        ((50, 50, 50), (0, 0, 0), (16, 48, 48), (20, -10, -10)),
+    ],
+)
+def test_backlog_is_shared_by_speed(payload_counts, pending_counts, verdict_counts, expected):
+    slots = [
+        SimpleNamespace(node_index=node_index, verdict=verdict)
+        for counts, verdict in ((pending_counts, None), (verdict_counts, Verdict(None)), ((0, 0, 0, 99), None))
+        for node_index, count in enumerate(counts)
+        for _ in range(count)
+    ]
+    assert compute_excess_counts(dict(enumerate(payload_counts)), slots) == dict(enumerate(expected))
+
+
+def test_payload_counts_add_up_over_the_workers_and_expire():
     queues = UploadQueues()
-    for node_index, count in enumerate(counts):
-        queues.record_report(TransferReport(node_index, 0, {}, count, False), now=0)
-    assert queues.is_backlogged(0, range(3), now=0) == expected
-    assert not queues.is_backlogged(0, range(3), now=60)
+    for node_index, worker_index in ((0, 0), (0, 1), (2, 0)):
+        queues.record_report(TransferReport(node_index, worker_index, {}, 5, False), now=0)
+    assert queues.count_payloads(range(2), now=0) == {0: 10, 1: 0}
+    assert queues.count_payloads(range(2), now=60) == {0: 0, 1: 0}
 
 
 def test_plan_keeps_existing_sums_and_spreads_lost_deltas():

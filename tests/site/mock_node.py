@@ -34,6 +34,7 @@ class MockNode:
         self.is_paused = False  # Answers nothing.
         self.is_cut_off = False  # Reports that it is not ready, and answers nothing else.
         self.is_busy = False  # Reports that it is ready, and answers nothing else.
+        self.reply_headers: dict[str, str] = {}
         self.corrupts_blobs = False
         self.proxy_status: int | None = None  # Of an HTML page that replaces the reply to each PUT.
         self.revision_count_limit: int | None = None
@@ -45,7 +46,7 @@ class MockNode:
 
     async def start(self) -> None:
         application = web.Application(middlewares=[self._authenticate], client_max_size=1 << 28)
-        application.on_response_prepare.append(self._add_release_header)
+        application.on_response_prepare.append(self._add_headers)
         application.add_routes(
             [
                 web.get("/ready", self._get_readiness),
@@ -104,8 +105,8 @@ class MockNode:
     def count_downloads(self, digests: set[str]) -> int:
         return sum(target.startswith("/v1/blobs/") and target.split("/")[5] in digests for target in self.targets)
 
-    async def _add_release_header(self, _: web.Request, response: web.StreamResponse) -> None:
-        response.headers[RELEASE_HEADER] = self.release
+    async def _add_headers(self, _: web.Request, response: web.StreamResponse) -> None:
+        response.headers.update({RELEASE_HEADER: self.release, **self.reply_headers})
 
     async def _pass_point(self, name: str, request: web.Request) -> None:
         if self.on_point is not None:

@@ -14,7 +14,7 @@ from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
-from coframe.protocol.routing import AVOID_NODES_HEADER
+from coframe.protocol.routing import AVOID_NODES_HEADER, PREFERRED_NODE_HEADER
 from coframe.protocol.signatures import SigningKey
 from coframe.site.credentials import Credentials
 from coframe.site.http_session import TCP_NOTSENT_LOWAT
@@ -51,6 +51,44 @@ def arm_fault(node, point, fault):
             await node.inject_fault(fault)
 
     node.on_point = inject_once
+
+
+def list_upload_nodes(exchanges):
+    return [exchange.node_index for exchange in exchanges if exchange.method == "PUT"]
+
+
+@pytest.mark.parametrize("preferred_index", [1, 2])
+async def test_busy_node_names_the_next_node(nodes, client, commitment, exchanges, preferred_index):
+    async def refuse_request(*_):
+        raise RefusalError(Reason.NODE_BUSY, "other nodes have shorter queues")
+
+    nodes[0].reply_headers[PREFERRED_NODE_HEADER] = str(preferred_index)
+    nodes[0].on_point = lambda name, _: refuse_request() if name == "commitment" else asyncio.sleep(0)
+    await client.submit_payload(commitment, DATA)
+    assert list_upload_nodes(exchanges) == [preferred_index]
+
+
+async def test_no_payload_is_sent_to_a_node_that_reports_itself_as_slow(nodes, client, commitment, exchanges):
+    nodes[0].reply_headers[AVOID_NODES_HEADER] = "0"
+    await client.submit_payload(commitment, DATA)
+    assert list_upload_nodes(exchanges) == [1]
+
+
+@pytest.mark.parametrize(("grace_s", "expected"), [(3600, [0]), (0, [0, 1])])
+async def test_slow_node_may_finish_an_upload_in_progress(
+    nodes, client, commitment, exchanges, monkeypatch, grace_s, expected
+):
+    monkeypatch.setattr("coframe.site.watchdog.SLOW_NODE_GRACE_S", grace_s)
+
+    async def delay_receipt(name, _):
+        if name == "saved":
+            nodes[0].reply_headers[AVOID_NODES_HEADER] = "0"
+            await wait_until(lambda: client.connection.monitor.is_avoided(0))
+            await asyncio.sleep(0.2 if grace_s else 3600)
+
+    nodes[0].on_point = delay_receipt
+    await client.submit_payload(commitment, DATA)
+    assert list(dict.fromkeys(exchange.node_index for exchange in exchanges)) == expected
 
 
 @pytest.mark.parametrize("fault", FAULTS)

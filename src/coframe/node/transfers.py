@@ -1,9 +1,8 @@
 """What the API workers report to the controllers of all nodes about the sites that they serve."""
 
 import asyncio
-import statistics
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S
@@ -12,7 +11,6 @@ from coframe.protocol.encoding import MAX_INTEGER, Count, Message
 from coframe.protocol.errors import UnavailableError
 
 TRANSFER_PATH = "/transfers"
-MIN_EXCESS_COUNT = 4
 CORE_WORKER_INDEX = MAX_INTEGER
 
 
@@ -20,7 +18,7 @@ class TransferReport(Message, frozen=True):
     node_index: Count
     worker_index: Count
     delays_ms: dict[str, Count]  # For each site that is sending or backing off: its delay so far in its round.
-    waiter_count: Count  # The sites that wait for an upload permit.
+    waiter_count: Count  # The payloads that wait for an upload permit or hold one.
     has_failed: bool  # Since the previous report, the node could not store what a site sent.
     is_stalled: bool = False  # As in a heartbeat, which the node does not send while its core worker is down.
 
@@ -47,7 +45,7 @@ class ReportSender:
 
 
 class UploadQueues:
-    """The core worker's copy of each API worker's newest report: its time, and how many sites wait."""
+    """The core worker's copy of each API worker's newest report: its time, and its count of payloads."""
 
     def __init__(self) -> None:
         self._counts: dict[tuple[int, int], tuple[float, int]] = {}  # By node and worker, with the report's time.
@@ -70,10 +68,9 @@ class UploadQueues:
             ):
                 sender.send_report(TransferReport(node_index, CORE_WORKER_INDEX, {}, 0, False, True), range(node_count))
 
-    def is_backlogged(self, node_index: int, working_nodes: Collection[int], now: float) -> bool:
-        totals = dict.fromkeys((node_index, *working_nodes), 0)
+    def count_payloads(self, node_indices: Iterable[int], now: float) -> dict[int, int]:
+        totals = dict.fromkeys(node_indices, 0)
         for (index, _), (reported_at, count) in self._counts.items():
             if index in totals and now - reported_at <= FAILURE_TIMEOUT_S:
                 totals[index] += count
-        own_count = totals.pop(node_index)
-        return bool(totals) and own_count > 1.5 * statistics.median_high(totals.values()) + MIN_EXCESS_COUNT
+        return totals

@@ -16,7 +16,7 @@ from coframe.protocol.encoding import encode_message, hash_bytes
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.releases import RELEASE_HEADER, parse_release
 from coframe.protocol.rounds import Refusal
-from coframe.protocol.routing import build_interim_headers
+from coframe.protocol.routing import PREFERRED_NODE_HEADER, build_interim_headers, parse_node_indices
 from coframe.site.credentials import Credentials
 from coframe.site.http_session import NETWORK_ERRORS, create_session, socket_observer
 from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES
@@ -83,6 +83,7 @@ class Attempt:
         self.upload_duration_s = 0.0  # What a failover would have to repeat.
         self.expected_wait_s = 0.0
         self.tcp_socket: socket.socket | None = None  # Of the current request.
+        self.preferred_nodes: list[int] = []  # As the latest reply names them.
         self._hook_error: Exception | None = None
 
     def get_idle_duration(self) -> float:
@@ -137,6 +138,7 @@ class Attempt:
         ) as response:
             exchange.status, self._active_at = response.status, time.monotonic()
             self._client.monitor.record_advice(response.headers)
+            self.preferred_nodes = parse_node_indices(response.headers.get(PREFERRED_NODE_HEADER, ""))
             self._client.node_release = parse_release(response.headers.get(RELEASE_HEADER))
             await self._read_reply(request, response, exchange)
 

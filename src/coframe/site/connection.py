@@ -32,7 +32,7 @@ class Connection(ClientState):
 
     def __init__(self, credentials: Credentials, options: ClientOptions) -> None:
         super().__init__(credentials, options)
-        self._watchdog = Watchdog(self, self._should_avoid_node)
+        self._watchdog = Watchdog(self, self.should_avoid_node)
         self._node_order: list[int] = []
         self._warned_at = float("-inf")
         self.node_urls = tuple(credentials.identity.node_urls)
@@ -54,17 +54,17 @@ class Connection(ClientState):
         self._node_order = [first, *others]
         self.node_index = self._find_usable_node(self._node_order)
 
-    def leave_node(self, node_index: int) -> None:
+    def leave_node(self, node_index: int, preferred_nodes: Sequence[int] = ()) -> None:
         """Move to the next usable node, unless a concurrent operation has already left ``node_index``."""
         if self.node_index == node_index:
             start = self._node_order.index(node_index) + 1
             candidates = (self._node_order[start:] + self._node_order[: start - 1]) or [node_index]
-            self.node_index = self._find_usable_node(candidates)
+            self.node_index = self._find_usable_node(sorted(candidates, key=lambda index: index not in preferred_nodes))
 
     def _find_usable_node(self, candidates: list[int]) -> int:
         return min(candidates, key=lambda index: (self.monitor.is_suspected(index), self.monitor.is_avoided(index)))
 
-    def _should_avoid_node(self, node_index: int) -> bool:
+    def should_avoid_node(self, node_index: int) -> bool:
         """A site that can reach no better node stays, and so does a client that never fails over."""
         monitor = self.monitor
         if self.options.retry_timeout_s == 0 or not monitor.is_avoided(node_index):
@@ -77,7 +77,7 @@ class Connection(ClientState):
         failure_count = node_failure_count = stall_count = 0
         first_failure_at: float | None = None
         while True:
-            if self._should_avoid_node(self.node_index):
+            if self.should_avoid_node(self.node_index):
                 self.leave_node(self.node_index)
             attempt = Attempt(self, self.node_index, self.node_urls[self.node_index])
             try:
@@ -95,7 +95,7 @@ class Connection(ClientState):
             node_failure_count += 1
             stall_count += isinstance(failure, StallError)
             if await self._should_leave_node(attempt.node_index, failure, node_failure_count):
-                self.leave_node(attempt.node_index)
+                self.leave_node(attempt.node_index, attempt.preferred_nodes)
                 node_failure_count = 0
             if failure_count > 1:
                 backoff_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 1.5 ** min(failure_count - 2, 16))

@@ -23,7 +23,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message
 from coframe.protocol.entry_proofs import EntryProof
-from coframe.protocol.errors import IntegrityError, RefusalError, UnavailableError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
@@ -90,6 +90,8 @@ class PoolClient:
         async def upload_remainder(attempt: Attempt) -> SubmissionStatus:
             status: SubmissionStatus = await attempt.send_request(_build_commitment_request(commitment))
             if status.receipt is None:
+                if self.connection.should_avoid_node(attempt.node_index):  # The watchdog would abandon the upload.
+                    raise RefusalError(Reason.NODE_BUSY, "the pool reports that the node is slow or lost")
                 start = status.upload_offset
                 target = f"/v1/rounds/{commitment.message.round_number}/payload?offset={start}"
                 hook = None if before_chunk is None else lambda offset: before_chunk(start + offset)

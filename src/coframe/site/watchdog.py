@@ -1,6 +1,7 @@
 """Abandons an attempt whose node has failed, or whose connection carries nothing."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from coframe.site.node_monitor import GRACE_PERIOD_S
 PROBE_INTERVAL_S = 0.5
 MAX_PROCESSING_S = 120.0  # The idle timeout while the node sends interim replies.
 MAX_UPLOAD_EXTRA_TIMEOUT_S = 3.0
+SLOW_NODE_GRACE_S = 2.0  # For a body in progress. A slow node gets no new work, so it can often finish this.
 
 T = TypeVar("T")
 
@@ -48,6 +50,7 @@ class Watchdog:
 
     async def _wait_for_stall(self, attempt: Attempt, timeout_factor: int) -> StallError:
         grace_period_s, node_index = GRACE_PERIOD_S * timeout_factor, attempt.node_index
+        avoided_at = math.inf
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)
             idle_s = attempt.get_idle_duration()
@@ -61,7 +64,9 @@ class Watchdog:
             started_at = time.monotonic()
             has_failed = await self.client.monitor.detect_failure(node_index, grace_period_s, extra_timeout_s)
             if self.should_avoid_node(node_index):
-                return StallError("the pool reports that the node is slow or lost")
+                avoided_at = min(avoided_at, time.monotonic())
+                if has_failed or not attempt.upload_duration_s or time.monotonic() - avoided_at >= SLOW_NODE_GRACE_S:
+                    return StallError("the pool reports that the node is slow or lost")
             idle_s = attempt.get_idle_duration()
             if idle_s < max(PROBE_INTERVAL_S, time.monotonic() - started_at):
                 continue

@@ -63,9 +63,9 @@ async def test_repeated_requests_share_one_position_until_the_last_is_cancelled(
 async def test_only_the_last_sites_that_have_not_begun_are_shed(scheduler, payloads):
     first, last = [await queue_permit(scheduler, Priority.NEW_PAYLOAD) for _ in range(2)]
     started = await queue_permit(scheduler, Priority.STARTED_PAYLOAD)
-    scheduler.shed_waiters(min_wait_s=3600)
-    assert scheduler.waiter_count == 3
-    scheduler.shed_waiters(min_wait_s=0)
+    scheduler.shed_waiters(1, min_wait_s=3600)
+    assert (scheduler.waiter_count, scheduler.payload_count) == (3, 3 + len(payloads))
+    scheduler.shed_waiters(1, min_wait_s=0)
     with pytest.raises(RefusalError) as refusal:
         await last.acquisition
     assert refusal.value.reason == Reason.NODE_BUSY

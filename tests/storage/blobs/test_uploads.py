@@ -6,6 +6,7 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.storage.blobs.arrival_rates import ArrivalRates
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.upload_scheduler import MAX_PERMIT_BYTES, Permit, Priority, UploadScheduler
 from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
@@ -199,7 +200,7 @@ async def test_slow_sender_passes_its_permit_on_and_waits_for_it_again(start_clu
 
     upload = asyncio.create_task(store.receive_upload("upload", blob, 0, PartReader(stream_with_stall()), permit))
     await wait_until(lambda: store.working_copies.get_upload_offset("upload") == 1000 and not permit.is_held)
-    others = [Permit(scheduler, Priority.NEW_PAYLOAD, MAX_PERMIT_BYTES) for _ in range(3)]
+    others = [Permit(scheduler, Priority.NEW_PAYLOAD, MAX_PERMIT_BYTES) for _ in range(2)]
     await asyncio.gather(*(other.acquire() for other in others))
     may_continue.set()
     await wait_until(lambda: scheduler.waiter_count == 1)
@@ -207,6 +208,34 @@ async def test_slow_sender_passes_its_permit_on_and_waits_for_it_again(start_clu
     others[0].release()
     await upload
     cluster.check_invariant(blob, data)
+
+
+@pytest.mark.parametrize(("peer_bytes_per_s", "expected"), [(1e3, True), (1e9, False)])
+async def test_sender_keeps_its_permit_if_the_peers_are_as_slow(start_cluster, monkeypatch, peer_bytes_per_s, expected):
+    monkeypatch.setattr("coframe.storage.blobs.ingest.READ_INTERVAL_S", 3600 if expected else 0.5)
+    monkeypatch.setattr(ArrivalRates, "estimate_connection_rate", lambda _: peer_bytes_per_s)
+    store, (blob, data) = (await start_cluster(3)).stores[0], create_blob(1_000_000)
+    permit, was_held = Permit(UploadScheduler(), Priority.NEW_PAYLOAD, blob.size), []
+
+    async def stream_slowly():
+        for start in range(0, len(data), 100_000):
+            await asyncio.sleep(0.1)
+            was_held.append(permit.is_held)
+            yield data[start : start + 100_000]
+
+    await store.receive_upload("upload", blob, 0, PartReader(stream_slowly()), permit)
+    assert all(was_held) == expected
+
+
+async def test_peer_rate_is_the_median_of_the_peers_that_send_chunks(start_cluster):
+    cluster = await start_cluster(3)
+    rates = cluster.stores[0]._receiver.arrival_rates
+    assert rates.estimate_connection_rate() is None
+    await cluster.stores[1].put(*create_blob(1_000_000))
+    assert rates.estimate_connection_rate() > 1
+    for sender_index in (2, 3):
+        rates.record_arrival(sender_index, 10, 10.0)
+    assert rates.estimate_connection_rate() == 1
 
 
 async def test_prompt_upload_resumes_after_a_loss_of_the_majority(start_cluster):

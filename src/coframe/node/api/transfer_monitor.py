@@ -92,7 +92,7 @@ class TransferMonitor:
             if (delay_s := self._measure_delay(transfer, time.monotonic())) >= HEARTBEAT_INTERVAL_S:
                 site.ended_s += delay_s
 
-    async def run(self, view: RoundView, count_waiters: Callable[[], int]) -> None:
+    async def run(self, view: RoundView, count_payloads: Callable[[], int]) -> None:
         while True:
             while not await self._changes.wait_until(
                 lambda: self._active_sites or self._has_failed, HEARTBEAT_INTERVAL_S
@@ -107,7 +107,7 @@ class TransferMonitor:
                 self._settings.node_index,
                 self._worker_index,
                 self._collect_delays(),
-                count_waiters(),
+                count_payloads(),
                 self._has_failed,
                 view.is_stalled,
             )

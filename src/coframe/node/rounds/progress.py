@@ -29,7 +29,8 @@ class RoundTimes(Message, frozen=True):
 class Routing(Message, frozen=True):
     slow_nodes: tuple[int, ...] = ()  # Available, but given no work.
     lost_nodes: tuple[int, ...] = ()
-    is_backlogged: bool = False  # Far more uploads wait for this node than for the others.
+    excess_count: Count = 0  # Of this node's backlog over its share.
+    deficits: tuple[Count, ...] = ()  # With an excess: how far each node's backlog is below its share.
 
 
 async def fetch_round_times(control: ControlClient, node_index: int) -> RoundTimes | None:

@@ -9,9 +9,11 @@ from pathlib import Path
 from typing import Self
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
+from coframe.node.balancing import compute_excess_counts
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.dashboard.health import HEALTH_PATH, measure_health
 from coframe.node.http_buffers import build_reply
@@ -124,8 +126,15 @@ class CoreWorker:
 
     def _build_routing(self) -> Routing:
         slow, available = self.peers.get_slow_nodes(), self.peers.get_available_nodes().keys()
-        is_backlogged = self._queues.is_backlogged(self.peers.node_index, available - slow, time.monotonic())
-        return Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)), is_backlogged)
+        routing = Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)))
+        node_index, active = self.peers.node_index, self._follower.active
+        payload_counts = self._queues.count_payloads(available - slow, time.monotonic())
+        if active is not None and payload_counts.get(node_index):
+            excess_counts = compute_excess_counts(payload_counts, active.table.slots.values())
+            deficits = tuple(max(0, -excess_counts.get(index, 0)) for index in range(self._runtime.settings.node_count))
+            if excess_counts[node_index] > 0 and any(deficits):
+                return replace(routing, excess_count=excess_counts[node_index], deficits=deficits)
+        return routing
 
     async def _handle_routing(self, request: web.Request) -> web.Response:
         known, deadline = await request.read(), time.monotonic() + ROUTING_POLL_S

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import struct
+import time
 from collections import deque
 from collections.abc import Callable
 from typing import TypeVar, cast
@@ -29,7 +30,9 @@ class Connection(asyncio.BufferedProtocol):
 
     def __init__(self, on_connected: Callable[["Connection"], None] | None = None) -> None:
         self.is_closed = False
+        self.on_arrival: Callable[[int, float], None] | None = None  # Gets each part of a large body, and its duration.
         self._on_connected = on_connected
+        self._arrived_at = 0.0
         self._transport: asyncio.Transport
         self._staging = memoryview(bytearray(STAGING_SIZE))  # For bytes that arrive while no large read is pending.
         self._staged_size = 0
@@ -64,6 +67,9 @@ class Connection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._target:
+            if self.on_arrival is not None:
+                previous_at, self._arrived_at = self._arrived_at, time.monotonic()
+                self.on_arrival(nbytes, self._arrived_at - previous_at)
             self._target = self._target[nbytes:] or None
             if self._target:
                 return
@@ -124,7 +130,7 @@ class Connection(asyncio.BufferedProtocol):
         output[:copied_size] = self._staging[:copied_size]
         self._staging[: self._staged_size - copied_size] = self._staging[copied_size : self._staged_size]
         self._staged_size -= copied_size
-        self._target = output[copied_size:] or None
+        self._target, self._arrived_at = output[copied_size:] or None, time.monotonic()
         if self._is_paused and copied_size and not self.is_closed:
             self._is_paused = False
             self._transport.resume_reading()

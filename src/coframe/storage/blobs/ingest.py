@@ -13,6 +13,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.storage.blobs.arrival_rates import ArrivalRates
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task, run_memory_pass
 from coframe.storage.blobs.layout import MIN_CODED_SIZE, STRIPE_SIZE, Piece
 from coframe.storage.blobs.replication import Replication, Replicator
@@ -26,6 +27,8 @@ READ_INTERVAL_S = 0.5  # What a slow sender has sent by then is written, so that
 # A sender that is slower than these allow passes its permit on, and continues in batches.
 SENDER_GRACE_S = 0.25
 FAST_SENDER_BYTES_PER_S = 50e6
+FAST_SENDER_FRACTION = 0.25  # Of a peer connection's rate. It applies if the result is lower, as on a saturated node.
+INITIAL_SENDER_BYTES_PER_S = 1e6  # Until the first uploads of a burst are replicated, and so give the peers' rate.
 
 BodyReader = Callable[[memoryview, float], Awaitable[int]]
 """Fills a buffer, or as much of it as arrives within a timeout in seconds, and returns the count of bytes.
@@ -39,6 +42,7 @@ class UploadReceiver:
 
     def __init__(self, replicator: Replicator, working_copies: WorkingCopies) -> None:
         self.replicator = replicator
+        self.arrival_rates = ArrivalRates()
         self.stream_count = 0
         self.buffered_size = 0
         self._working_copies = working_copies
@@ -52,7 +56,7 @@ class UploadReceiver:
         await permit.acquire()
         if offset == 0 and blob.size <= STRIPE_SIZE:
             stripe, content = allocate_stripe(piece, 0)
-            start = content[: await _read_promptly(read_body, content)]
+            start = content[: await self.read_promptly(read_body, content)]
             if len(start) == blob.size and await _has_ended(read_body, blob, SENDER_GRACE_S):
                 try:
                     await self._store_stripe(piece, stripe, permit, is_answer)
@@ -83,6 +87,24 @@ class UploadReceiver:
             self.stream_count -= 1
             stream.cached_stripes.clear()
         await run_compute_task(upload.complete)
+
+    async def read_promptly(self, read_body: BodyReader, buffer: memoryview) -> int:
+        """Fill ``buffer`` for as long as the sender is fast, and return the count of bytes."""
+        loop, size = asyncio.get_running_loop(), 0
+        progress_at = started_at = loop.time()
+        with suppress(EOFError, ConnectionError):  # The caller first stores these bytes. Its next read raises again.
+            while size < len(buffer):
+                allowed_s = SENDER_GRACE_S + size / self._get_min_sender_rate()
+                if (timeout_s := min(started_at + allowed_s, progress_at + READ_INTERVAL_S) - loop.time()) <= 0:
+                    break
+                if byte_count := await read_body(buffer[size:], min(timeout_s, SENDER_GRACE_S)):
+                    size, progress_at = size + byte_count, loop.time()
+        return size
+
+    def _get_min_sender_rate(self) -> float:
+        if (peer_rate := self.arrival_rates.estimate_connection_rate()) is not None:
+            return min(FAST_SENDER_BYTES_PER_S, FAST_SENDER_FRACTION * peer_rate)
+        return INITIAL_SENDER_BYTES_PER_S if self.replicator.peers.node_count > 1 else FAST_SENDER_BYTES_PER_S
 
     def choose_batch_size(self) -> int:
         """Return an equal share of the budget, or more while little of it is in use."""
@@ -165,7 +187,7 @@ class _Stream:
     async def _receive_stripe(self, size: int) -> None:
         await self._permit.acquire()
         buffer = self._allocate_batch(size)
-        byte_count = await _read_promptly(self._read_body, buffer)
+        byte_count = await self._receiver.read_promptly(self._read_body, buffer)
         await self.append_bytes(buffer[:byte_count])
         if byte_count < len(buffer):
             self.pass_permit_on()
@@ -199,16 +221,6 @@ class _Stream:
             stripe, content = allocate_stripe(piece, stripe_index)
             self._upload.read_stripe(stripe_index, content)
         return stripe
-
-
-async def _read_promptly(read_body: BodyReader, buffer: memoryview) -> int:
-    """Fill ``buffer`` for as long as the sender is fast, and return the count of bytes."""
-    loop, size = asyncio.get_running_loop(), 0
-    grace_ends_at = loop.time() + SENDER_GRACE_S
-    with suppress(EOFError, ConnectionError):  # The caller first stores these bytes. Its next read raises again.
-        while size < len(buffer) and (timeout_s := grace_ends_at + size / FAST_SENDER_BYTES_PER_S - loop.time()) > 0:
-            size += await read_body(buffer[size:], timeout_s)
-    return size
 
 
 async def _has_ended(read_body: BodyReader, blob: BlobRef, timeout_s: float) -> bool:

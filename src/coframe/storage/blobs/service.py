@@ -4,6 +4,7 @@ import asyncio
 import hmac
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import assert_never
 
 import msgspec
@@ -11,6 +12,7 @@ import msgspec
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs import messages
+from coframe.storage.blobs.arrival_rates import ArrivalRates
 from coframe.storage.blobs.connection import Connection
 from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.file_io import run_bulk_write, run_disk_task
@@ -90,7 +92,7 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
 
 @asynccontextmanager
 async def serve_peer_port(
-    directory: PieceDirectory, network: PeerNetwork, on_request: Callable[[int], None]
+    directory: PieceDirectory, network: PeerNetwork, on_request: Callable[[int], None], rates: ArrivalRates
 ) -> AsyncIterator[None]:
     """Serve this node's peer port, together with any other process of the node that does so.
 
@@ -99,7 +101,7 @@ async def serve_peer_port(
     tasks: dict[asyncio.Task[None], Connection] = {}
 
     def start_connection(connection: Connection) -> None:
-        task = asyncio.create_task(_serve_connection(directory, network, connection, on_request))
+        task = asyncio.create_task(_serve_connection(directory, network, connection, on_request, rates))
         tasks[task] = connection
         task.add_done_callback(tasks.pop)
 
@@ -122,7 +124,11 @@ async def serve_peer_port(
 
 
 async def _serve_connection(
-    directory: PieceDirectory, network: PeerNetwork, connection: Connection, on_request: Callable[[int], None]
+    directory: PieceDirectory,
+    network: PeerNetwork,
+    connection: Connection,
+    on_request: Callable[[int], None],
+    rates: ArrivalRates,
 ) -> None:
     tasks: set[asyncio.Task[None]] = set()
 
@@ -139,6 +145,7 @@ async def _serve_connection(
             async with asyncio.timeout(HELLO_TIMEOUT_S):
                 _, hello, _ = await connection.read_frame(_HELLO_DECODER, MAX_HELLO_SIZE)
             is_node = hmac.compare_digest(hello.token.encode(), network.token.encode())
+            connection.on_arrival = partial(rates.record_arrival, hello.sender_index)
             while is_node and hello.node_index == network.node_index:
                 task = asyncio.create_task(answer_request(*await connection.read_frame(_REQUEST_DECODER)))
                 on_request(hello.sender_index)

@@ -60,7 +60,7 @@ class BlobStore:
         self._registration.close()
 
     def serve_peers(self) -> AbstractAsyncContextManager[None]:
-        return serve_peer_port(self.directory, self._network, self.peers.record_request)
+        return serve_peer_port(self.directory, self._network, self.peers.record_request, self._receiver.arrival_rates)
 
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         """Return once ``blob`` survives the loss of any minority of the nodes."""

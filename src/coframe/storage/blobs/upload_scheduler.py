@@ -12,11 +12,10 @@ from itertools import islice
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
 
-PAYLOAD_CAPACITY_BYTES = 36 << 20
-ANSWER_CAPACITY_BYTES = 48 << 20  # Of all permits together, so an answer rarely waits for a payload to finish.
+PAYLOAD_CAPACITY_BYTES = 24 << 20
+ANSWER_CAPACITY_BYTES = 36 << 20  # Of all permits together, so an answer rarely waits for a payload to finish.
 MIN_PERMIT_BYTES = 1 << 20  # Bounds the number of permits.
 MAX_PERMIT_BYTES = 2 * STRIPE_SIZE  # One stripe arrives while the previous one is replicated.
-SHED_DIVISOR = 8  # Each call of ``shed_waiters`` refuses this part of the queue.
 
 
 class Priority(IntEnum):
@@ -65,7 +64,7 @@ class Permit:
     def release(self) -> None:
         if self.is_held:
             self.is_held = False
-            self._scheduler.return_capacity(self.byte_count)
+            self._scheduler.return_capacity(self)
 
     def wake_waiters(self, refusal: str | None = None) -> None:
         waiters, self.waiters = self.waiters, []
@@ -84,11 +83,17 @@ class UploadScheduler:
     def __init__(self) -> None:
         self._queues: list[OrderedDict[Permit, None]] = [OrderedDict() for _ in Priority]
         self._used_bytes = 0
+        self._held_payloads: set[Permit] = set()
 
     @property
     def waiter_count(self) -> int:
         """The payloads that wait for a permit."""
         return len(self._queues[Priority.STARTED_PAYLOAD]) + len(self._queues[Priority.NEW_PAYLOAD])
+
+    @property
+    def payload_count(self) -> int:
+        """The payloads that wait for a permit or hold one."""
+        return self.waiter_count + len(self._held_payloads)
 
     def add_waiter(self, permit: Permit) -> None:
         self._queues[permit.priority][permit] = None
@@ -98,18 +103,19 @@ class UploadScheduler:
         del self._queues[permit.priority][permit]
         self._grant_permits()
 
-    def return_capacity(self, byte_count: int) -> None:
-        self._used_bytes -= byte_count
+    def return_capacity(self, permit: Permit) -> None:
+        self._used_bytes -= permit.byte_count
+        self._held_payloads.discard(permit)
         self._grant_permits()
 
-    def shed_waiters(self, min_wait_s: float) -> None:
-        """Send the last of the sites that have not begun to send to other nodes."""
+    def shed_waiters(self, max_count: int, min_wait_s: float) -> None:
+        """Send the last ``max_count`` of the sites that have not begun to send to other nodes."""
         queue, now = self._queues[Priority.NEW_PAYLOAD], asyncio.get_running_loop().time()
-        for permit in list(islice(reversed(queue), 1 + len(queue) // SHED_DIVISOR)):
+        for permit in list(islice(reversed(queue), max_count)):
             if (waited_s := now - permit.queued_at) >= min_wait_s:
                 del queue[permit]
                 permit.wake_waiters(
-                    f"the upload has waited {waited_s:.0f} s for this node, and other nodes have shorter queues"
+                    f"the upload has waited {waited_s:.1f} s for this node, and other nodes have shorter queues"
                 )
 
     def _grant_permits(self) -> None:
@@ -123,4 +129,6 @@ class UploadScheduler:
                 permit.is_held = True
                 if permit.priority is Priority.NEW_PAYLOAD:
                     permit.priority = Priority.STARTED_PAYLOAD
+                if permit.priority is Priority.STARTED_PAYLOAD:
+                    self._held_payloads.add(permit)
                 permit.wake_waiters()

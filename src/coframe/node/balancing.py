@@ -1,0 +1,29 @@
+"""Divides a burst among the nodes by their speeds, so that all finish together. ``journal/ingest.md`` has why."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from coframe.node.state.ledger import Slot
+
+PRIOR_VERDICT_COUNT = 16  # Added to each node's verdicts, so that the first few say little about its speed.
+MIN_EXCESS_COUNT = 3
+MIN_EXCESS_FRACTION = 0.1
+
+
+def compute_excess_counts(payload_counts: Mapping[int, int], slots: Iterable[Slot]) -> dict[int, int]:
+    """Return for each node how far its backlog exceeds its share. It is negative below, and 0 within the tolerance.
+
+    ``payload_counts`` has each working node's payloads that wait or arrive. Its backlog also includes its saved deltas
+    without a verdict. The shares are proportional to the verdicts so far.
+    """
+    backlogs, speeds = Counter(payload_counts), Counter(dict.fromkeys(payload_counts, PRIOR_VERDICT_COUNT))
+    for slot in slots:
+        if slot.node_index is not None and slot.node_index in payload_counts:
+            (backlogs if slot.verdict is None else speeds)[slot.node_index] += 1
+    excess_counts = {}
+    for node_index, backlog in backlogs.items():
+        share = backlogs.total() * speeds[node_index] / speeds.total()
+        is_tolerated = 0 <= backlog - share < MIN_EXCESS_COUNT + MIN_EXCESS_FRACTION * share
+        excess_counts[node_index] = 0 if is_tolerated else math.trunc(backlog - share)
+    return excess_counts
