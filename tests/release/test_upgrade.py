@@ -139,6 +139,8 @@ async def test_upgrade_continues_the_chain_through_an_abort_and_a_revert(pool):
         for first_round in (1, 6):
             await pool.run_command("export", pool.directory / f"from-{first_round}", "--first-round", first_round)
             assert await pool.run_replay(pool.directory / f"from-{first_round}") == hashes
+        # The new calibration starts from the converted genesis.
+        assert "gates.clip_norm from" in await pool.run_command("configure", "--set=recipe.local_steps=2")
 
 
 @pytest.mark.parametrize("is_upgrade_in_backup", [True, False])

@@ -73,6 +73,13 @@ def split_sites(episodes: Episodes, site_count: int) -> list[Episodes]:
     return [episodes.select(slice(offset, offset + size)) for offset, size in zip(offsets, sizes, strict=True)]
 
 
+def create_calibration_sites(model: ModelConfig, stem: Stem, episodes: Episodes, site_count: int) -> list[Episodes]:
+    """Return the sites of an existing pool: warehouses if it has their stem, and otherwise ranges of ``episodes``."""
+    expected = create_stem(model).frame_projection
+    is_synthetic = np.array_equal(stem.frame_projection, expected)
+    return generate_calibration_sites(stem, site_count) if is_synthetic else split_sites(episodes, site_count)
+
+
 def generate_public_split(model: ModelConfig, site_count: int) -> PublicSplit:
     stem = create_stem(model)
     validation_seeds = range(_VALIDATION_SEED, _VALIDATION_SEED + VALIDATION_SITE_COUNT)

@@ -2,7 +2,6 @@
 
 import dataclasses
 
-import numpy as np
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PoolAssets, decode_assets, encode_assets
@@ -18,8 +17,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.simulation.calibration import StageCallback, calibrate_gates, choose_calibration_size
 from coframe.simulation.genesis import build_assets, create_open_config
-from coframe.simulation.public_data import generate_calibration_sites, split_sites
-from coframe.simulation.warehouse import create_stem
+from coframe.simulation.public_data import create_calibration_sites
 
 
 def derive_upgrade(
@@ -70,9 +68,6 @@ def _convert_model(config: PoolConfig, assets: PoolAssets, weights: Weights, pro
     definition = PoolDefinition(upgraded, assets_bytes, weights)
 
     site_count, round_count = choose_calibration_size(upgraded)
-    if np.array_equal(assets.stem.frame_projection, create_stem(config.model).frame_projection):
-        sites = generate_calibration_sites(stem, site_count)
-    else:  # Of its public logs, a pool stores only the validation episodes.
-        sites = split_sites(episodes, site_count)
+    sites = create_calibration_sites(model, stem, episodes, site_count)
     gates, _, _ = calibrate_gates(definition, sites, round_count, 1, thread_count, progress)
     return dataclasses.replace(definition, config=replace(upgraded, gates=gates))

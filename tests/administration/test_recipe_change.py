@@ -1,0 +1,46 @@
+"""``pool configure`` calibrates the gates again when the recipe changes."""
+
+import dataclasses
+import tomllib
+from pathlib import Path
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.aggregation.assets import decode_assets, encode_assets
+from coframe.protocol.pool_file import describe_config
+from coframe.simulation import recalibration
+from tests.administration.live_pool import create_definition, start_pool
+
+
+def test_recipe_change_gives_the_gates_of_a_new_pool(tmp_path: Path) -> None:
+    expected = describe_config(create_definition(local_steps=20, quorum=1).config)["gates"]
+    with start_pool(tmp_path, create_definition(local_steps=500, quorum=1)) as pool:
+        pool.run_command("configure", "--set=gates.max_coalition_penalty=3", "--set=gates.regression_limit=1")
+        assert pool.run_json_command("configure")["gates"]["clip_norm"] > 2 * expected["clip_norm"]
+        # A saved file repeats the previous limits. Only the one that was edited takes precedence.
+        lines = pool.run_command("configure").replace("local_steps = 500", "local_steps = 20").splitlines()
+        lines = ["residual_limit = 2" if line.startswith("residual_limit") else line for line in lines]
+        (tmp_path / "pool.toml").write_text("\n".join(lines))
+        assert "gates.clip_norm from" in pool.run_command("configure", tmp_path / "pool.toml")
+        chosen = {"max_coalition_penalty": 3, "regression_limit": 1, "residual_limit": 2}
+        assert tomllib.loads(pool.run_command("configure"))["gates"] == expected | chosen
+
+
+def test_simulated_sites_never_train_on_the_episodes_that_score_them(monkeypatch) -> None:
+    definition = create_definition(local_steps=20, quorum=1)
+    assets = decode_assets(definition.assets_bytes)
+    stem = dataclasses.replace(assets.stem, frame_projection=-assets.stem.frame_projection)  # Not the synthetic stem.
+    definition = dataclasses.replace(definition, assets_bytes=encode_assets(dataclasses.replace(assets, stem=stem)))
+    overlap_counts = []
+
+    def record_overlap(simulated, sites, *_):
+        scored = {episode.tobytes() for episode in decode_assets(simulated.assets_bytes).validation.frame_features}
+        overlap_counts.append(sum(episode.tobytes() in scored for site in sites for episode in site.frame_features))
+        return simulated.config.gates, 1, 1
+
+    monkeypatch.setattr(recalibration, "calibrate_gates", record_overlap)
+    upgraded = dataclasses.replace(definition, config=replace(definition.config, withheld=UNSET), withheld_bytes=None)
+    for candidate in (definition, upgraded):
+        recalibration.recalibrate_gates(candidate, lambda *_: None)
+    assert overlap_counts == [0, 0]
