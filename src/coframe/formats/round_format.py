@@ -1,14 +1,14 @@
 """Everything that depends on the format version of a round."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from coframe.aggregation.rules import CombiningRules
 from coframe.audit.scheme import AuditScheme, ProverScheme
 from coframe.audit.transcript import AuditBounds
 from coframe.protocol.encoding import RoundVersion
 from coframe.protocol.errors import CoframeError, Reason
-from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.pool_config import DEFAULT_QUORUM, PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import RecordRules
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.round_budget import RoundBudget
@@ -24,6 +24,7 @@ class RoundFormat:
     records: RecordRules
     compute_round_budget: Callable[[RoundPolicy], RoundBudget]
     allows_encoder: bool = False  # Whether the stem may have a pretrained encoder.
+    default_round_policy: RoundPolicy = field(default_factory=lambda: RoundPolicy(DEFAULT_QUORUM))
 
     @property
     def is_trainable(self) -> bool:

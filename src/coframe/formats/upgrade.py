@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.rules import Weights
 from coframe.formats import get_round_format
@@ -11,7 +13,7 @@ from coframe.model.data import Episodes
 from coframe.model.stem import Stem
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import ModelConfig
-from coframe.protocol.pool_config import PoolConfig, RoundPolicy
+from coframe.protocol.pool_config import DEFAULT_QUORUM, DEFAULT_QUORUM_PERCENT, PoolConfig, RoundPolicy
 
 # The interval, the deadline and the extension of releases 0.1.0 and 0.2.0.
 _OLD_DEFAULT_SCHEDULES_MS = ((900_000, 720_000, 120_000), (900_000, 600_000, 60_000))
@@ -34,11 +36,11 @@ def convert_pool(config: PoolConfig, assets: PoolAssets, weights: Weights, threa
 
 
 def upgrade_round_policy(config: PoolConfig) -> RoundPolicy:
-    """Replace a default schedule by the present one, and keep one that the administrator chose."""
+    """Replace a default schedule or quorum by the present one, and keep one that the administrator chose."""
     policy = config.rounds
     if (policy.interval_ms, policy.deadline_ms, policy.extension_ms) in _OLD_DEFAULT_SCHEDULES_MS:
-        return RoundPolicy(policy.quorum, challenge_timeout_ms=policy.challenge_timeout_ms)
-    return policy
+        policy = RoundPolicy(policy.quorum, challenge_timeout_ms=policy.challenge_timeout_ms)
+    return replace(policy, quorum_percent=DEFAULT_QUORUM_PERCENT) if policy.quorum == DEFAULT_QUORUM else policy
 
 
 def check_upgrade(current: PoolConfig, upgraded: PoolConfig, assets: PoolAssets) -> None:

@@ -7,7 +7,7 @@ from coframe.formats.round_format import RoundFormat
 from coframe.formats.version2 import check_model
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import WARMUP_STEPS
-from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_config import DEFAULT_QUORUM, DEFAULT_QUORUM_PERCENT, PoolConfig, RoundPolicy
 from coframe.protocol.record_rules import VERSION_3_RECORDS
 from coframe.protocol.round_budget import compute_version_3_budget
 
@@ -22,6 +22,7 @@ def check_config(config: PoolConfig) -> None:
 VERSION_3 = RoundFormat(
     version=3,
     allows_encoder=True,
+    default_round_policy=RoundPolicy(DEFAULT_QUORUM, quorum_percent=DEFAULT_QUORUM_PERCENT),
     check_config=check_config,
     audit=VERSION_3_AUDIT,
     combining=VERSION_3_COMBINING,

@@ -1,8 +1,8 @@
 """The pool configuration that each round record names."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, Meta, UnsetType
 from msgspec.structs import force_setattr
 
 from coframe.protocol.audit_policy import convert_audit_policy
@@ -12,6 +12,8 @@ from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 DeltaAccess = Literal["restricted", "open"]
+DEFAULT_QUORUM = 3
+DEFAULT_QUORUM_PERCENT = 50  # See journal/default-quorum.md.
 
 
 class RoundPolicy(Message, frozen=True):
@@ -22,6 +24,10 @@ class RoundPolicy(Message, frozen=True):
     deadline_ms: PositiveCount = 780_000
     extension_ms: Count = 30_000
     challenge_timeout_ms: PositiveCount = 60_000
+    quorum_percent: Annotated[int, Meta(ge=1, le=100)] | UnsetType = UNSET  # Version 3. Of the round's roster.
+
+    def compute_quorum(self, roster_size: int) -> int:
+        return max(self.quorum, roster_size * (self.quorum_percent or 0) // 100)
 
 
 class PoolConfig(Message, frozen=True):

@@ -13,18 +13,20 @@ from coframe.protocol.config_files import ConfigError, convert_config
 from coframe.protocol.encoding import FORMAT_VERSION, MAX_INTEGER
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.model_config import DeltaEncoding
-from coframe.protocol.pool_config import DeltaAccess, PoolConfig
+from coframe.protocol.pool_config import DEFAULT_QUORUM_PERCENT, DeltaAccess, PoolConfig
 
 
 class Setting(NamedTuple):
     path: tuple[str, ...]  # The field of PoolConfig.
     scale: int | None = None  # The stored integer per unit in the file; None for a count.
     choices: Any = None  # The ``Literal`` type of a setting that is text.
+    optional_version: int | None = None  # From this format version on, 0 in the file stands for UNSET.
 
 
 SETTINGS: dict[str, dict[str, Setting]] = {
     "rounds": {
         "quorum": Setting(("rounds", "quorum")),
+        "quorum_percent": Setting(("rounds", "quorum_percent"), optional_version=3),
         **{
             f"{name}_s": Setting(("rounds", f"{name}_ms"), 1000)
             for name in ("interval", "deadline", "extension", "challenge_timeout")
@@ -117,7 +119,10 @@ def apply_changes(config: PoolConfig, tables: dict[str, Any], source: str) -> Po
     """Return ``config`` with the values in ``tables``. Raises ``ConfigError`` for an unknown key or a bad value."""
     content = msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source))
     _check_file_version(content, config, source)
-    for name, value in _flatten_tables(content).items():
+    values = _flatten_tables(content)
+    if "rounds.quorum" in values and config.rounds.quorum_percent == DEFAULT_QUORUM_PERCENT:
+        values.setdefault("rounds.quorum_percent", 0)  # A chosen quorum replaces the whole default.
+    for name, value in values.items():
         setting = _SETTINGS_BY_NAME[name]
         if _read_setting(config, setting) is None and not setting.choices:
             remedy = "; run `coframe pool upgrade` first" if config.version < FORMAT_VERSION else ""
@@ -161,7 +166,10 @@ def _convert_to_stored(value: float, setting: Setting) -> int:
 
 def _write_setting(config: PoolConfig, setting: Setting, stored: int | str) -> PoolConfig:
     fields = msgspec.to_builtins(config)
-    reduce(dict.__getitem__, setting.path[:-1], fields)[setting.path[-1]] = stored
+    table = reduce(dict.__getitem__, setting.path[:-1], fields)
+    table[setting.path[-1]] = stored
+    if setting.optional_version and stored == 0:
+        del table[setting.path[-1]]
     try:
         return msgspec.convert(fields, PoolConfig)
     except msgspec.ValidationError as error:
@@ -174,6 +182,8 @@ def _read_setting(config: PoolConfig, setting: Setting) -> float | str | None:
     stored: int | str | msgspec.UnsetType = reduce(
         lambda value, name: getattr(value, name, msgspec.UNSET), setting.path, cast(Any, config)
     )
+    if stored is msgspec.UNSET and setting.optional_version and config.version >= setting.optional_version:
+        return 0
     if not isinstance(stored, int):
         return stored or None
     if setting.scale is None or stored % setting.scale == 0:

@@ -97,7 +97,8 @@ def check_record(
         revision = _get_revision(history, number)
         is_converted = number == record.base_revision and needs_conversion(revision, config)  # The caller checks it.
         require_equal(f"the {name} weights blob", weights, record.base_weights if is_converted else revision.weights)
-    require_equal("the quorum", record.quorum, config.rounds.quorum)
+    if config.rounds.quorum_percent is UNSET or record.quorum < config.rounds.quorum:  # Else it needs the roster.
+        require_equal("the quorum", record.quorum, config.rounds.quorum)
     require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
     require_equal("the record's version", record.version, config.version)
 

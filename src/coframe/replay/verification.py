@@ -185,6 +185,7 @@ async def _check_records(
     check_report(history, result, report, config)
     check_succession(report, previous)
     check_commitments(report, roster)
+    require_equal("the quorum", report.record.quorum, config.rounds.compute_quorum(len(roster.public_keys)))
     if not is_round_aborted(report):
         await check_base_weights(recomputer, history, report.record, config)
 

@@ -29,7 +29,7 @@ def derive_upgrade(
 ) -> PoolDefinition:
     """Return the new configuration and assets, and as ``genesis_weights`` what the next round starts from.
 
-    The stem, the recipe's steps, the quorum, the interval and the readers of deltas stay.
+    The stem, the recipe's steps, a chosen quorum, the interval and the readers of deltas stay.
     ``site_count`` selects the rounding of deltas, as in a new pool.
     """
     if config.version >= FORMAT_VERSION:

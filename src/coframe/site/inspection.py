@@ -70,8 +70,8 @@ def describe_revision_disclosure(quorum: int) -> str:
 
 
 async def build_disclosure_report(pool: PoolClient, directory: Path, settings: SiteSettings) -> DisclosureReport:
-    config, _ = await PoolCache().get_current_config(pool)
-    policy, quorum = pin_disclosure_policy(directory, settings.disclosure, config), config.rounds.quorum
+    config, record = await PoolCache().get_current_config(pool)
+    policy, quorum = pin_disclosure_policy(directory, settings.disclosure, config), (record or config.rounds).quorum
     bounds = get_round_format(config.version).compute_audit_bounds(config)
     parameter_count = get_parameter_count(config.model)
     rules = get_round_format(config.version).combining

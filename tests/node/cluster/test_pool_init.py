@@ -18,7 +18,8 @@ from coframe.cli.pool.storage_estimate import estimate_storage
 from coframe.cli.syntax.pool import POOL_GROUP
 from coframe.node.settings import NodeOptions, build_address, read_settings, resolve_worker_counts, save_settings
 from coframe.protocol.config_files import ConfigError
-from coframe.simulation.genesis import create_pool_definition, get_cache_directory
+from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.simulation.genesis import create_open_config, create_pool_definition, get_cache_directory
 from coframe.storage.blobs import StorageOptions
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 
@@ -130,4 +131,5 @@ def test_the_commands_create_start_back_up_and_restore_a_pool(pool_path, monkeyp
 
 def test_the_example_configuration_is_valid():
     plan = load_plan(Path(__file__).parents[3] / "deploy" / "pool.toml", {})
-    assert (plan.get_node_count(), plan.apply_tables(build_untrained_definition().config).rounds.quorum) == (3, 100)
+    rounds = plan.apply_tables(create_open_config(MODEL_PRESETS[plan.preset], Recipe())).rounds
+    assert (plan.get_node_count(), rounds.quorum, rounds.compute_quorum(400)) == (3, 100, 200)

@@ -16,14 +16,13 @@ from coframe.protocol.config_files import ConfigError, convert_config, read_toml
 from coframe.protocol.encoding import DEFAULT_FORMAT_VERSION, Count, Message, PositiveCount
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.nodes import NODE_COUNTS
-from coframe.protocol.pool_config import DeltaAccess, PoolConfig, RoundPolicy
+from coframe.protocol.pool_config import DeltaAccess, PoolConfig
 from coframe.protocol.pool_file import apply_changes
 from coframe.simulation.calibration import StageCallback
 from coframe.simulation.genesis import create_open_config, create_pool_definition
 from coframe.simulation.public_data import PublicData
 from coframe.site.logs import LogOptions, open_logs, read_public_data, read_validation_episodes
 
-DEFAULT_QUORUM = 3
 _PATH_KEYS = ("public_logs", "validation_logs", "encoder")
 SOURCE = "the pool's configuration"
 
@@ -107,7 +106,7 @@ def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
     model = plan.model or MODEL_PRESETS[plan.preset]
     # Validates every table before the slow part starts.
     config = create_open_config(model, Recipe(), format_version=plan.format_version or DEFAULT_FORMAT_VERSION)
-    rounds = plan.apply_tables(replace(config, rounds=RoundPolicy(DEFAULT_QUORUM))).rounds
+    rounds = plan.apply_tables(replace(config, rounds=get_round_format(config.version).default_round_policy)).rounds
     config = create_open_config(model, Recipe(), b"", config.version, plan.site_count or rounds.quorum)
     requested = plan.apply_tables(replace(config, rounds=rounds))
     public = withheld = None

@@ -20,6 +20,14 @@ class StorageEstimate(Message, frozen=True):
     round_count: int | None
 
 
+def estimate_submission_size(config: PoolConfig) -> int:
+    """Return about what an honest site sends. A compact payload and the last answer take a third of their limits."""
+    round_format = get_round_format(config.version)
+    *fixed_sizes, last_answer_limit = round_format.get_answer_size_limits(config)
+    payload_size = round_format.get_payload_size(config) // (3 if config.recipe.has_compact_delta else 1)
+    return payload_size + sum(fixed_sizes) + last_answer_limit // 3
+
+
 def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> StorageEstimate:
     node_count, storage = plan.get_node_count(), plan.node.storage
     majority, site_count = node_count // 2 + 1, plan.site_count or config.rounds.quorum
@@ -27,8 +35,7 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
     round_format, weight_count = get_round_format(config.version), get_parameter_count(config.model)
     update_bytes = round_format.combining.update_codec.estimate_size(weight_count, config.gates.update_bits)
     revision_bytes = 4 * weight_count + update_bytes
-    site_bytes = round_format.get_payload_size(config) + sum(round_format.get_answer_size_limits(config))
-    round_bytes = round(site_count * site_bytes * node_share) + revision_bytes
+    round_bytes = round(site_count * estimate_submission_size(config) * node_share) + revision_bytes
     capacity_bytes: int | None = storage.capacity_bytes or None
     if capacity_bytes is None and is_local(parse_hosts(plan.hosts)):
         capacity_bytes = shutil.disk_usage(directory).free // node_count
@@ -44,6 +51,6 @@ def describe_estimate(estimate: StorageEstimate) -> str:
     if estimate.round_count is not None and estimate.node_capacity_bytes is not None:
         round_count, capacity = estimate.round_count, f"a node's {estimate.node_capacity_bytes / 1e9:,.1f} GB"
     return (
-        f"With {estimate.site_count:,} {noun}, a round takes up to {round_bytes / 1e6:,.1f} MB on each node, so "
+        f"With {estimate.site_count:,} {noun}, a round takes about {round_bytes / 1e6:,.1f} MB on each node, so "
         f"{round_count:,} rounds fit in {capacity}. Beyond that, the pool needs an archive or a retention window."
     )

@@ -80,7 +80,10 @@ def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: Outdate
             if config.model == previous.model
             else "It converts the weights to a new model, which must learn the dynamics again. The gates are "
             "calibrated again, and the audit takes its defaults.",
-            f"The deadline is {deadline_ms / 1000:g} s.",
+            f"The deadline is {deadline_ms / 1000:g} s, and the quorum is {config.rounds.quorum}"
+            + (
+                f" or {percent}% of the sites, whichever is more." if (percent := config.rounds.quorum_percent) else "."
+            ),
             "To choose the best revision on episodes that no site can read, run "
             "`coframe pool configure --validation-logs PATH`.",
         ]

@@ -102,14 +102,14 @@ def redeem_invitation(
     limits, config = PinnedLimits(), None
     if member.role == Role.SITE:
         with contextlib.suppress(UnavailableError):  # The invitation is spent, so the settings must be written anyway.
-            config, _ = run_with_client(directory, PoolCache().get_current_config, network)
+            config, record = run_with_client(directory, PoolCache().get_current_config, network)
             limits = pin_limits(directory, config)
     if not settings_path.exists() and (member.role == Role.SITE or proxy is not None):
         text = format_initial_settings(data, proxy, options, limits, min_transition_count)
         write_file_atomically(settings_path, text.encode(), PRIVATE_FILE_MODE)
     if config is not None:
         with _warn_of_declined_rounds():
-            check_round_disclosure(config, config.rounds.quorum, load_settings(directory).disclosure)
+            check_round_disclosure(config, (record or config.rounds).quorum, load_settings(directory).disclosure)
     if as_json:
         print_json(member)
         return

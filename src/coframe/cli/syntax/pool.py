@@ -71,7 +71,9 @@ _SETUP_COMMANDS = (
             "--encoder", FILE, "A pretrained ONNX vision encoder, instead of the pixel stem. Needs --public-logs."
         ),
         Option(["--sites", "site_count"], type=int, help="Expected sites, for the storage estimate and the rounding."),
-        Option(["--quorum"], type=int, help="The fewest accepted deltas in a revision (3)."),
+        Option(
+            ["--quorum"], type=int, help="The fewest accepted deltas in a revision (half of the sites, and at least 3)."
+        ),
         Option(["--local-steps"], type=int, help="Training steps of a site in each round (500)."),
         Option(["--interval-s"], type=float, help="Seconds between openings (900); 0 for no pause."),
         Option(["--deadline-s"], type=float, help="Seconds that a round stays open (780)."),

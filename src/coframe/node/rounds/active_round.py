@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import structlog
+from msgspec.structs import replace
 
 from coframe.aggregation.partial_sum import PartialSum
 from coframe.concurrency.resources import count_available_cores
@@ -142,7 +143,7 @@ class RoundFollower:
         spare_sum, self._spare_sum = self._spare_sum, None
         partial_sum = await asyncio.to_thread(context.create_partial_sum, spare_sum)
         checkpoint_s = await self._ledger.get_round_time(round_number) / 1000
-        timer = RoundTimer(context.config.rounds, compute_round_budget(context.config))
+        timer = RoundTimer(replace(context.config.rounds, quorum=record.quorum), compute_round_budget(context.config))
         seen_s = time.monotonic() - self._view.round_seen_at
         # A longer preparation may have been an outage.
         clock = RoundClock(round_number, max(checkpoint_s, min(seen_s, FAILURE_TIMEOUT_S)), timer, self._peers)

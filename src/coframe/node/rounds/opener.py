@@ -166,7 +166,7 @@ class Opener:
             best_weights=best.weights,
             config=settings.config,
             roster=roster_blob,
-            quorum=config.rounds.quorum,
+            quorum=config.rounds.compute_quorum(len(roster.public_keys)),
             deadline_ms=compute_round_budget(config).deadline_ms,
             secret_hash=hash_round_secret(secret),
             version=config.version,
