@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
+import pytest
 
-from coframe.protocol.buffers import MIN_RECYCLED_SIZE, BufferPool
+from coframe.protocol.buffers import MIN_RECYCLED_SIZE, BufferPool, copy_buffer, get_buffer_address
 
 MIB = 1 << 20
 
@@ -72,3 +73,15 @@ def test_concurrent_buffers_are_aligned_and_never_overlap():
             list(executor.map(replace_buffers, range(1, 5)))
     finally:
         gc.set_threshold(*thresholds)
+
+
+def test_address_and_copy_of_a_read_only_view():
+    source, target = memoryview(bytes(range(200)))[50:], memoryview(bytearray(150))
+    assert get_buffer_address(source) == get_address(source)
+    copy_buffer(target, source)
+    assert target == source
+    for wrong_target in (target[1:], target.toreadonly()):
+        with pytest.raises(ValueError, match="expected 150 writable bytes"):
+            copy_buffer(wrong_target, source)
+    with pytest.raises(BufferError):
+        get_buffer_address(source[::2])

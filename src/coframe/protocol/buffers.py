@@ -125,3 +125,25 @@ def _get_owner_type(capacity: int) -> "type[ctypes.Array[ctypes.c_ubyte]]":
 
 
 allocate_buffer = BufferPool().allocate_buffer
+
+
+class _PyBuffer(ctypes.Structure):
+    """``Py_buffer`` of the stable ABI. NumPy would do, but it costs each process that imports it 11 MB."""
+
+    _fields_ = (("address", ctypes.c_size_t), ("other_fields", ctypes.c_size_t * 15))
+
+
+def get_buffer_address(buffer: memoryview) -> int:
+    """Raises ``BufferError`` unless ``buffer`` is contiguous. The address is valid while ``buffer`` exists."""
+    view = _PyBuffer()
+    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(buffer), ctypes.byref(view), 0)
+    address: int = view.address
+    ctypes.pythonapi.PyBuffer_Release(ctypes.byref(view))
+    return address
+
+
+def copy_buffer(target: memoryview, source: memoryview) -> None:
+    """Unlike a slice assignment, this releases the GIL."""
+    if target.readonly or target.nbytes != source.nbytes:
+        raise ValueError(f"target has {target.nbytes} bytes or is read-only, expected {source.nbytes} writable bytes")
+    ctypes.memmove(get_buffer_address(target), get_buffer_address(source), source.nbytes)

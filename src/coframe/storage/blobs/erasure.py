@@ -10,9 +10,7 @@ from collections.abc import Mapping, Sequence
 from functools import cache
 from importlib.metadata import files
 
-import numpy as np
-
-from coframe.protocol.buffers import allocate_buffer
+from coframe.protocol.buffers import allocate_buffer, copy_buffer, get_buffer_address
 from coframe.protocol.errors import CoframeError
 from coframe.storage.blobs.layout import FULL_COPY
 
@@ -39,7 +37,7 @@ def decode_chunks(stripe: memoryview, chunks: Mapping[int, memoryview]) -> None:
     data_chunks = _split_buffer(stripe, data_shard_count)
     missing_indices = [index for index in range(data_shard_count) if index not in chunks]
     for index in chunks.keys() & range(data_shard_count):
-        np.copyto(np.frombuffer(data_chunks[index], np.uint8), np.frombuffer(chunks[index], np.uint8))
+        copy_buffer(data_chunks[index], chunks[index])
     if missing_indices:
         inverse = ctypes.create_string_buffer(data_shard_count**2)
         matrix = ctypes.create_string_buffer(_get_generator_rows(data_shard_count, tuple(chunks)))
@@ -82,7 +80,7 @@ def _multiply_chunks(rows: bytes, inputs: Sequence[memoryview], outputs: Sequenc
 
 
 def _get_addresses(chunks: Sequence[memoryview]) -> "ctypes.Array[ctypes.c_void_p]":
-    return (ctypes.c_void_p * len(chunks))(*(np.frombuffer(chunk, np.uint8).ctypes.data for chunk in chunks))
+    return (ctypes.c_void_p * len(chunks))(*map(get_buffer_address, chunks))
 
 
 @cache

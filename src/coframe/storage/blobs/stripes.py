@@ -2,9 +2,7 @@
 
 import mmap
 
-import numpy as np
-
-from coframe.protocol.buffers import allocate_buffer
+from coframe.protocol.buffers import allocate_buffer, copy_buffer, get_buffer_address
 from coframe.protocol.encoding import Bytes
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece, get_stripe_size
 
@@ -19,9 +17,10 @@ def allocate_stripe(piece: Piece, stripe_index: int) -> tuple[memoryview, memory
 
 def get_stripe(data: Bytes, piece: Piece, stripe_index: int) -> memoryview:
     """Return a padded stripe of the blob whose content is ``data``, aligned for direct I/O. It may be a view."""
-    source = np.frombuffer(data, np.uint8, get_stripe_size(piece.blob, stripe_index), stripe_index * STRIPE_SIZE)
-    if (piece.is_full_copy or len(source) == STRIPE_SIZE) and source.ctypes.data % mmap.PAGESIZE == 0:
-        return source.data
+    start = stripe_index * STRIPE_SIZE
+    source = memoryview(data).cast("B")[start : start + get_stripe_size(piece.blob, stripe_index)]
+    if (piece.is_full_copy or len(source) == STRIPE_SIZE) and get_buffer_address(source) % mmap.PAGESIZE == 0:
+        return source
     stripe, content = allocate_stripe(piece, stripe_index)
-    np.copyto(np.frombuffer(content, np.uint8), source)  # Unlike a slice assignment, this releases the GIL.
+    copy_buffer(content, source)
     return stripe
