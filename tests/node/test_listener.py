@@ -20,7 +20,7 @@ def test_waiting_connections_are_accepted_within_few_iterations_of_the_event_loo
         server = await asyncio.get_running_loop().create_server(Protocol, "127.0.0.1", 0, backlog=2 * CONNECTION_COUNT)
         (listener,), iteration_count = server.sockets, 0
         with ExitStack() as stack:
-            stack.enter_context(accept_in_batches(listener.fileno(), Protocol, None, None))
+            stack.enter_context(accept_in_batches(listener.fileno(), Protocol))
             for _ in range(CONNECTION_COUNT):
                 stack.enter_context(socket.create_connection(listener.getsockname()))
             while len(transports) < CONNECTION_COUNT:

@@ -13,6 +13,7 @@ from aiohttp import web
 from coframe.admin.pki import create_authority, issue_certificate
 from coframe.node.api import bodies
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody, close_bypassed_connection
+from coframe.storage.tls import wrap_server_protocol
 
 DATA = random.Random(0).randbytes(bodies.MIN_DIRECT_SIZE + 12_345)
 
@@ -54,12 +55,14 @@ async def connect_server(server_context, client_context):
     application.on_response_prepare.append(close_bypassed_connection)
     runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=server_context).start()
-    server.reader, server.writer = await asyncio.open_connection(*runner.addresses[0], ssl=client_context)
+    create_protocol = wrap_server_protocol(runner.server, server_context)
+    listener = await asyncio.get_running_loop().create_server(create_protocol, "127.0.0.1", 0)
+    server.reader, server.writer = await asyncio.open_connection(*listener.sockets[0].getsockname(), ssl=client_context)
     try:
         yield server
     finally:
         server.writer.transport.abort()
+        listener.close()
         await runner.cleanup()
 
 

@@ -1,9 +1,10 @@
 """Requests between nodes on the control port: heartbeats, transfer reports and the striped reduction."""
 
+import asyncio
 import hmac
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
-from typing import Self, TypeVar
+from contextlib import asynccontextmanager, closing
+from typing import Self, TypeVar, cast
 
 import aiohttp
 from aiohttp import web
@@ -13,6 +14,7 @@ from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
+from coframe.storage.tls import wrap_server_protocol
 
 # Change this with any control message. In a rolling upgrade, nodes of two releases then count each other as lost, and
 # those that are a majority run the rounds.
@@ -99,7 +101,8 @@ async def serve_control(runtime: NodeRuntime, routes: dict[str, Handler]) -> Asy
     try:
         settings = runtime.settings
         port = settings.address.control_port
-        await web.TCPSite(runner, settings.bind_host, port, ssl_context=runtime.peer_server_ssl_context).start()
-        yield
+        create_protocol = wrap_server_protocol(cast(web.Server, runner.server), runtime.peer_server_ssl_context)
+        with closing(await asyncio.get_running_loop().create_server(create_protocol, settings.bind_host, port)):
+            yield
     finally:
         await runner.cleanup()

@@ -6,9 +6,8 @@ from aiohttp import ClientResponse, web
 
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, encode_message
-from coframe.storage.blobs.connection import TLS_WRITE_SIZE
 
-WRITE_SIZE = 1 << 20
+WRITE_SIZE = 256 << 10
 SLOW_READER_GRACE_S = 5.0
 
 
@@ -27,11 +26,10 @@ async def send_buffer(
     view, response = memoryview(data), web.StreamResponse(status=status, headers=headers)
     response.content_length = len(view)
     await response.prepare(request)
-    write_size = TLS_WRITE_SIZE if request.secure else WRITE_SIZE
     started_at = asyncio.get_running_loop().time()
     try:
-        for offset in range(0, len(view), write_size):
-            end = offset + write_size
+        for offset in range(0, len(view), WRITE_SIZE):
+            end = offset + WRITE_SIZE
             deadline = started_at + SLOW_READER_GRACE_S + end / min_bytes_per_s if min_bytes_per_s else None
             async with asyncio.timeout_at(deadline):
                 await response.write(view[offset:end])

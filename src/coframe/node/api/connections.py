@@ -6,13 +6,9 @@ import time
 from aiohttp import web
 from aiohttp.web_protocol import RequestHandler
 
-from coframe.node.api.bodies import close_after_reply
-
 ANONYMOUS_TIMEOUT_S = 20.0
 MAX_ANONYMOUS_CONNECTIONS = 2048
 MAX_CONNECTIONS_PER_MEMBER = 128
-MAX_BUFFERED_MEMBER_COUNT = 128
-MAX_KEPT_BODY_SIZE = 32 << 10
 SWEEP_INTERVAL_S = 1.0
 
 
@@ -43,12 +39,6 @@ class ConnectionGuard:
         self._by_member[member_name] = connections | {protocol: None}
         if len(connections) >= MAX_CONNECTIONS_PER_MEMBER:
             _abort_connection(next(iter(connections)))
-
-    async def close_after_large_body(self, request: web.Request, response: web.StreamResponse) -> None:
-        """With many members, close a connection whose TLS buffers have grown: they never shrink, and reach 0.8 MB."""
-        body_size = max(request.content_length or 0, response.content_length or 0)
-        if request.secure and body_size > MAX_KEPT_BODY_SIZE and len(self._by_member) > MAX_BUFFERED_MEMBER_COUNT:
-            close_after_reply(response)
 
     async def run(self) -> None:
         while True:

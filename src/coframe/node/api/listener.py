@@ -7,7 +7,6 @@ milliseconds, so the sites that leave a failed node would wait for seconds behin
 import asyncio
 import os
 import socket
-import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -17,12 +16,7 @@ ACCEPT_BATCH_SIZE = 16  # Their handshakes delay the established connections by 
 
 
 @contextmanager
-def accept_in_batches(
-    listener_descriptor: int,
-    create_protocol: Callable[[], asyncio.BaseProtocol],
-    ssl_context: ssl.SSLContext | None,
-    handshake_timeout_s: float | None,
-) -> Iterator[None]:
+def accept_in_batches(listener_descriptor: int, create_protocol: Callable[[], asyncio.BaseProtocol]) -> Iterator[None]:
     """Accept from a server's socket beside the server itself, which still handles a lack of file descriptors."""
     loop = asyncio.get_running_loop()
 
@@ -30,11 +24,7 @@ def accept_in_batches(
         with suppress(OSError):
             for _ in range(ACCEPT_BATCH_SIZE):
                 connection, _address = listener.accept()
-                start_task(
-                    loop.connect_accepted_socket(
-                        create_protocol, connection, ssl=ssl_context, ssl_handshake_timeout=handshake_timeout_s
-                    )
-                )
+                start_task(loop.connect_accepted_socket(create_protocol, connection))
 
     with socket.socket(fileno=os.dup(listener_descriptor)) as listener:
         listener.setblocking(False)

@@ -25,6 +25,7 @@ from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.workers.worker import run_worker
 from coframe.storage.congestion import replace_bbr
+from coframe.storage.tls import wrap_server_protocol
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 75.0
@@ -46,7 +47,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)
-        application.on_response_prepare.extend((router.add_header, guard.close_after_large_body))
+        application.on_response_prepare.append(router.add_header)
         runner = web.AppRunner(
             application,
             access_log=None,
@@ -57,24 +58,21 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             shutdown_timeout=0.1,
         )
         await runner.setup()
-        create_protocol = partial(guard.create_protocol, runner)
-        handshake_timeout_s = ANONYMOUS_TIMEOUT_S if runtime.api_ssl_context else None
+        create_protocol = wrap_server_protocol(
+            partial(guard.create_protocol, runner), runtime.api_ssl_context, ANONYMOUS_TIMEOUT_S
+        )
         server = await asyncio.get_running_loop().create_server(
             create_protocol,
             settings.api_bind_host,
             settings.address.api_port,
             backlog=LISTEN_BACKLOG,
             reuse_port=True,
-            ssl=runtime.api_ssl_context,
-            ssl_handshake_timeout=handshake_timeout_s,
         )
         acceptors = ExitStack()
         try:
             for listener in server.sockets:
                 replace_bbr(listener)
-                acceptors.enter_context(
-                    accept_in_batches(listener.fileno(), create_protocol, runtime.api_ssl_context, handshake_timeout_s)
-                )
+                acceptors.enter_context(accept_in_batches(listener.fileno(), create_protocol))
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),

@@ -12,6 +12,7 @@ import msgspec
 from coframe.storage.blobs.connection import Connection
 from coframe.storage.blobs.messages import Hello, Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
+from coframe.storage.tls import connect_protocol
 
 _REPLY_DECODER = msgspec.msgpack.Decoder(Reply)
 
@@ -66,9 +67,8 @@ class Channel:
 
     async def _read_replies(self, network: PeerNetwork, node_index: int) -> None:
         try:
-            _, self._connection = await asyncio.get_running_loop().create_connection(
-                Connection, *network.all_addresses[node_index], ssl=network.client_ssl_context
-            )
+            host, port = network.all_addresses[node_index]
+            self._connection = await connect_protocol(Connection(), host, port, network.client_ssl_context)
             self._connection.write_frame(0, Hello(network.token, node_index, network.node_index))
             for request_id in list(self._unsent_frames):
                 self._connection.write_frame(request_id, *self._unsent_frames.pop(request_id))

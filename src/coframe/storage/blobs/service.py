@@ -20,6 +20,7 @@ from coframe.storage.blobs.layout import Piece, count_stripes
 from coframe.storage.blobs.messages import Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
 from coframe.storage.blobs.status import read_maintenance_status
+from coframe.storage.tls import wrap_server_protocol
 
 HELLO_TIMEOUT_S = 10.0
 MAX_HELLO_SIZE = 1024
@@ -107,10 +108,9 @@ async def serve_peer_port(
 
     host, port = network.all_addresses[network.node_index]
     server = await asyncio.get_running_loop().create_server(
-        lambda: Connection(start_connection),
+        wrap_server_protocol(lambda: Connection(start_connection), network.server_ssl_context),
         host if network.listen_host is None else network.listen_host,
         port,
-        ssl=network.server_ssl_context,
         reuse_port=True,
         backlog=1024,
     )
