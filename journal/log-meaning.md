@@ -40,6 +40,10 @@ A magnitude ratio of 12 refused all 150 sites in degrees, with only the arms in 
 factor was chosen on these same pairs, and all episodes show one task, so false refusals of sites with other tasks are not measured.
 `check_ranges` exists for them.
 
+A flipped sign of a value near zero passes every range. If the pool has a state of the same name and with like statistics, the action is its absolute command, and a
+correlation below -0.8 is refused. On the same 150 pairs this refused no honest site, and raised the flips that are found, of one moving column at a time, from 766 to 2,428 of 3,900.
+We did not study the rest. Without a state, a flipped sign gives the same logs as a mirrored scene.
+
 Only members can read the pool's assets, so `join` has to redeem the invitation before it can check. It activates the key only after the
 check, and the pool accepts the same key twice, so a refused `join` can be repeated. A specification in the invitation would have changed that format.
 
@@ -67,4 +71,4 @@ and of larger frames on learning was not measured, because the feature ratios of
 | `CompressedImage.format` starts with the original encoding | `compressed_image_transport`'s publisher |
 | A video message is one Annex B frame, without B-frames | Foxglove's `CompressedVideo` schema |
 | Message compression is a zstd frame for each message; file compression is one stream | The source of `rosbags` 0.11 |
-| `8UC3` is BGR | OpenCV's convention only. `data preview` shows a wrong order. |
+| `8UC3` is BGR | OpenCV's convention only. `data preview` shows a wrong order, and `swap_red_blue` corrects it. |

@@ -11,7 +11,7 @@ did notice, the episode became unreadable.
 | Signal | Result |
 |---|---|
 | The decoder's errors and `is_corrupt` | Kept as a second check only. H.264 and VP9 gave wrong frames without an error. PyAV's pull request 291 quotes FFmpeg's list: not all codecs report a failed decoding. |
-| Sequence numbers in the bitstream | Exact for H.264, but needs a parser for each codec, and VP9 has none. Not built. |
+| Sequence numbers in the bitstream | Built for H.264 without stamps. VP9 has none. |
 | Log times alone | Free, but a late message looks like a loss, and costs the frames up to the next keyframe. |
 | The messages' `pts` or stamps, for all messages | Indexing would read all of a site's terabytes. Not built. |
 | **Stamps, read where the log times are irregular** | Chosen. Indexing reads only the blocks around intervals above 1.2 periods. |
@@ -20,7 +20,10 @@ Reading compares all stamps again, so a loss that regular log times hide makes i
 dropped and reported, and the other 95 equal those of the complete stream, in both codecs. The tests also cover HEVC and AV1, a lost keyframe, and several losses.
 
 What remains: a frame that the camera skipped before the encoder counts as a loss, unless the messages have a `pts` that counts packets. So does a
-camera that falls below two thirds of its initial rate. Messages without stamps whose log times hide the loss are not detected.
+camera that falls below two thirds of its initial rate. 
+Without stamps and with regular log times, only the bitstream can show a loss. For H.264 we read `frame_num`, which misses only a run of losses whose length is a multiple of its
+period. FFmpeg's HEVC decoder refused all 6 losses that we tried. dav1d refused 3 of 6 and gave the right frames for the others, which proves nothing for real scenes. A VP9 frame
+names its references by slot, so a stream with a loss is a valid stream.
 
 ## The other faults
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from coframe.model.stem import resize_frames
-from coframe.site.logs import LogError, open_logs
+from coframe.site.logs import LogError, LogOptions, open_logs
 from tests.logs import writers
 from tests.logs.bag_writers import COMPRESSED_IMAGE, IMAGE, build_raw_image, build_twist, encode_video, write_mcap
 from tests.logs.reading import read_episodes
@@ -55,6 +55,39 @@ def test_compressed_bayer_mosaic_gives_the_color(tmp_path):
     image = {"format": "bayer_gbrg8; png compressed ", "data": writers.encode_image(RAW_ROWS["bayer_gbrg8"], "PNG")}
     write_camera(tmp_path, COMPRESSED_IMAGE, [image] * 2)
     assert read_episodes(tmp_path, (1, 1))[0][0].ravel().tolist() == [200, 100, 30] * 2
+
+
+@pytest.mark.parametrize("stored_order", ["rgb", "bgr"])
+def test_compressed_rgb_needs_the_option_that_settles_its_channel_order(tmp_path, stored_order):
+    data = writers.encode_image(tile_samples([stored_order], 8, 24).reshape(8, 8, 3), "JPEG")
+    write_camera(tmp_path, COMPRESSED_IMAGE, [{"format": "rgb8; jpeg compressed rgb8", "data": data}] * 2)
+    with pytest.raises(LogError, match="set `swap_red_blue`"):
+        open_logs(tmp_path)
+    logs = open_logs(tmp_path, LogOptions(swap_red_blue=stored_order == "bgr"))
+    np.testing.assert_allclose(logs.read_frames(logs.episodes[0], 0, 1, (1, 1))[0].ravel(), [200, 100, 30], atol=3)
+
+
+@pytest.mark.parametrize(("encoding", "expected"), [("8UC3", [30, 100, 200]), ("rgb8", [200, 100, 30])])
+def test_swap_changes_only_images_without_a_declared_order(tmp_path, encoding, expected):
+    write_camera(tmp_path, IMAGE, [build_raw_image(RAW_ROWS[encoding], encoding, height=8, width=12)] * 2)
+    logs = open_logs(tmp_path, LogOptions(swap_red_blue=True))
+    assert logs.read_frames(logs.episodes[0], 0, 1, (1, 1))[0].ravel().tolist() == expected
+
+
+@pytest.mark.parametrize("lost_index", [16, 30, 35])
+@pytest.mark.parametrize(
+    "options", [{}, {"profile": "baseline"}, {"x264-params": f"cqm4i={','.join(map(str, range(6, 22)))}:slices=2"}]
+)
+def test_lost_h264_message_without_stamps_or_a_pause_yields_no_corrupt_frame(tmp_path, options, lost_index):
+    packets = encode_video(FRAMES, **H264_OPTIONS | options)
+    write_video(tmp_path, packets[:lost_index] + packets[lost_index + 1 :])
+    logs, keyframe_index = open_logs(tmp_path), 30 * (lost_index // 30 + 1)
+    with pytest.raises(LogError, match="no decodable frame"):
+        logs.read_frames(logs.episodes[0], keyframe_index - 2, keyframe_index - 1, (1, 2))
+    for start, stop, offset in ((0, lost_index, 0), (keyframe_index - 1, 69, 1)):
+        frames, _ = logs.read_frames(logs.episodes[0], start, stop, (1, 2))
+        expected = resize_frames(FRAMES[start + offset : stop + offset], 1, 2)
+        np.testing.assert_allclose(frames.astype(int), expected, atol=8)
 
 
 def test_depth_image_is_refused(tmp_path):

@@ -1,6 +1,6 @@
 """A site's logs against the input specification of a pool."""
 
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import replace
 
 import h5py
@@ -17,6 +17,7 @@ from tests.logs import writers
 from tests.logs.bag_writers import build_joint_state, build_twist, list_images, write_mcap
 from tests.logs.two_arms import JOINTS, SWAPPED_ORDER, create_episode, write_logs
 
+VECTOR_KEYS = ("action", "observation.state")
 SMALL = MODEL_PRESETS["small"]
 POOL_OPTIONS = LogOptions(camera="top,wrist", state="observation.state", frame_size=(12, 20), frame_stride=6)
 
@@ -113,6 +114,20 @@ def test_mismatch_names_the_setting_that_fixes_it(tmp_path, stem, expected_trans
 def test_mismatch_without_a_unique_correction_is_refused(tmp_path, stem, changes, options, message):
     with pytest.raises(MismatchError, match=message):
         match_logs(open_site_logs(write_logs(tmp_path, **changes), **options), stem)
+
+
+@pytest.mark.parametrize(("gain", "is_refused"), [(1, True), (0.1, False)])
+def test_flipped_sign_of_a_centered_command_is_refused_unless_it_is_relative(tmp_path, gain, is_refused):
+    def write_episodes(name, signs):
+        states = np.sin(np.arange(120)[:, None] / (5 + np.arange(6)))
+        episode = create_episode(0) | {"observation.state": states, "action": gain * signs * np.roll(states, -1, 0)}
+        return writers.write_lerobot_episodes(tmp_path / name, [episode], dict.fromkeys(VECTOR_KEYS, JOINTS), 30)
+
+    stem = read_public_data(open_logs(write_episodes("public", np.ones(6)), POOL_OPTIONS), SMALL)[1]
+    path = write_episodes("site", np.array([1, -1, 1, 1, 1, 1]))
+    with pytest.raises(MismatchError, match="--action-scale 'left_elbow=-1'") if is_refused else nullcontext():
+        match_logs(open_site_logs(path), stem)
+    match_logs(open_site_logs(path, action_scale={"left_elbow": -1}), stem)
 
 
 def test_operator_can_accept_other_ranges(tmp_path, stem):

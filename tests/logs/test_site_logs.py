@@ -4,6 +4,7 @@ import os
 import shutil
 from contextlib import closing
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -151,6 +152,30 @@ def test_episodes_keep_their_side_across_restarts_new_recordings_and_a_move(tmp_
         assert len(held_out) == 30 * held_out_count
     (tmp_path / "logs").rename(tmp_path / "moved")
     assert read_sides(tmp_path, data_name="moved") == (training, held_out)
+
+
+def test_episodes_keep_their_side_when_renamed_copied_or_renumbered(tmp_path):
+    paths = [tmp_path / f"logs/{index}.hdf5" for index in range(21)]
+    for seed, path in enumerate(paths[1:]):
+        write_random_logs(path, 1, seed=seed)
+    sides = read_sides(tmp_path)
+    assert len(sides[1]) == 2 * 30
+    for previous, path in pairwise(paths):  # As when a tool deletes an episode.
+        path.rename(previous)
+    assert read_sides(tmp_path) == sides
+    shutil.copytree(tmp_path / "logs", tmp_path / "copy")
+    (tmp_path / "copy").rename(tmp_path / "logs/copy")
+    assert read_sides(tmp_path) == sides
+    for path in paths[:-1]:
+        path.unlink()
+    assert read_sides(tmp_path) == sides
+
+
+def test_new_copies_of_one_recording_get_one_side(tmp_path):
+    for name in ("a", "b"):
+        write_random_logs(tmp_path / f"logs/{name}.hdf5", 20)
+    training, held_out = read_sides(tmp_path)
+    assert (len(training), len(held_out)) == (18 * 30, 2 * 30)
 
 
 @pytest.mark.parametrize(("minimum", "held_out_count"), [(470, 2), (500, 1), (580, 0), (600, 2)])

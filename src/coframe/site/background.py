@@ -18,7 +18,7 @@ class BackgroundGate:
 
     def __init__(self) -> None:
         self._condition = threading.Condition()
-        self._suspension_count, self._is_closed = 0, False
+        self._suspension_count, self.is_closed = 0, False
 
     @contextmanager
     def suspend_work(self) -> Iterator[None]:
@@ -31,17 +31,24 @@ class BackgroundGate:
                 self._suspension_count -= 1
                 self._condition.notify_all()
 
+    def wait_until_released(self) -> None:
+        """Return once no work is suspended, or the gate is closed."""
+        with self._condition:
+            self._condition.wait_for(lambda: self.is_closed or not self._suspension_count)
+
     def wait_while_suspended(self) -> None:
         """Raises ``CoframeError`` after ``close``, which ends the calling thread's job."""
-        with self._condition:
-            self._condition.wait_for(lambda: self._is_closed or not self._suspension_count)
-            if self._is_closed:
-                raise CoframeError("the site is stopping")
+        self.wait_until_released()
+        if self.is_closed:
+            raise CoframeError("the site is stopping")
 
     def close(self) -> None:
         with self._condition:
-            self._is_closed = True
+            self.is_closed = True
             self._condition.notify_all()
+
+    def reopen(self) -> None:
+        self.is_closed = False
 
 
 class LatestJobRunner:

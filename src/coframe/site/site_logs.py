@@ -95,7 +95,9 @@ class SiteLogs:
             if stem.encoder is not None:
                 logger.info("encoder loaded", provider=stem.encoder.model.load())
             settings = self._settings
-            split = HeldOutSplit(self._directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count)
+            split = HeldOutSplit(
+                self._directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count, settings.thread_count
+            )
             source = LogSource(
                 self._logs, stem, feature_cache=self._feature_cache, split=split, thread_count=settings.thread_count
             )

@@ -60,6 +60,7 @@ LOG_SELECTION_OPTIONS = (
     create_single_option("--fps", click.FLOAT, "HDF5 logs: the frame rate, if the files store none."),
     create_single_option("--maximum-gap-ms", POSITIVE_COUNT, "ROS logs: the longest pause within an episode (1000)."),
     create_single_option("--command-timeout-ms", POSITIVE_COUNT, "ROS logs: how long a message stays in force."),
+    create_single_option("--swap-red-blue", click.BOOL, "ROS logs: for the formats 'compressed rgb8' and 8UC3."),
 )
 FRAME_SIZE_OPTION = create_single_option(
     "--frame-size", click.STRING, "Logs: HEIGHTxWIDTH to which frames are resized. A site takes the pool's."

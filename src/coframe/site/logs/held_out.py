@@ -8,6 +8,8 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from coframe.protocol.errors import IntegrityError
+from coframe.site.logs.episode_keys import EpisodeKeys, compute_content_keys, compute_version_keys
+from coframe.site.logs.episode_table import EpisodeTable
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 MIN_EPISODE_COUNT = 8
@@ -15,37 +17,48 @@ MIN_HELD_OUT_COUNT = 2
 EPISODES_PER_HELD_OUT = 10
 _MINIMUM_MARGIN = 1.1  # Some of the indexed transitions prove to be unreadable or repeated.
 
-EpisodeIds = NDArray[np.uint64]
-
 
 class HeldOutSplit:
-    """The side of every episode that the site has seen, stored in `path`."""
+    """The side of every episode that the site has seen, stored in `path` under its version, its content and its id."""
 
-    def __init__(self, path: Path, min_transition_count: int = 0) -> None:
+    def __init__(self, path: Path, min_transition_count: int = 0, thread_count: int = 1) -> None:
         """Holding out an episode never takes the training side below `min_transition_count`."""
-        self._path, self._min_transition_count = path, min_transition_count
+        self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
     def assign_episodes(
-        self, episode_ids: EpisodeIds, transition_counts: NDArray[np.int64], is_eligible: NDArray[np.bool_]
+        self, episodes: EpisodeTable, transition_counts: NDArray[np.int64], is_eligible: NDArray[np.bool_]
     ) -> NDArray[np.bool_]:
         """Durably assign the new episodes, of which only eligible ones can be held out. Return which are held out."""
         with self._path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)  # The daemon and an operator's command may both find new episodes.
-            training_ids, held_out_ids = self._load_ids()
-            is_held_out = np.isin(episode_ids, held_out_ids)
-            is_new = ~is_held_out & ~np.isin(episode_ids, training_ids)
-            if is_new.any():
-                self._hold_out_new(episode_ids, transition_counts, is_eligible, is_new, is_held_out)
-                sides = {
-                    "training": np.union1d(training_ids, episode_ids[~is_held_out]),
-                    "held_out": np.union1d(held_out_ids, episode_ids[is_held_out]),
-                }
-                write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
+            training_keys, held_out_keys = self._load_keys()
+            is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
+
+            def look_up_sides(keys: EpisodeKeys) -> None:
+                is_training = np.isin(keys, training_keys)  # A reused name can be on both sides.
+                is_held_out[is_new & ~is_training & np.isin(keys, held_out_keys)] = True
+                is_new[is_training | is_held_out] = False
+
+            look_up_sides(version_keys := compute_version_keys(episodes))
+            if not is_new.any():
+                return is_held_out
+            content_keys = version_keys.copy()
+            content_keys[is_new] = compute_content_keys(episodes[is_new], self._thread_count)
+            look_up_sides(content_keys)
+            look_up_sides(episodes.ids)  # Other log options can change the content's key.
+            self._hold_out_new(episodes.ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
+            keys = np.stack([version_keys, content_keys, episodes.ids], axis=1)
+            sides = {
+                "training": np.union1d(training_keys, keys[~is_held_out]),
+                "held_out": np.union1d(held_out_keys, keys[is_held_out]),
+            }
+            write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
             return is_held_out
 
     def _hold_out_new(
         self,
-        episode_ids: EpisodeIds,
+        episode_ids: EpisodeKeys,
+        content_keys: EpisodeKeys,
         transition_counts: NDArray[np.int64],
         is_eligible: NDArray[np.bool_],
         is_new: NDArray[np.bool_],
@@ -55,14 +68,17 @@ class HeldOutSplit:
         if (eligible_count := int(is_eligible.sum())) < MIN_EPISODE_COUNT:
             return
         missing_count = max(MIN_HELD_OUT_COUNT, eligible_count // EPISODES_PER_HELD_OUT) - int(is_held_out.sum())
-        candidates = np.flatnonzero(is_new & is_eligible)
-        chosen = candidates[np.argsort(episode_ids[candidates])][: max(0, missing_count)]
+        _, first_indices, groups = np.unique(content_keys, return_index=True, return_inverse=True)  # Of copies.
+        sizes = np.bincount(groups)[groups]
+        candidates = first_indices[(is_new & is_eligible & (sizes <= missing_count))[first_indices]]
+        candidates = candidates[np.argsort(episode_ids[candidates])]
+        chosen = candidates[np.cumsum(sizes[candidates]) <= missing_count]
         if (training_count := transition_counts[~is_held_out].sum()) >= self._min_transition_count:
             surplus = training_count - _MINIMUM_MARGIN * self._min_transition_count
-            chosen = chosen[np.cumsum(transition_counts[chosen]) <= surplus]
-        is_held_out[chosen] = True
+            chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
+        is_held_out[is_new & np.isin(groups, groups[chosen])] = True
 
-    def _load_ids(self) -> tuple[EpisodeIds, EpisodeIds]:
+    def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys]:
         if not self._path.exists():
             return np.empty(0, np.uint64), np.empty(0, np.uint64)
         try:

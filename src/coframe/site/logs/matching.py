@@ -12,7 +12,7 @@ from coframe.model.stem import Stem
 from coframe.site.logs.index import open_logs
 from coframe.site.logs.logs import Logs
 from coframe.site.logs.naming import VectorKind, choose_cameras, format_names, get_last_part, split_words
-from coframe.site.logs.ranges import describe_range_mismatch
+from coframe.site.logs.ranges import describe_flipped_signs, describe_range_mismatch
 from coframe.site.logs.reader import Columns, LogError, Values
 from coframe.site.logs.steps import Step
 
@@ -172,6 +172,7 @@ class _Matcher:
         for mismatch in (
             describe_range_mismatch("action", self.logs.actions.names, actions, inputs.actions),
             describe_range_mismatch("state", self.logs.states.names, states, inputs.states),
+            describe_flipped_signs(self.logs.actions.names, actions, states, inputs),
         ):
             if mismatch and self.logs.options.check_ranges:
                 self.mismatches.append(f"{mismatch}. If the values are right, set `check_ranges` to false")

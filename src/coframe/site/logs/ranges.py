@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from coframe.model.inputs import InputColumn
+from coframe.model.inputs import InputColumn, InputSpecification
 from coframe.site.logs.naming import VectorKind, format_names, split_words
 from coframe.site.logs.reader import Values
 
@@ -15,6 +15,8 @@ _MIN_ARM_WIDTH = 3
 _MAX_EXCHANGE_WIDTH = 128
 _MIN_EXCHANGE_DISTANCE = 0.1
 _MIN_EXCHANGE_GAIN = 3
+_MAX_COMMAND_DISTANCE = 0.5  # Between the means, and between the deviations, in deviations of the state.
+_MAX_FLIPPED_CORRELATION = -0.8
 _UNIT_CONVERSIONS = {
     math.pi / 180: "degrees to radians",
     180 / math.pi: "radians to degrees",
@@ -113,6 +115,31 @@ def _describe_exchange(
     return (
         f"the {kind} columns ({first_names}) and ({second_names}) appear to be swapped: each group has the values that "
         f"the other has in the pool. Set `{kind}_names` for columns without names, and `rename` for the others"
+    )
+
+
+def describe_flipped_signs(
+    names: Sequence[str], actions: Values, states: Values, inputs: InputSpecification
+) -> str | None:
+    """Name each action that commands a state of the same name in the pool, but moves against it in these logs."""
+    state_indices, flipped_names = {column.name: index for index, column in enumerate(inputs.states)}, []
+    for name, values, command in zip(names, actions.T, inputs.actions, strict=True):
+        if (index := state_indices.get(command.name)) is None:
+            continue
+        state, measured = inputs.states[index], states[:, index]
+        # A relative command has other statistics than its state, and may well fall as the state rises.
+        distance = max(abs(command.mean - state.mean), abs(command.standard_deviation - state.standard_deviation))
+        covariance = np.mean((values - values.mean()) * (measured - measured.mean()))
+        is_opposed = values.std() * measured.std() > 1e-12 and (
+            covariance < _MAX_FLIPPED_CORRELATION * values.std() * measured.std()
+        )
+        if is_opposed and distance < _MAX_COMMAND_DISTANCE * state.standard_deviation:
+            flipped_names.append(name)
+    if not flipped_names:
+        return None
+    return (
+        f"the actions {format_names(flipped_names)} fall when the states of the same name rise, so one of the two has "
+        f"a flipped sign. Set `action_scale` or `state_scale`, as in --action-scale '{flipped_names[0]}=-1'"
     )
 
 

@@ -3,7 +3,7 @@
 import atexit
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import AbstractContextManager, closing
 from dataclasses import replace
 from functools import partial
 from itertools import chain
@@ -15,6 +15,7 @@ from coframe.aggregation.validation import HORIZON
 from coframe.model.data import Episodes, Transitions, create_generator
 from coframe.model.stem import Stem
 from coframe.protocol.errors import CoframeError
+from coframe.site.background import BackgroundGate
 from coframe.site.logs.clips import ClipReader, count_windows, join_windows, permute_lazily
 from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.features import FeatureReader
@@ -56,13 +57,12 @@ class LogSource:
         self._is_held_out = np.zeros(len(episodes), bool)
         if split is not None:
             transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
-            self._is_held_out = split.assign_episodes(episodes.ids, transition_counts, window_counts > 0)
+            self._is_held_out = split.assign_episodes(episodes, transition_counts, window_counts > 0)
         self._features = self._create_reader(1, is_held_out=False)
         self._buffer, self._buffer_lock = TransitionBuffer(cache_bytes), threading.Lock()
         self._lock = threading.Lock()  # Held by the callers that start or stop the background thread.
         self._thread: threading.Thread | None = None
-        self._condition = threading.Condition()
-        self._is_stopping, self._suspension_count = False, 0
+        self._gate = BackgroundGate()
 
     @property
     def transition_count(self) -> int:
@@ -129,17 +129,9 @@ class LogSource:
             )
         return self._sample_windows(self._create_reader(transition_count, is_held_out=True), count, seed)
 
-    @contextmanager
-    def suspend_refill(self) -> Iterator[None]:
+    def suspend_refill(self) -> AbstractContextManager[None]:
         """Hold the background work at its next frame, so that it does not compete with training or an audit."""
-        with self._condition:
-            self._suspension_count += 1
-        try:
-            yield
-        finally:
-            with self._condition:
-                self._suspension_count -= 1
-                self._condition.notify_all()
+        return self._gate.suspend_work()
 
     def wait_for_refill(self) -> None:
         if (thread := self._thread) is not None:
@@ -163,14 +155,10 @@ class LogSource:
         windows = join_windows([clips[index] for index in sorted(clips)])
         return windows.select(generator.permutation(windows.episode_count)[:count])
 
-    def _wait_while_suspended(self) -> None:
-        with self._condition:
-            self._condition.wait_for(lambda: self._is_stopping or not self._suspension_count)
-
     def _start_refill(self, load_clips: Callable[[Callable[[], None]], None]) -> None:
         def run_refill() -> None:
             try:
-                load_clips(self._wait_while_suspended)
+                load_clips(self._gate.wait_until_released)
             except CoframeError as error:
                 _logger.warning("the next sample is not prepared", cause=str(error))
 
@@ -182,11 +170,10 @@ class LogSource:
 
     def _stop_refill(self) -> None:
         """Afterwards, only the caller changes the buffer."""
-        with self._condition:
-            self._is_stopping = True
-            self._condition.notify_all()
+        self._gate.close()
         self.wait_for_refill()
-        self._is_stopping, self._thread = False, None
+        self._gate.reopen()
+        self._thread = None
         atexit.unregister(self.close)
 
     def _fill_buffer(
@@ -210,7 +197,7 @@ class LogSource:
                 with self._buffer_lock:
                     buffer.add_clip(index, clip)
                 max_read_count -= len(clip.windows)
-                if self._is_stopping or max_read_count <= 0 or (target_count and len(buffer) >= target_count):
+                if self._gate.is_closed or max_read_count <= 0 or (target_count and len(buffer) >= target_count):
                     break
         if dropped_count := reader.dropped_window_count:
             _logger.info("skipped transitions", count=dropped_count, cause="the logs have no frame one step later")

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.site.logs.images import convert_to_rgb, decode_image
-from coframe.site.logs.reader import Frame, FrameHandler, attribute_errors
+from coframe.site.logs.reader import ChoiceError, Frame, FrameHandler, attribute_errors
 from coframe.site.logs.ros.bag import Topic
 from coframe.site.logs.ros.container import Times
 from coframe.site.logs.ros.decoding import get_data, get_fields
@@ -19,6 +19,8 @@ from coframe.site.logs.ros.video import Video, find_codec
 # cv_bridge names an OpenCV matrix 8UC3 if the publisher gives no encoding, and OpenCV's channel order is BGR.
 _ALIASES = {"8uc1": "mono8", "8uc3": "bgr8", "8uc4": "bgra8", "yuv422": "uyvy", "yuv422_yuy2": "yuyv"}
 _INTERLEAVED_ENCODING = re.compile(r"(rgba?|bgra?|mono(?=8)|bayer_(?:rggb|bggr|gbrg|grbg))(8|16)")
+# image_transport's subscribers disagree on "compressed rgb8"; see journal/dependency-review.md.
+_UNSETTLED_ORDER = re.compile(r"compressed rgb|^8uc[34]")
 _YUV_FORMATS = {"uyvy": "uyvy422", "yuyv": "yuyv422", "nv12": "nv12", "nv21": "nv21"}
 
 
@@ -75,11 +77,21 @@ def convert_image(fields: dict[str, Any]) -> Frame:
 class Camera:
     topic: Topic
     video: Video | None  # None if each message is a whole image.
+    swaps_red_blue: bool
 
     @classmethod
-    def from_topic(cls, topic: Topic, times: Times) -> "Camera":
-        codec = find_codec(get_fields(next(topic.iterate_messages(int(times[0]), int(times[-1]))).decode()))
-        return cls(topic, Video.from_topic(topic, times, codec) if codec else None)
+    def from_topic(cls, topic: Topic, times: Times, swap_red_blue: bool | None) -> "Camera":
+        message = next(topic.iterate_messages(int(times[0]), int(times[-1])))
+        fields = get_fields(message.decode())
+        if codec := find_codec(fields):
+            return cls(topic, Video.from_topic(topic, times, codec), False)
+        description = str(fields.get("format") or fields.get("encoding")).lower()
+        if swap_red_blue is None and "compressed rgb" in description:
+            raise ChoiceError(
+                f"{message.path}: {topic.name} has the format {description!r}, in which some publishers store red and "
+                "blue swapped; compare `coframe data preview --swap-red-blue true` with false, and set `swap_red_blue`"
+            )
+        return cls(topic, None, bool(swap_red_blue and _UNSETTLED_ORDER.search(description)))
 
     def read_frames(self, times: Times, on_frame: FrameHandler) -> None:
         """Call `on_frame` with the frame at each of the ascending `times`, which may repeat."""
@@ -97,4 +109,4 @@ class Camera:
             if message.time in selected_times:
                 with attribute_errors(f"{message.path}: {self.topic.name}"):
                     frame = convert_image(get_fields(message.decode()))
-                yield message.time, frame
+                yield message.time, frame[..., ::-1] if self.swaps_red_blue else frame

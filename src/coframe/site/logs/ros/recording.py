@@ -196,7 +196,9 @@ def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, al
     state_topics = choose_state_keys(path, options, [channel.topic for channel in channels])
     recording.actions, actions = finder.select_vector("action", action_topics)
     recording.states, states = finder.select_vector("state", state_topics)
-    cameras = [Camera.from_topic(bag.topics[name], bag.times[name]) for name in recording.cameras]
+    cameras = [
+        Camera.from_topic(bag.topics[name], bag.times[name], options.swap_red_blue) for name in recording.cameras
+    ]
     recording.reader, runs = _Reader(path, cameras, actions, states), finder.list_episode_times(cameras)
     file_stem = Path(path.stem).stem if path.suffix.lower() in (".zstd", ".zst", ".active") else path.stem
     for index, times in enumerate(runs):

@@ -1,7 +1,7 @@
 """A topic of video packets. A frame is valid only if no message was lost since its keyframe.
 
 FFmpeg's H.264 and VP9 decoders conceal a lost reference frame without an error or a flag, so the messages' own times
-must show the loss. journal/lost-video-messages.md compares the alternatives.
+must show the loss, or else H.264's frame numbers. journal/lost-video-messages.md compares the alternatives.
 """
 
 from collections.abc import Iterator
@@ -16,9 +16,9 @@ from coframe.site.logs.reader import Frame, LogError
 from coframe.site.logs.ros.bag import Topic
 from coframe.site.logs.ros.container import Times, estimate_period
 from coframe.site.logs.ros.decoding import get_data, get_fields
+from coframe.site.logs.ros.h264 import START_CODE, FrameNumbers
 
 _CODECS = {"264": "h264", "265": "hevc", "hevc": "hevc", "vp9": "vp9", "av1": "libdav1d"}
-_START_CODE = b"\0\0\1"
 _INITIAL_KEYFRAME_DISTANCE_NS = 500_000_000
 _MAX_PARAMETER_SEARCH_COUNT = 300
 _STAMP_SAMPLE_COUNT = 64
@@ -35,10 +35,10 @@ def find_codec(fields: dict[str, Any]) -> str | None:
 
 def _extract_parameter_sets(codec: str, data: bytes) -> bytes:
     """Return the VPS, SPS and PPS units of an Annex B packet."""
-    units = [unit for unit in data.split(_START_CODE)[1:] if unit]
+    units = [unit for unit in data.split(START_CODE)[1:] if unit]
     if codec == "h264":
-        return b"".join(_START_CODE + unit for unit in units if unit[0] & 0x1F in (7, 8))
-    return b"".join(_START_CODE + unit for unit in units if unit[0] >> 1 in (32, 33, 34))
+        return b"".join(START_CODE + unit for unit in units if unit[0] & 0x1F in (7, 8))
+    return b"".join(START_CODE + unit for unit in units if unit[0] >> 1 in (32, 33, 34))
 
 
 def _get_stamp(fields: dict[str, Any], stamp_field: str | None, log_time: int) -> int:
@@ -126,10 +126,12 @@ class Video:
                 return [None]
 
         decoder, previous_stamp = self._create_decoder(), None
+        numbers = FrameNumbers(self.parameter_sets) if self.codec == "h264" and self.stamp_field is None else None
         for message in self.topic.iterate_messages(first_time, last_time):
             fields = get_fields(message.decode())
             stamp = _get_stamp(fields, self.stamp_field, message.time)
-            if previous_stamp is not None and stamp - previous_stamp > self.max_stamp_interval:
+            has_gap = numbers is not None and numbers.detect_gap(get_data(fields))
+            if has_gap or (previous_stamp is not None and stamp - previous_stamp > self.max_stamp_interval):
                 yield from [*decode_packet(None), None]  # Decoding None flushes the decoder, which ends its use.
                 decoder = self._create_decoder()
             packet, previous_stamp = av.Packet(get_data(fields)), stamp
