@@ -17,12 +17,12 @@ FSYNC_THREAD_COUNT = 16  # Concurrent fsyncs share one commit of the file system
 T = TypeVar("T")
 
 
-def fsync_directory(directory: Path) -> None:
+def fsync_directory(directory: Path | str) -> None:
     """Make the creations, renames and deletions of the entries of ``directory`` durable."""
     _fsync_path(directory, os.O_DIRECTORY)
 
 
-def _fsync_path(path: Path, flags: int = 0) -> None:
+def _fsync_path(path: Path | str, flags: int = 0) -> None:
     descriptor = os.open(path, os.O_RDONLY | flags)
     try:
         os.fsync(descriptor)

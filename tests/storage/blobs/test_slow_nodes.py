@@ -11,7 +11,7 @@ from coframe.storage.blobs.probing import PROBE_SIZES, WRITE_PROBE_INDEX, PeerPr
 from coframe.storage.blobs.service import EMPTY_BODY
 from tests.storage.blobs.store_cluster import create_blob, stream_bytes, wait_until
 
-DISK_METHODS = ("begin_piece", "write_chunk", "read_chunk", "probe_write")
+DISK_METHODS = ("begin_piece", "write_chunk", "store_chunk", "read_chunk", "probe_write")
 
 
 @pytest.fixture(autouse=True)
@@ -36,14 +36,16 @@ def hang_disks(cluster, nodes, method_names=DISK_METHODS):
             is_released.set()
 
 
-@pytest.mark.parametrize("hung_method", ["begin_piece", "write_chunk", "commit_piece"])
+@pytest.mark.parametrize(
+    "hung_methods", [["begin_piece", "store_chunk"], ["write_chunk", "store_chunk"], ["_commit_file"]]
+)
 @pytest.mark.parametrize(
     ("node_count", "hung_nodes", "size"), [(3, [1], 100_000), (5, [0], STRIPE_SIZE + 5), (7, [2, 5], 100_000)]
 )
-async def test_write_leaves_hung_disks_out(start_cluster, node_count, hung_nodes, size, hung_method):
+async def test_write_leaves_hung_disks_out(start_cluster, node_count, hung_nodes, size, hung_methods):
     cluster = await start_cluster(node_count)
     blob, data = create_blob(size)
-    with hang_disks(cluster, hung_nodes, [hung_method]):
+    with hang_disks(cluster, hung_nodes, hung_methods):
         await asyncio.wait_for(cluster.stores[0].receive_upload("upload", blob, 0, stream_bytes(data)), 60)
         assert not cluster.get_holdings(blob).keys() & hung_nodes
         cluster.check_invariant(blob, data)

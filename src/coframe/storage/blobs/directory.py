@@ -22,7 +22,7 @@ from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.storage.blobs.erasure import MAX_SHARD_COUNT, encode_chunks
-from coframe.storage.blobs.file_io import list_names, open_descriptor, read_range, write_range
+from coframe.storage.blobs.file_io import list_names, open_descriptor, read_range, write_parts, write_range
 from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, Piece, count_stripes
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
@@ -91,7 +91,7 @@ class PieceDirectory:
         self.node_index = node_index
         self.partial_directory = path / "partial"
         self.quarantine_directory = path / QUARANTINE_DIRECTORY_NAME
-        self._durable_directories: set[Path] = set()
+        self._durable_directories: set[str] = set()
         self._verified_files: dict[Piece, tuple[int, int, int]] = {}
         for directory in (self.partial_directory, self.quarantine_directory):
             directory.mkdir(parents=True, exist_ok=True)
@@ -99,12 +99,10 @@ class PieceDirectory:
         self.space = SpaceMonitor(path, options)
 
     def get_round_directory(self, kind: BlobKind, round_number: int) -> Path:
-        return self.path / f"{PIECES_DIRECTORY_NAME}/{kind}/{round_number}"
+        return Path(self._format_round_directory(kind, round_number))
 
     def get_path(self, piece: Piece) -> Path:
-        blob = piece.blob
-        name = f"{blob.digest}-{blob.size}.k{piece.data_shard_count}"
-        return self.get_round_directory(blob.kind, blob.round_number) / name
+        return Path(self._format_path(piece))
 
     def list_codes(self, blob: BlobRef) -> list[int]:
         """Return the data shard counts of the pieces of ``blob`` that this node holds."""
@@ -138,16 +136,28 @@ class PieceDirectory:
         partial_path = self._get_partial_path(piece, transfer_id)
         if not piece.is_full_copy:
             write_range(partial_path, piece.size, memoryview(b"".join(map(_CHECKSUM.pack, checksums))))
-        reach_crash_point(CrashPoint.BEFORE_BLOB_FSYNC)
         with open_descriptor(partial_path, os.O_WRONLY) as descriptor:
-            os.fsync(descriptor)
+            self._commit_file(piece, partial_path, descriptor)
+
+    def store_chunk(
+        self, piece: Piece, transfer_id: str, chunk: memoryview, checksum: int, may_use_reserve: bool
+    ) -> None:
+        """Begin, write and commit a piece of a single chunk."""
+        self.space.claim_space(piece.size, WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD)
+        partial_path = self._format_partial_path(piece, transfer_id)
+        with open_descriptor(partial_path, os.O_WRONLY | os.O_CREAT) as descriptor:
+            write_parts(descriptor, chunk, b"" if piece.is_full_copy else _CHECKSUM.pack(checksum), is_direct=True)
+            self._commit_file(piece, partial_path, descriptor)
+
+    def _commit_file(self, piece: Piece, partial_path: Path | str, descriptor: int) -> None:
+        reach_crash_point(CrashPoint.BEFORE_BLOB_FSYNC)
+        os.fsync(descriptor)
         reach_crash_point(CrashPoint.AFTER_BLOB_FSYNC)
-        path = self.get_path(piece)
-        self._create_round_directory(path.parent)
-        partial_path.replace(path)
+        directory = self._create_round_directory(piece)
+        os.replace(partial_path, self._format_path(piece))
         reach_crash_point(CrashPoint.AFTER_BLOB_RENAME)
         # The directory fsync makes the rename durable; the receipt must not precede it.
-        fsync_directory(path.parent)
+        fsync_directory(directory)
 
     def probe_write(self, data: memoryview) -> None:
         """Load the disk as a piece with ``data`` does, and keep nothing."""
@@ -209,21 +219,20 @@ class PieceDirectory:
             self._check_file(path, piece)
         except (IntegrityError, FileNotFoundError):
             return None
-        self._create_round_directory(self.get_path(piece).parent)
+        directory = self._create_round_directory(piece)
         path.replace(self.get_path(piece))
-        fsync_directory(self.get_path(piece).parent)
+        fsync_directory(directory)
         logger.info("piece_restored", path=str(self.get_path(piece)))
         return piece
 
     def confirm_piece(self, piece: Piece) -> bool:
         """Return whether ``piece`` is present, intact and durable."""
-        path = self.get_path(piece)
+        path = self._format_path(piece)
         if not os.access(path, os.F_OK) or not self.verify_piece(piece):
             return False
         with open_descriptor(path, os.O_RDONLY) as descriptor:
             os.fsync(descriptor)  # A file that was copied here, as from a backup, may not be durable yet.
-        self._create_round_directory(path.parent)
-        fsync_directory(path.parent)  # The writer may not have reached its own directory fsync.
+        fsync_directory(self._create_round_directory(piece))  # The writer may not have reached its own.
         return True
 
     def store_piece(self, piece: Piece, data: Bytes) -> None:
@@ -313,15 +322,29 @@ class PieceDirectory:
             raise RefusalError(Reason.NOT_FOUND, f"node {self.node_index} has no piece {path.name}") from error
 
     def _get_partial_path(self, piece: Piece, transfer_id: str) -> Path:
-        return self.partial_directory / f"{piece.blob.round_number}-{transfer_id}"
+        return Path(self._format_partial_path(piece, transfer_id))
 
-    def _create_round_directory(self, directory: Path) -> None:
-        if directory not in self._durable_directories or not directory.is_dir():
-            for level in (directory.parent.parent, directory.parent, directory):
+    def _format_partial_path(self, piece: Piece, transfer_id: str) -> str:
+        return f"{self.partial_directory}/{piece.blob.round_number}-{transfer_id}"
+
+    def _format_round_directory(self, kind: BlobKind, round_number: int) -> str:
+        return f"{self.path}/{PIECES_DIRECTORY_NAME}/{kind}/{round_number}"
+
+    def _format_path(self, piece: Piece) -> str:
+        """A string is cheaper to build than a ``Path``."""
+        blob = piece.blob
+        directory = self._format_round_directory(blob.kind, blob.round_number)
+        return f"{directory}/{blob.digest}-{blob.size}.k{piece.data_shard_count}"
+
+    def _create_round_directory(self, piece: Piece) -> str:
+        directory = self._format_round_directory(piece.blob.kind, piece.blob.round_number)
+        if directory not in self._durable_directories or not os.path.isdir(directory):
+            for level in (*Path(directory).parents[1::-1], Path(directory)):
                 create_directory(level)
             if len(self._durable_directories) >= MAX_VERIFIED_FILE_COUNT:
                 self._durable_directories.clear()
             self._durable_directories.add(directory)
+        return directory
 
 
 def _check_digest(blob: BlobRef, digest: str, path: Path) -> None:

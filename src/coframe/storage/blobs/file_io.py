@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import fcntl
 import mmap
 import os
 import re
@@ -14,7 +15,6 @@ from typing import TypeVar, TypeVarTuple
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 
 MIN_DIRECT_SIZE = 1 << 18
-MAX_INLINE_SIZE = 1 << 18  # A pass over this many bytes takes about as long as a hand-over to a thread.
 _DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
 _OWN_NAME = re.compile(r"(removed-)?[0-9a-f]+(-[0-9a-f]+)*(\.k[0-9])?")
 STORAGE_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -44,11 +44,6 @@ async def run_compute_task(function: Callable[[*Arguments], Result], *arguments:
     return await _run_in_executor(_COMPUTE_THREADS, function, *arguments)
 
 
-async def run_memory_pass(byte_count: int, function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
-    """Run a function that passes over ``byte_count`` bytes of memory, and does no I/O."""
-    return function(*arguments) if byte_count <= MAX_INLINE_SIZE else await run_compute_task(function, *arguments)
-
-
 async def _run_in_executor(
     executor: ThreadPoolExecutor, function: Callable[[*Arguments], Result], *arguments: *Arguments
 ) -> Result:
@@ -62,7 +57,7 @@ async def _run_in_executor(
 
 
 @contextmanager
-def open_descriptor(path: Path, flags: int) -> Iterator[int]:
+def open_descriptor(path: Path | str, flags: int) -> Iterator[int]:
     descriptor = os.open(path, flags, 0o666)
     try:
         yield descriptor
@@ -73,6 +68,21 @@ def open_descriptor(path: Path, flags: int) -> Iterator[int]:
 def write_range(path: Path, offset: int, data: memoryview, *, is_direct: bool = False) -> None:
     """Write into an existing file. ``is_direct`` bypasses the page cache where the file system allows it."""
     _transfer_range(os.pwritev, path, os.O_WRONLY, offset, data, is_direct)
+
+
+def write_parts(descriptor: int, data: memoryview, trailer: bytes, *, is_direct: bool) -> None:
+    """Write ``data`` and then ``trailer`` from offset 0, in few system calls, each of which releases the GIL."""
+    offset = 0
+    if is_direct and len(data) >= MIN_DIRECT_SIZE:
+        try:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, _DIRECT_FLAG)
+            offset = os.pwritev(descriptor, [data[: len(data) - len(data) % mmap.PAGESIZE]], 0)
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # No direct I/O on this file system, or an unaligned buffer.
+                raise
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    while offset < len(data) + len(trailer):
+        offset += os.pwritev(descriptor, [data[offset:], trailer[max(0, offset - len(data)) :]], offset)
 
 
 def read_range(path: Path, offset: int, output: memoryview, *, is_direct: bool = False) -> None:

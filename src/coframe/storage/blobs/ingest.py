@@ -14,7 +14,7 @@ from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.arrival_rates import ArrivalRates
-from coframe.storage.blobs.file_io import run_compute_task, run_disk_task, run_memory_pass
+from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.layout import MIN_CODED_SIZE, STRIPE_SIZE, Piece
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.scheduling import run_tasks
@@ -118,7 +118,7 @@ class UploadReceiver:
 
     async def _store_stripe(self, piece: Piece, stripe: memoryview, permit: Permit, is_answer: bool) -> None:
         blob, content = piece.blob, stripe[: piece.blob.size]
-        if (digest := await run_memory_pass(blob.size, hash_bytes, content)) != blob.digest:
+        if (digest := hash_bytes(content)) != blob.digest:
             raise RefusalError(Reason.PAYLOAD_HASH_MISMATCH, f"upload has hash {digest}, expected {blob.digest}")
 
         def read_stripe(chosen: Piece, _index: int) -> memoryview:

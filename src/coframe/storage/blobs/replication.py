@@ -11,14 +11,13 @@ from collections import Counter
 from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
-from functools import partial
 
 from coframe.concurrency.timing import TICK_S
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.directory import create_transfer_id
 from coframe.storage.blobs.erasure import encode_chunks
-from coframe.storage.blobs.file_io import run_compute_task, run_memory_pass
+from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.layout import FULL_COPY, STRIPE_SIZE, Piece, count_stripes
 from coframe.storage.blobs.messages import BeginPiece, CommitPiece, DiscardPartialPiece, Request, StorePiece, WriteChunk
 from coframe.storage.blobs.peers import PeerGroup
@@ -289,8 +288,10 @@ class Replication:
         self, transfers: list[Transfer], stripe_index: int, release_permit: Callable[[], None]
     ) -> None:
         if transfers:
-            run_encoder = partial(run_memory_pass, self._blob.size) if self._is_in_memory else run_compute_task
-            chunks = await run_encoder(self._encode_stripe, transfers, stripe_index)
+            if self._is_in_memory:  # It takes less time than encrypting the chunks, which also blocks the event loop.
+                chunks = self._encode_stripe(transfers, stripe_index)
+            else:
+                chunks = await run_compute_task(self._encode_stripe, transfers, stripe_index)
             pairs = zip(transfers, chunks, strict=True)
             requests = {item.node_index: self._send_chunk(item, stripe_index, *chunk) for item, chunk in pairs}
             await self._await_requests(requests, len(chunks[0][0]), release_permit)

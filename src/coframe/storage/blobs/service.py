@@ -53,10 +53,7 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
                 return Reply(pieces=(piece,))
             directory.begin_piece(piece, transfer_id, may_use_reserve)
         case messages.WriteChunk(piece, transfer_id, stripe_index, checksum, may_use_reserve):
-            if len(body) != (expected_size := piece.get_chunk_size(stripe_index)):
-                raise RefusalError(Reason.MALFORMED_REQUEST, f"chunk has {len(body)} bytes, expected {expected_size}")
-            if checksum is not None and checksum != piece.compute_checksum(directory.node_index, stripe_index, body):
-                raise RefusalError(Reason.UNAVAILABLE, f"chunk {stripe_index} does not match its checksum {checksum}")
+            _check_chunk(piece, directory.node_index, stripe_index, body, checksum)
             directory.write_chunk(piece, transfer_id, stripe_index, body, may_use_reserve)
         case messages.CommitPiece(piece, transfer_id, checksums):
             if len(checksums) != count_stripes(piece.blob):
@@ -64,10 +61,12 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
                 raise RefusalError(Reason.MALFORMED_REQUEST, message)
             directory.commit_piece(piece, transfer_id, checksums)
         case messages.StorePiece(begin, checksum):
-            if _execute_request(directory, begin, body) is None:
-                write = messages.WriteChunk(begin.piece, begin.transfer_id, 0, checksum, begin.may_use_reserve)
-                _execute_request(directory, write, body)
-                _execute_request(directory, messages.CommitPiece(begin.piece, begin.transfer_id, (checksum,)), body)
+            piece = begin.piece
+            if (stripe_count := count_stripes(piece.blob)) != 1:
+                raise RefusalError(Reason.MALFORMED_REQUEST, f"the piece has {stripe_count} stripes, expected 1")
+            if not directory.confirm_piece(piece):
+                _check_chunk(piece, directory.node_index, 0, body, checksum)
+                directory.store_chunk(piece, begin.transfer_id, body, checksum, begin.may_use_reserve)
         case messages.DiscardPartialPiece(piece, transfer_id):
             directory.discard_partial_piece(piece, transfer_id)
         case messages.FindPieces(blob, verify):
@@ -89,6 +88,13 @@ def _execute_request(directory: PieceDirectory, request: Request, body: memoryvi
         case _:
             assert_never(request)
     return None
+
+
+def _check_chunk(piece: Piece, node_index: int, stripe_index: int, chunk: memoryview, checksum: int | None) -> None:
+    if len(chunk) != (expected_size := piece.get_chunk_size(stripe_index)):
+        raise RefusalError(Reason.MALFORMED_REQUEST, f"chunk has {len(chunk)} bytes, expected {expected_size}")
+    if checksum is not None and checksum != piece.compute_checksum(node_index, stripe_index, chunk):
+        raise RefusalError(Reason.UNAVAILABLE, f"chunk {stripe_index} does not match its checksum {checksum}")
 
 
 @asynccontextmanager

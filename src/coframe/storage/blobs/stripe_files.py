@@ -10,7 +10,7 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
-from coframe.storage.blobs.file_io import list_names, read_range, write_range
+from coframe.storage.blobs.file_io import list_names, open_descriptor, read_range, write_parts, write_range
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
 
@@ -41,6 +41,10 @@ class StripeFiles:
 
     def write_file(self, path: Path, offset: int, data: memoryview, stripe_size: int) -> None:
         write_range(path, offset, data, is_direct=_is_direct(path, stripe_size))
+
+    def write_whole_file(self, path: Path, data: memoryview, trailer: bytes) -> None:
+        with open_descriptor(path, os.O_WRONLY) as descriptor:
+            write_parts(descriptor, data, trailer, is_direct=_is_direct(path, len(data)))
 
     def read_file(self, path: Path, output: memoryview) -> None:
         read_range(path, 0, output, is_direct=_is_direct(path, len(output)))

@@ -22,7 +22,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.storage.blobs.file_io import list_names, open_descriptor, write_range
+from coframe.storage.blobs.file_io import list_names, open_descriptor
 from coframe.storage.blobs.layout import STRIPE_SIZE, count_stripes, get_stripe_size
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
 from coframe.storage.blobs.stripe_files import StripeFiles
@@ -74,8 +74,7 @@ class WorkingCopies:
         """``data`` must match ``blob``. Until the file is complete, it fails its check."""
         path = self._get_file_path(blob)
         self.stripe_files.create_file(path, blob.size, _get_write_class(may_use_reserve))
-        self.stripe_files.write_file(path, 0, data, blob.size)
-        write_range(path, blob.size, memoryview(self._compute_checksum(blob, data)))
+        self.stripe_files.write_whole_file(path, data, self._compute_checksum(blob, data))
 
     def read_blob(self, blob: BlobRef) -> memoryview | None:
         """Return the verified content in private memory, or None if there is no intact working copy."""
