@@ -9,6 +9,7 @@ MIN_REQUEST_LAG_S = FAILURE_TIMEOUT_S / 8  # A blob request is overdue once it i
 STAGGER_S = FAILURE_TIMEOUT_S / 4  # For each rank, before a node attempts a write that a lower rank should have made.
 REPORT_LIFETIME_S = FAILURE_TIMEOUT_S / 2  # An older heartbeat or transfer report says nothing about the present.
 MIN_LAG_S = FAILURE_TIMEOUT_S / 2  # A node must be at least this far behind a majority before work is moved from it.
+STALLED_REQUEST_S = 2 * FAILURE_TIMEOUT_S  # While a node is slow, a write gives up on no other one sooner.
 FAILOVER_S = 2.5 * FAILURE_TIMEOUT_S  # A site needs this long to notice a failed node and to reach another.
 SLOW_SCORE_S = 0.75 * FAILURE_TIMEOUT_S  # A node is suspected once it has lagged for this much longer than it has not.
 SLOW_NODE_EXPIRY_S = (

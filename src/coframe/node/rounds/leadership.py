@@ -16,6 +16,8 @@ from coframe.node.runtime import NodeRuntime
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
 
+MAX_STALL_ATTEMPT_COUNT = 3  # etcd refuses writes during each.
+
 logger = structlog.get_logger()
 
 
@@ -25,15 +27,16 @@ async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
     The second rule needs no probe, so it also covers a link that is slow only from this node. A saturated pool stalls
     too, and there a transfer gains nothing, so each node applies that rule to one stall at most.
     """
-    stalled_at = -math.inf
+    stalled_at, remaining_attempt_count = -math.inf, 0
     while True:
         working, now = peers.get_working_nodes(), time.monotonic()
         others = {index: item for index, item in peers.get_answering_nodes().items() if index != peers.node_index}
         is_slow = peers.node_index in peers.get_slow_nodes()
-        is_new_stall = False
-        if sum(item.is_stalled for item in others.values()) >= peers.majority:
-            is_new_stall, stalled_at = now - stalled_at > SLOW_NODE_EXPIRY_S, now
-        if not (is_slow or is_new_stall) or not (
+        if is_stalled := sum(item.is_stalled for item in others.values()) >= peers.majority:
+            if now - stalled_at > SLOW_NODE_EXPIRY_S:
+                remaining_attempt_count = MAX_STALL_ATTEMPT_COUNT
+            stalled_at = now
+        if not (is_slow or (is_stalled and remaining_attempt_count > 0)) or not (
             targets := [index for index in others if index in working] or list(others)
         ):
             await peers.changes.wait_for_change(HEARTBEAT_INTERVAL_S)
@@ -46,9 +49,11 @@ async def resign_while_slow(runtime: NodeRuntime, peers: Peers) -> None:
                 EtcdGateway.connect_socket(NodeDirectory(runtime.directory).etcd_socket_path)
             ) as gateway:
                 await _transfer_leadership(gateway, runtime.settings.nodes[target_index].etcd_peer_url, timeout_s)
+            remaining_attempt_count = 0
             await asyncio.sleep(FAILURE_TIMEOUT_S)
         except (UnavailableError, OSError) as error:
             logger.info("etcd_leadership_not_transferred", target=target_index, error=str(error))
+            remaining_attempt_count -= 1
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 

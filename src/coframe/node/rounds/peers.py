@@ -1,7 +1,6 @@
 """Heartbeats between the controllers. They only order and time the work: safety never rests on them."""
 
 import asyncio
-import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -12,6 +11,7 @@ from typing import Any, NoReturn
 import structlog
 from msgspec.structs import replace
 
+from coframe.concurrency.losses import record_loss
 from coframe.concurrency.tasks import Notifier
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, SLOW_NODE_EXPIRY_S
 from coframe.node.control import ControlClient
@@ -186,10 +186,8 @@ class Peers:
                 reply = None
             previous, was_available, now = self._replies[node_index], self._is_available(node_index), time.monotonic()
             self._replies[node_index], self._replied_at[node_index] = reply, now
-            if was_available and not self._is_available(node_index):
-                if now - self.lost_at.get(node_index, -math.inf) < SLOW_NODE_EXPIRY_S:  # The node is flapping.
-                    self._lagging_until[node_index] = now + SLOW_NODE_EXPIRY_S
-                self.lost_at[node_index] = now
+            if was_available and not self._is_available(node_index) and record_loss(self.lost_at, node_index):
+                self._lagging_until[node_index] = now + SLOW_NODE_EXPIRY_S
             if reply is not None and previous is not None:
                 previous = replace(previous, progress=reply.progress)  # It changes all the time, and wakes nobody.
             if reply != previous:

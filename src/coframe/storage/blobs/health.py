@@ -13,15 +13,14 @@ from pathlib import Path
 
 import structlog
 
-from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, MIN_REQUEST_LAG_S, SLOW_SCORE_S, TICK_S
+from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, MIN_REQUEST_LAG_S, SLOW_SCORE_S, STALLED_REQUEST_S, TICK_S
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.file_io import list_names, run_compute_task
 
 LAG_TICK_S = TICK_S / 2  # Lag is counted in ticks, so that a stall of this process is not blamed on a peer.
 MIN_LINK_BYTES_PER_S = 5_000_000  # Assumed while no other peer has answered, and so nothing compares the link.
 HEDGE_LAG_FACTOR = 4  # A write gives a request up after this many times the lag limit.
-FURTHER_NODE_FACTOR = 3  # Both limits grow by this for each node that is slow already: the next costs more bytes.
-STALLED_REQUEST_S = 4.0  # After this, and the unscaled hedge, a write may return to nodes that were slow earlier.
+FURTHER_NODE_FACTOR = 3  # The score limit grows by this for each node that is slow already: the next costs more bytes.
 SLOW_DIRECTORY_NAME = "slow-nodes"
 ELECTED_DIRECTORY_NAME = "elected"
 
@@ -99,12 +98,12 @@ class PeerHealth:
         reference_count: int,
         byte_count: int,
         on_overdue: Callable[[], None],
-        can_replace: Callable[[set[int], Collection[int]], bool],
+        can_replace: Callable[[set[int]], bool],
     ) -> set[int]:
         """Wait for ``requests`` of ``byte_count`` bytes each, and return the nodes whose requests were given up.
 
         Requests that were given up keep running, and their nodes lag until they end.
-        ``can_replace`` takes the nodes to give up, and the nodes that cannot replace them.
+        ``can_replace`` returns whether a write can succeed without the given nodes.
         """
         limit_s = await self.wait_until_overdue(requests, reference_count, byte_count)
         for node_index in _list_pending_nodes(requests):
@@ -113,12 +112,9 @@ class PeerHealth:
         while nodes := _list_pending_nodes(requests):
             on_overdue()
             slow_nodes = self.get_slow_nodes()
-            hedge_s = HEDGE_LAG_FACTOR * limit_s * FURTHER_NODE_FACTOR ** len(slow_nodes)
-            lagging_nodes = self.list_lagging_nodes()
-            if (waited_s >= hedge_s or nodes <= slow_nodes) and can_replace(nodes, slow_nodes.union(lagging_nodes)):
-                break
-            # The slow nodes may have recovered, and another minority may be slow now.
-            if waited_s >= max(STALLED_REQUEST_S, HEDGE_LAG_FACTOR * limit_s) and can_replace(nodes, lagging_nodes):
+            hedge_s = max(HEDGE_LAG_FACTOR * limit_s, STALLED_REQUEST_S if slow_nodes else 0)
+            # A slow node that does not lag can be a replacement: another minority may be slow by now.
+            if (waited_s >= hedge_s or nodes <= slow_nodes) and can_replace(nodes.union(self.list_lagging_nodes())):
                 break
             await asyncio.wait(requests.values(), timeout=LAG_TICK_S)
             waited_s += LAG_TICK_S

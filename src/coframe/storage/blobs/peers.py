@@ -11,7 +11,8 @@ from contextlib import suppress
 
 import structlog
 
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S, TICK_S
+from coframe.concurrency.losses import record_loss
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs.channel import Channel
 from coframe.storage.blobs.directory import PieceDirectory
@@ -210,9 +211,9 @@ class PeerGroup:
 
     def _record_loss(self, node_index: int) -> None:
         """A congested link loses and regains its connections, and each write that tries it in between stalls."""
-        previous, self._lost_at[node_index] = self._lost_at.get(node_index, -math.inf), time.monotonic()
+        is_flapping = record_loss(self._lost_at, node_index)
         stable_nodes = [node for node in self.list_live_nodes() if not self._was_lost_recently(node)]
-        if self._lost_at[node_index] - previous < SLOW_NODE_EXPIRY_S and len(stable_nodes) > self.fault_tolerance:
+        if is_flapping and len(stable_nodes) > self.fault_tolerance:
             self.health.mark_slow(node_index)
 
     def _was_lost_recently(self, node_index: int) -> bool:

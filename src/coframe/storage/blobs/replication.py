@@ -8,7 +8,7 @@ are live and keep up, ``k`` shrinks, down to full copies on a majority.
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Callable, Collection, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass, field
 
@@ -227,9 +227,8 @@ class Replication:
         """Run one request for each node. Fail the transfers that lag far behind, if other nodes can replace them."""
         peers, holder_count = self._peers, len(self._transfers)
 
-        def can_replace(nodes: set[int], avoided_nodes: Collection[int]) -> bool:
-            others = (node for node in peers.list_live_nodes() if node not in nodes and node not in self._errors)
-            return sum(node not in avoided_nodes for node in others) > peers.fault_tolerance
+        def can_replace(nodes: set[int]) -> bool:
+            return len(set(peers.list_live_nodes()) - nodes - self._errors.keys()) > peers.fault_tolerance
 
         async def run_request(transfer: Transfer) -> None:
             transfer.is_requested = True
