@@ -4,7 +4,6 @@ import asyncio
 import socket
 import struct
 import time
-from collections import deque
 from collections.abc import Callable
 from typing import TypeVar, cast
 
@@ -18,7 +17,6 @@ from coframe.storage.congestion import replace_bbr
 MAX_HEADER_SIZE = 32 << 20  # A listing of 200,000 pieces.
 FRAME_TIMEOUT_S = 60.0
 STAGING_SIZE = 64 << 10
-TLS_WRITE_SIZE = 256 << 10  # A TLS transport copies all that it is given, and never frees that memory.
 _PREFIX = struct.Struct("<QII")  # The request id, and the sizes of the header and of the body.
 _ENCODER = msgspec.msgpack.Encoder()
 
@@ -39,28 +37,17 @@ class Connection(asyncio.BufferedProtocol):
         self._is_paused = False
         self._target: memoryview | None = None
         self._waiter: asyncio.Future[None] | None = None
-        self._unsent_parts: deque[memoryview] = deque()  # Only with TLS.
-        self._uses_tls = self._is_writing_paused = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         replace_bbr(transport.get_extra_info("socket"))
-        self._uses_tls = transport.get_extra_info("sslcontext") is not None
         if self._on_connected is not None:
             self._on_connected(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_closed = True
-        self._unsent_parts.clear()
         self._wake_reader()
-
-    def pause_writing(self) -> None:
-        self._is_writing_paused = True
-
-    def resume_writing(self) -> None:
-        self._is_writing_paused = False
-        asyncio.get_running_loop().call_soon(self._write_parts)
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._target or self._staging[self._staged_size :]
@@ -91,12 +78,7 @@ class Connection(asyncio.BufferedProtocol):
             raise ConnectionResetError("the connection is closed")
         encoded_header = _ENCODER.encode(header)
         prefix = _PREFIX.pack(request_id, len(encoded_header), len(body))
-        parts = [memoryview(part) for part in (prefix + encoded_header, body) if len(part)]
-        if self._uses_tls:
-            self._unsent_parts.extend(parts)
-            self._write_parts()
-        else:
-            self._transport.writelines(parts)
+        self._transport.writelines([memoryview(part) for part in (prefix + encoded_header, body) if len(part)])
 
     async def read_frame(
         self, decoder: msgspec.msgpack.Decoder[Header], max_size: int = MAX_HEADER_SIZE
@@ -113,13 +95,6 @@ class Connection(asyncio.BufferedProtocol):
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 raise ConnectionError(f"invalid frame header: {error}") from error
             return request_id, header, await self._read_exactly(body_size)
-
-    def _write_parts(self) -> None:
-        while self._unsent_parts and not self._is_writing_paused and not self._transport.is_closing():
-            part = self._unsent_parts.popleft()
-            if len(part) > TLS_WRITE_SIZE:
-                self._unsent_parts.appendleft(part[TLS_WRITE_SIZE:])
-            self._transport.write(part[:TLS_WRITE_SIZE])
 
     async def _read_exactly(self, size: int) -> memoryview:
         output = allocate_buffer(size)
