@@ -12,7 +12,7 @@ from coframe.audit.circuits import MIN_ACCUMULATOR_BITS, build_circuit, compile_
 from coframe.audit.gate_builder import ACCUMULATOR_BITS
 from coframe.audit.layout import build_trace_layout
 from coframe.audit.masks import sum_shares
-from coframe.audit.seed_trees import SHARE_COUNT, SeedTrees, derive_tree_roots
+from coframe.audit.seed_trees import SHARE_COUNT, SeedTrees, ShareKey, derive_tree_roots
 from coframe.model.formats import STEM_LIMIT
 from coframe.model.step_table import BATCH_SIZE, STEM_NAMES, Elementwise, TensorSpec, build_step_table
 from coframe.protocol.model_config import Architecture, LossTerm, ModelConfig
@@ -21,6 +21,7 @@ from tests.audit.runs import CONTEXT, MODEL, SECRET
 RELU_MODEL = ModelConfig(64, 16, 64, Architecture(activation="relu", loss_terms=get_args(LossTerm)))
 GROUPS = ["frame", "action", "hidden0", "latent"]
 HIDDEN_SHARES = np.arange(SHARE_COUNT)  # One unit for each.
+KEY = ShareKey(CONTEXT, uses_aes=True)
 TREES = SeedTrees.from_roots(CONTEXT, derive_tree_roots(SECRET, np.arange(SHARE_COUNT)))
 
 Columns = dict[str, np.ndarray]
@@ -64,9 +65,9 @@ def list_refused_units(
         (1 << 32) - (1 << 16),
         1 << 30,
     ]  # Long carries.
-    proof = circuit_proof.CircuitProof(circuit, CONTEXT, masks, TREES.seeds, TREES.digests, salts, cells, masks)
+    proof = circuit_proof.CircuitProof(circuit, KEY, masks, TREES.seeds, TREES.digests, salts, cells, masks)
     expected = proof.compute_commitments(proof.wire_digests)
-    public = circuit, CONTEXT, circuit_proof.derive_parity_matrix(CONTEXT, circuit, proof.wire_digests)
+    public = circuit, KEY, circuit_proof.derive_parity_matrix(CONTEXT, circuit, proof.wire_digests)
     for other_masks, is_valid in ((masks, True), (masks ^ 1, False), (masks ^ 1 << 31, False)):
         digests = circuit_proof.compute_setup_digests(*public, TREES.seeds, TREES.digests, other_masks)
         assert ((digests == expected[:, circuit_proof.SETUP_DIGEST]).all(axis=1) == is_valid).all()
@@ -116,19 +117,20 @@ def test_every_field_of_a_view_is_bound(field_index: int) -> None:
 
 @pytest.mark.parametrize("group", GROUPS)
 @pytest.mark.parametrize("count", [0, 5, 19])
-def test_the_kernels_match_the_reference(simd_level: int, group: str, count: int) -> None:
+@pytest.mark.parametrize("key", [KEY, ShareKey(CONTEXT, uses_aes=False)], ids=["aes", "blake3"])
+def test_the_kernels_match_the_reference(simd_level: int, key: ShareKey, group: str, count: int) -> None:
     circuit = compile_circuits(MODEL, dict.fromkeys(build_step_table(MODEL).matmuls, 28))[group]
     generator, tensors = np.random.default_rng(count), build_trace_layout(MODEL).describe_group_masks(group)
     seeds, cells, wires, corrections = (
         generator.integers(1 << 32, size=(count, *shape), dtype=np.uint32)
         for shape in [(SHARE_COUNT, 4), circuit.addends.shape, (2 * len(circuit.secret_wires),), (3,)]
     )
-    public = circuit, CONTEXT, circuit_proof.derive_parity_matrix(CONTEXT, circuit, TREES.digests), seeds
+    public = circuit, key, circuit_proof.derive_parity_matrix(CONTEXT, circuit, TREES.digests), seeds
     view = generator.integers(SHARE_COUNT, size=count), cells, wires.view(np.uint64), corrections
     actual = *circuit_proof.compute_setups(*public, tensors), circuit_proof.compute_messages(*public, *view)
     assert [len(part) for part in actual] == [count] * 3
     if count:
-        masks = np.hstack([sum_shares(CONTEXT, seeds, *tensor)[0] for tensor in tensors.tolist()])
+        masks = np.hstack([sum_shares(key, seeds, *tensor)[0] for tensor in tensors.tolist()])
         expected = *circuit_reference.compute_setups(*public, masks), circuit_reference.compute_messages(*public, *view)
         assert all(map(np.array_equal, actual, expected))
 

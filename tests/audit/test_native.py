@@ -7,6 +7,8 @@ from hypothesis.extra.numpy import array_shapes, arrays
 
 from coframe.audit import _native
 from coframe.audit.hashing import hash_rows
+from coframe.audit.masks import sum_shares
+from coframe.audit.seed_trees import SHARE_COUNT, Label, ShareKey, expand_shares
 from coframe.model.formats import quantize_weights
 
 KEY = bytes(range(32))
@@ -18,6 +20,16 @@ def test_hash_rows_matches_blake3(simd_level: int, word_count: int, row_count: i
     rows = np.random.default_rng(word_count).integers(1 << 32, size=(row_count, word_count), dtype=np.uint32)
     actual = [digest.tobytes() for digest in hash_rows(KEY, rows, word_count=output_count)]
     assert actual == [blake3(row.tobytes(), key=KEY).digest(4 * output_count) for row in rows]
+
+
+@pytest.mark.parametrize("uses_aes", [False, True])
+@pytest.mark.parametrize(("tree_count", "word_count"), [(1, 1), (16, 66), (19, 130), (17, 144)])
+def test_sums_of_shares_match_the_reference(simd_level: int, uses_aes: bool, tree_count: int, word_count: int) -> None:
+    seeds = np.random.default_rng(word_count).integers(1 << 32, size=(tree_count, SHARE_COUNT, 4), dtype=np.uint32)
+    key, label = ShareKey(KEY, uses_aes), Label.FIRST_PRODUCT + 5
+    shares, (masks, offsets) = expand_shares(key, seeds, label, word_count), sum_shares(key, seeds, label, word_count)
+    assert np.array_equal(masks, shares.sum(axis=1, dtype=np.uint32))
+    assert np.array_equal(-offsets, np.arange(SHARE_COUNT, dtype=np.uint32) @ shares)
 
 
 def test_transpose_bits_matches_numpy() -> None:

@@ -42,6 +42,15 @@ def test_no_mask_is_opened_twice_or_with_all_of_its_seeds(
             assert not np.isin(checks.trees[~choice.is_draw_opened[checks.draws]], columns.trees).any()
 
 
+@pytest.mark.parametrize(("preset", "expected_count"), [("small", 3), ("full", 1)])
+def test_a_narrow_matmul_that_halves_its_width_gets_three_input_checks(preset: str, expected_count: int) -> None:
+    plan = build_plan(MODEL_PRESETS[preset], 500, derive_seeds(preset))
+    checks, part = plan.mixture_checks, plan.layout.matmuls["forward2"].mixture_slice
+    draws = checks.draws[(checks.entries >= part.start) & (checks.entries < part.stop)]
+    assert np.bincount(draws).tolist() == [expected_count] * POLICY.step_draw_count
+    assert (plan.slot_count == 31) == (preset == "full")  # 15 outputs and 16 operands.
+
+
 def test_an_outlier_step_attracts_the_outlier_draws_and_no_others() -> None:
     seeds = derive_seeds("outlier")
     ordinary, with_outlier = build_plan(MODEL, 500, seeds).sample, build_plan(MODEL, 500, seeds, 123).sample

@@ -69,7 +69,7 @@ def unpack_rows(data: memoryview, rows: _Array, /) -> int:
 def multiply_strips(operand: _Array, strips: _Array, columns: _Array, /) -> None:
     """Set `columns` to `strips @ operand.T`. For a few strips this is faster than packing them for a matmul."""
 
-def sum_shares(key: bytes, seeds: _Array, labels: _Array, sums: _Array, weighted_sums: _Array, /) -> None:
+def sum_shares(key: tuple[bytes, bool], seeds: _Array, labels: _Array, sums: _Array, weighted_sums: _Array, /) -> None:
     """Sum share k, and k times share k, of each mask. The outputs are [mask // 16, word, mask % 16]."""
 
 def advance_momenta(gradients: _Array, momenta: _Array, /) -> None:
@@ -137,7 +137,7 @@ def weigh_cells(cells: _Array, bounds: _Array, weights: _Array, sums: _Array, /)
     """
 
 def compute_messages(
-    key: bytes,
+    key: tuple[bytes, bool],
     circuit: tuple[_Array, ...],
     matrix: _Array,
     seeds: _Array,
@@ -150,7 +150,7 @@ def compute_messages(
     """For each view, write the messages of the 4 halves without the hidden party, and the hash of the public part."""
 
 def compute_setups(
-    key: bytes,
+    key: tuple[bytes, bool],
     circuit: tuple[_Array, ...],
     matrix: _Array,
     seeds: _Array,
@@ -162,7 +162,7 @@ def compute_setups(
     """Write each seed tree's padded mask wires and correction. A row of `tensors` is (label, row count)."""
 
 def open_columns(
-    key: bytes,
+    key: tuple[bytes, bool],
     seeds: _Array,
     salts: _Array,
     tree_digests: _Array,

@@ -153,7 +153,7 @@ class BaseResponder(ABC, Generic[Sample, Plan]):
             tree_rows = columns.trees.searchsorted(checks.trees)
             self._proofs[group] = CircuitProof(
                 circuit,
-                context,
+                self.layout.get_share_key(context),
                 self.layout.describe_group_masks(group),
                 self._trees.seeds[tree_rows],
                 self._trees.digests[tree_rows],

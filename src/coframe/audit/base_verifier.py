@@ -139,7 +139,7 @@ class BaseVerifier(ABC, Generic[Plan]):
 
     def _recompute_commitments(self, reader: AnswerReader, group: str, circuit: Circuit) -> Words:
         """A draw that is not opened gives only its setup digest."""
-        columns, context = self.choice.columns, self.context
+        columns, context, key = self.choice.columns, self.context, self.layout.get_share_key(self.context)
         matrix = circuit_proof.derive_parity_matrix(context, circuit, self.commitments[:, circuit_proof.WIRES_DIGEST])
         is_opened = self.choice.is_draw_opened[self.plan.unit_checks[group].draws]
         commitments = np.zeros((len(is_opened), *circuit_proof.COMMITMENT_SHAPE), np.uint32)
@@ -152,11 +152,11 @@ class BaseVerifier(ABC, Generic[Plan]):
         )
         cells = columns.gather_units(self.masked, group, checks.steps, checks.units)
         trees = self.trees.seeds[rows], self.trees.digests[rows], self.hidden_shares[rows]
-        commitments[is_opened] = circuit_proof.compute_opened_commitments(circuit, context, matrix, *trees, cells, view)
+        commitments[is_opened] = circuit_proof.compute_opened_commitments(circuit, key, matrix, *trees, cells, view)
 
         disclosed = SeedTrees.from_roots(context, reader.read_words(len(is_opened) - count, SEED_WORDS))
         commitments[~is_opened, circuit_proof.SETUP_DIGEST] = circuit_proof.compute_setup_digests(
-            circuit, context, matrix, disclosed.seeds, disclosed.digests, self.layout.describe_group_masks(group)
+            circuit, key, matrix, disclosed.seeds, disclosed.digests, self.layout.describe_group_masks(group)
         )
         return commitments
 

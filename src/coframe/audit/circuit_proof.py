@@ -20,7 +20,7 @@ from coframe.audit import _native
 from coframe.audit.circuits import BORROW, MASK, MASKED, VALUE, Circuit
 from coframe.audit.gate_builder import Wires, slice_bits
 from coframe.audit.hashing import DIGEST_WORDS, Words, hash_rows
-from coframe.audit.seed_trees import SHARE_BITS, Label, expand_seeds
+from coframe.audit.seed_trees import SHARE_BITS, Label, ShareKey, expand_shares
 from coframe.model.formats import Int64Array
 from coframe.protocol.encoding import derive_bytes
 
@@ -64,18 +64,18 @@ def _describe_circuit(circuit: Circuit) -> tuple[NDArray[np.integer], ...]:
 
 
 def compute_setups(
-    circuit: Circuit, context: bytes, matrix: Wires, seeds: Words, tensors: Int64Array
+    circuit: Circuit, key: ShareKey, matrix: Wires, seeds: Words, tensors: Int64Array
 ) -> tuple[Wires, Words]:
     """Return the padded mask wires and the corrections. `tensors` is from `TraceLayout.describe_group_masks`."""
     padded_masks = np.empty((len(seeds), len(circuit.mask_wires)), np.uint64)
     corrections = np.empty((len(seeds), PARITY_WORDS), np.uint32)
-    _native.compute_setups(context, _describe_circuit(circuit), matrix, seeds, tensors, padded_masks, corrections)
+    _native.compute_setups(key, _describe_circuit(circuit), matrix, seeds, tensors, padded_masks, corrections)
     return padded_masks, corrections
 
 
 def compute_messages(
     circuit: Circuit,
-    context: bytes,
+    key: ShareKey,
     matrix: Wires,
     seeds: Words,
     hidden_shares: Int64Array,
@@ -89,7 +89,7 @@ def compute_messages(
     """
     parities = np.empty((len(seeds), SHARE_BITS + 1, PARITY_WORDS), np.uint32)
     views = seeds, hidden_shares, masked_cells, padded_wires
-    _native.compute_messages(context, _describe_circuit(circuit), matrix, *views, parities)
+    _native.compute_messages(key, _describe_circuit(circuit), matrix, *views, parities)
     is_hidden = (hidden_shares[:, None, None] >> np.arange(SHARE_BITS)[:, None] & 1).astype(np.uint32)
     messages: Words = parities[:, :-1] ^ (parities[:, -1] ^ corrections)[:, None] * is_hidden
     return messages.reshape(len(seeds), SHARE_BITS * PARITY_WORDS)
@@ -101,7 +101,7 @@ class CircuitProof:
     def __init__(
         self,
         circuit: Circuit,
-        context: bytes,
+        key: ShareKey,
         tensors: Int64Array,
         seeds: Words,
         tree_digests: Words,
@@ -114,16 +114,21 @@ class CircuitProof:
         wires[:, circuit.get_section(MASK)] = slice_bits(masks)
         wires[:, circuit.get_section(VALUE)] = slice_bits(cells + circuit.addends)
         propagate_wires(circuit, wires, 0, has_constants=True, is_evaluating=True)
-        tapes = expand_seeds(context, seeds, Label.TAPE, 2 * len(circuit.secret_wires)).view(np.uint64)
+        tapes = expand_shares(key, seeds, Label.TAPE, 2 * len(circuit.secret_wires)).view(np.uint64)
         self.padded_wires = wires.take(circuit.secret_wires, axis=1) ^ np.bitwise_xor.reduce(tapes, axis=1)
-        self.wire_digests = hash_rows(context, salts, self.padded_wires)
-        self._circuit, self._context, self._tensors = circuit, context, tensors
+        self.wire_digests = hash_rows(key.context, salts, self.padded_wires)
+        self._circuit, self._key, self._tensors = circuit, key, tensors
         self._seeds, self._tree_digests, self._salts = seeds, tree_digests, salts
 
     def compute_commitments(self, all_wire_digests: Words) -> Words:
         """Return [unit, digest, word], and set `corrections`. `all_wire_digests` must depend on `wire_digests`."""
-        context, first_shares = self._context, np.zeros(len(self._seeds), np.int64)
-        arguments = self._circuit, context, derive_parity_matrix(context, self._circuit, all_wire_digests), self._seeds
+        context, first_shares = self._key.context, np.zeros(len(self._seeds), np.int64)
+        arguments = (
+            self._circuit,
+            self._key,
+            derive_parity_matrix(context, self._circuit, all_wire_digests),
+            self._seeds,
+        )
         padded_masks, self.corrections = compute_setups(*arguments, self._tensors)
         messages = compute_messages(*arguments, first_shares, self._masked_cells, self.padded_wires, self.corrections)
         setup_digests = hash_rows(context, self._tree_digests, padded_masks, self.corrections)
@@ -131,15 +136,15 @@ class CircuitProof:
 
 
 def compute_setup_digests(
-    circuit: Circuit, context: bytes, matrix: Wires, seeds: Words, tree_digests: Words, tensors: Int64Array
+    circuit: Circuit, key: ShareKey, matrix: Wires, seeds: Words, tree_digests: Words, tensors: Int64Array
 ) -> Words:
     """Return the setup digests that the disclosed `seeds` imply."""
-    return hash_rows(context, tree_digests, *compute_setups(circuit, context, matrix, seeds, tensors))
+    return hash_rows(key.context, tree_digests, *compute_setups(circuit, key, matrix, seeds, tensors))
 
 
 def compute_opened_commitments(
     circuit: Circuit,
-    context: bytes,
+    key: ShareKey,
     matrix: Wires,
     seeds: Words,
     tree_digests: Words,
@@ -149,10 +154,10 @@ def compute_opened_commitments(
 ) -> Words:
     """Return the commitments that a view (salts, corrections, padded wires) implies if all constraints hold."""
     salts, corrections, padded_wires = view
-    messages = compute_messages(circuit, context, matrix, seeds, hidden_shares, masked_cells, padded_wires, corrections)
+    messages = compute_messages(circuit, key, matrix, seeds, hidden_shares, masked_cells, padded_wires, corrections)
     digests = [
-        hash_rows(context, salts, padded_wires),
-        hash_rows(context, tree_digests, padded_wires[:, : len(circuit.mask_wires)], corrections),
-        hash_rows(context, salts, messages),
+        hash_rows(key.context, salts, padded_wires),
+        hash_rows(key.context, tree_digests, padded_wires[:, : len(circuit.mask_wires)], corrections),
+        hash_rows(key.context, salts, messages),
     ]
     return np.stack(digests, axis=1)

@@ -6,7 +6,7 @@ from coframe.audit.circuit_proof import PARITY_WORDS, build_public_wires, propag
 from coframe.audit.circuits import MASK, Circuit
 from coframe.audit.gate_builder import Wires, slice_bits
 from coframe.audit.hashing import Words
-from coframe.audit.seed_trees import SHARE_BITS, Label, expand_seeds
+from coframe.audit.seed_trees import SHARE_BITS, Label, ShareKey, expand_shares
 from coframe.model.formats import Int64Array
 
 _MESSAGE_PAD_WIRES = 2
@@ -24,10 +24,10 @@ class _Tapes:
     These are SHARE_BITS two-party sharings of the same pads. A hidden party leaves one half of each known.
     """
 
-    def __init__(self, circuit: Circuit, context: bytes, seeds: Words) -> None:
+    def __init__(self, circuit: Circuit, key: ShareKey, seeds: Words) -> None:
         self._circuit, self._wire_count = circuit, len(circuit.secret_wires)
         word_count = 2 * (self._wire_count + _MESSAGE_PAD_WIRES)
-        tapes = expand_seeds(context, seeds.transpose(1, 0, 2), Label.TAPE, word_count).view(np.uint64)
+        tapes = expand_shares(key, seeds.transpose(1, 0, 2), Label.TAPE, word_count).view(np.uint64)
         self.halves: list[Wires] = []
         while len(tapes) > 1:
             tapes, upper = tapes[: len(tapes) // 2], tapes[len(tapes) // 2 :]
@@ -58,14 +58,14 @@ class _Tapes:
         return padded_masks, _hash_constraints(matrix, left & right ^ result) ^ self._get_message_pads(self.total)
 
 
-def compute_setups(circuit: Circuit, context: bytes, matrix: Wires, seeds: Words, masks: Words) -> tuple[Wires, Words]:
+def compute_setups(circuit: Circuit, key: ShareKey, matrix: Wires, seeds: Words, masks: Words) -> tuple[Wires, Words]:
     """Like that of `circuit_proof`, for any `masks` in place of those of the seeds."""
-    return _Tapes(circuit, context, seeds).compute_setup(masks, matrix)
+    return _Tapes(circuit, key, seeds).compute_setup(masks, matrix)
 
 
 def compute_messages(
     circuit: Circuit,
-    context: bytes,
+    key: ShareKey,
     matrix: Wires,
     seeds: Words,
     hidden_shares: Int64Array,
@@ -73,7 +73,7 @@ def compute_messages(
     padded_wires: Wires,
     corrections: Words,
 ) -> Words:
-    tapes, wires = _Tapes(circuit, context, seeds), build_public_wires(circuit, masked_cells)
+    tapes, wires = _Tapes(circuit, key, seeds), build_public_wires(circuit, masked_cells)
     wires[:, circuit.secret_wires] = padded_wires
     operands = propagate_wires(circuit, wires, 3, has_constants=True)
     total = _hash_constraints(matrix, operands[0] & operands[1] ^ operands[2]) ^ corrections

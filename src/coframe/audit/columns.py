@@ -74,8 +74,9 @@ class ColumnSet:
 
     def expand_masks(self, context: bytes, trees: SeedTrees) -> tuple[Words, Words]:
         """Return the mask and the offset of each column."""
+        key = self.layout.get_share_key(context)
         pairs = [
-            sum_shares(context, trees.seeds[self.tree_rows[part]], tensor.leaf_offset, tensor.column_length)
+            sum_shares(key, trees.seeds[self.tree_rows[part]], tensor.leaf_offset, tensor.column_length)
             for tensor, part in self.iterate_tensors()
         ]
         return self.join_tensors([pair[0] for pair in pairs]), self.join_tensors([pair[1] for pair in pairs])
@@ -89,7 +90,8 @@ class ColumnSet:
         no tree, and gets zeros.
         """
         labels = (Label.FIRST_PRODUCT + side + 2 * np.arange(len(keys))).astype(np.uint32)
-        masks, offsets = sum_shares(context, trees.seeds[self.tree_rows[self.locate_keys(keys)]], labels, 1)
+        seeds = trees.seeds[self.tree_rows[self.locate_keys(keys)]]
+        masks, offsets = sum_shares(self.layout.get_share_key(context), seeds, labels, 1)
         return masks[:, 0] * (keys >= 0), offsets[:, 0] * (keys >= 0)
 
     def hash_columns(self, context: bytes, salts: Words, masked_parts: list[Words], tree_digests: Words) -> Words:
@@ -113,9 +115,10 @@ class ColumnSet:
             np.empty((len(jobs), DIGEST_WORDS), np.uint32),
             (trees.seeds, salts, trees.digests, hidden_shares),
         )
+        key = self.layout.get_share_key(context)
         for row_count in set(row_counts.tolist()):
             selected = jobs[lengths == row_count + BLINDING_ROW_COUNT]
-            _native.open_columns(context, *opened, words, selected, row_count, masked, tags, digests)
+            _native.open_columns(key, *opened, words, selected, row_count, masked, tags, digests)
         return masked, tags, digests
 
     def gather_units(self, rows: Words, group: str, steps: Int64Array, units: Int64Array) -> Words:

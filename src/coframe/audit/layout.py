@@ -13,8 +13,10 @@ from numpy.typing import NDArray
 
 from coframe.audit import _native
 from coframe.audit.histories import WeightCells
+from coframe.audit.seed_trees import ShareKey
 from coframe.model.formats import Int32Array, Int64Array
 from coframe.model.step_table import BATCH_SIZE, build_step_table
+from coframe.protocol.audit_policy import count_narrow_input_checks
 from coframe.protocol.model_config import ModelConfig
 
 BLINDING_ROW_COUNT = 2  # One for each matmul that reads a tensor; `latent` feeds two.
@@ -97,6 +99,11 @@ class MatmulLayout(LeafRange):
     def mixture_slice(self) -> slice:
         return slice(self.mixture_offset, self.mixture_offset + self.operand_width)
 
+    def list_repeated_operands(self) -> list[tuple[TensorLayout, int]]:
+        """Return one entry of `operands` for each further input check that a draw of format version 3 makes."""
+        count = count_narrow_input_checks(self.operand_width, self.width)
+        return [item for item in self.operands for _ in range(-(-count * item[0].width // self.operand_width) - 1)]
+
     def locate_cells(self, cells: WeightCells) -> tuple[Int64Array, Int64Array]:
         """Return the unit of each cell's strip, or -1 if no strip has the cell, and the cell's position in it."""
         units, positions = (cells.columns, cells.rows) if self.has_bias else (cells.rows, cells.columns)
@@ -123,6 +130,10 @@ class TraceLayout:
     mixture_length: int
     tree_positions: Int32Array  # The position of each leaf in the tree.
     position_count: int
+    has_aes_shares: bool
+
+    def get_share_key(self, context: bytes) -> ShareKey:
+        return ShareKey(context, self.has_aes_shares)
 
     def locate_leaves(self, keys: Int64Array) -> Int64Array:
         """Replace the leaf in each key by its position in the tree."""
@@ -238,4 +249,5 @@ def build_trace_layout(model: ModelConfig, version: int = 3) -> TraceLayout:
         mixture_length,
         positions,
         int(positions.max()) + 1,
+        has_aes_shares=version >= 3,
     )

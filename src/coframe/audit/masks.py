@@ -23,7 +23,7 @@ import numpy as np
 from coframe.audit import _native
 from coframe.audit.hashing import DIGEST_WORDS, Words
 from coframe.audit.layout import TensorLayout, build_trace_layout
-from coframe.audit.seed_trees import SeedTrees, derive_tree_roots
+from coframe.audit.seed_trees import SeedTrees, ShareKey, derive_tree_roots
 from coframe.audit.tasks import TaskRunner
 from coframe.model.formats import Int64Array
 from coframe.protocol.audit_policy import CheckCounts
@@ -66,18 +66,18 @@ def assign_tree_ranges(model: ModelConfig, step_count: int, policy: CheckCounts)
     return ranges
 
 
-def _sum_shares_by_lane(context: bytes, seeds: Words, labels: Words | int, word_count: int) -> Words:
+def _sum_shares_by_lane(key: ShareKey, seeds: Words, labels: Words | int, word_count: int) -> Words:
     sums = np.empty((2, -(-len(seeds) // LANE_COUNT), word_count, LANE_COUNT), np.uint32)
-    _native.sum_shares(context, seeds, np.full(len(seeds), labels, np.uint32), sums[0], sums[1])
+    _native.sum_shares(key, seeds, np.full(len(seeds), labels, np.uint32), sums[0], sums[1])
     return sums
 
 
-def sum_shares(context: bytes, seeds: Words, labels: Words | int, word_count: int) -> tuple[Words, Words]:
+def sum_shares(key: ShareKey, seeds: Words, labels: Words | int, word_count: int) -> tuple[Words, Words]:
     """Return the masks and the offsets [tree, word] of `seeds` [tree, share, word].
 
     `hidden share * mask + offset` does not depend on the hidden seed.
     """
-    sums = _sum_shares_by_lane(context, seeds, labels, word_count).transpose(0, 1, 3, 2).reshape(2, -1, word_count)
+    sums = _sum_shares_by_lane(key, seeds, labels, word_count).transpose(0, 1, 3, 2).reshape(2, -1, word_count)
     return sums[0, : len(seeds)], -sums[1, : len(seeds)]
 
 
@@ -90,7 +90,7 @@ class MaskTables:
 
 
 def expand_masks(
-    ranges: dict[str, TreeRange], tensors: Sequence[TensorLayout], secret: bytes, context: bytes, runner: TaskRunner
+    ranges: dict[str, TreeRange], tensors: Sequence[TensorLayout], secret: bytes, key: ShareKey, runner: TaskRunner
 ) -> MaskTables:
     tables: dict[str, Words] = {}
     for tensor in tensors:
@@ -99,12 +99,14 @@ def expand_masks(
 
     def expand_batch(group: str, start: int) -> None:
         end = min(start + _EXPANSION_BATCH_SIZE, ranges[group].size)
-        trees = SeedTrees.from_roots(context, derive_tree_roots(secret, ranges[group].start + np.arange(start, end)))
+        trees = SeedTrees.from_roots(
+            key.context, derive_tree_roots(secret, ranges[group].start + np.arange(start, end))
+        )
         for tensor in tensors:
             if tensor.group == group:
                 rows = tables[tensor.name][start // LANE_COUNT : end // LANE_COUNT]
                 rows[:, :DIGEST_WORDS] = trees.digests.reshape(-1, LANE_COUNT, DIGEST_WORDS).transpose(0, 2, 1)
-                masks, _ = _sum_shares_by_lane(context, trees.seeds, tensor.leaf_offset, tensor.column_length)
+                masks, _ = _sum_shares_by_lane(key, trees.seeds, tensor.leaf_offset, tensor.column_length)
                 rows[:, DIGEST_WORDS:] = masks
 
     groups = {tensor.group for tensor in tensors}

@@ -52,7 +52,7 @@ class MixtureCode:
         self.row_length = min((1 << bits for bits in range(4, 12)), key=lambda k: 3 * k + QUERY_COUNT * length // k)
         self.row_count = -(-length // (BATCH_SIZE * self.row_length)) * BATCH_SIZE
         self.padded_length, self.point_count = self.row_count * self.row_length, EXPANSION_FACTOR * self.row_length
-        self.claim_count = sum(1 + len(matmul.operands) for matmul in matmuls)
+        self.claim_count = sum(1 + len(matmul.operands) + len(matmul.list_repeated_operands()) for matmul in matmuls)
         self.proof_length = self.claim_count + 3 * self.row_length
         self._offsets = np.array([matmul.mixture_offset for matmul in matmuls])
         self._owners = self._offsets.searchsorted(np.arange(0, self.padded_length, BATCH_SIZE), side="right") - 1

@@ -7,7 +7,7 @@ Checks reserve seed trees in order, and a check that meets a tree in use is draw
 import numpy as np
 
 from coframe.audit import _native
-from coframe.audit.base_plan import ATTEMPT_COUNT, BasePlan, MixtureChecks, MomentChecks
+from coframe.audit.base_plan import ATTEMPT_COUNT, BasePlan, MatmulColumns, MixtureChecks, MomentChecks
 from coframe.audit.challenge import BLOCK_CELL_COUNT, Challenge
 from coframe.audit.hashing import Words, draw_evenly, draw_words, hash_rows, sort_distinct
 from coframe.audit.layout import MatmulLayout, TensorLayout
@@ -33,6 +33,7 @@ class CheckPlan(BasePlan):
             self._add_gradient_checks(cells, self._draw_uniform_steps(f"{label} steps", len(cells)))
         moments = [self._draw_moment_checks("moment", self._tie_steps)]
         self._draw_unit_checks()  # In each group, the draws of outlier steps come last.
+        repeats = [part for matmul in self.layout.matmuls.values() for part in self._draw_repeated_inputs(matmul)]
 
         moments.append(self._draw_moment_checks("outlier moment", self._outlier_tie_steps))
         self._check_outlier_entries()
@@ -41,9 +42,9 @@ class CheckPlan(BasePlan):
         entries = sort_distinct(np.concatenate(self._entries))
         self._set_product_checks(entries >> 32, entries & 0xFFFFFFFF, MomentChecks.concatenate_checks(moments))
 
-        # The slots are the output of each matmul, and then the operands of each.
+        # The slots are the output of each matmul, then the operands of each, and then the repeated operands.
         columns = [self._list_matmul_columns(matmul) for matmul in self.layout.matmuls.values()]
-        slots = [parts[0] for parts in columns] + [part for parts in columns for part in parts[1:]]
+        slots = [parts[0] for parts in columns] + [part for parts in columns for part in parts[1:]] + repeats
         self.slot_count = len(slots)
         self._set_mixture_checks(slots)
         ties = {name: self._draw_strip_ties(matmul) for name, matmul in self.layout.matmuls.items()}
@@ -90,6 +91,15 @@ class CheckPlan(BasePlan):
         trees = self.challenge.tree_ranges[tensor.group].locate_trees(steps[:, None], units)
         checks, attempts = self._reserve_trees(trees[:, :, None], np.full(trees.shape, _EXCLUSIVE))
         return checks, units[checks, attempts]
+
+    def _draw_repeated_inputs(self, matmul: MatmulLayout) -> list[MatmulColumns]:
+        steps = self.sample.drawn_steps
+        return [
+            MatmulColumns(
+                matmul, tensor, offset, *self._draw_free_units(f"inputs {matmul.name} {index}", tensor, steps)
+            )
+            for index, (tensor, offset) in enumerate(matmul.list_repeated_operands())
+        ]
 
     def _add_gradient_checks(self, cells: Int64Array, steps: Int64Array) -> None:
         """Check each row of `cells` in the first of its `steps` [check, attempt] whose trees are available."""

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from coframe.audit.hashing import Words
 from coframe.audit.layout import TensorLayout, TraceLayout
 from coframe.audit.masks import TreeRange
-from coframe.audit.seed_trees import SHARE_BITS, Label
+from coframe.audit.seed_trees import SHARE_BITS, Label, expand_shares
 from coframe.model.formats import Int16Array
 from coframe.protocol.encoding import derive_bytes
 
@@ -70,7 +70,8 @@ class ReferenceCommitter:
             pairs = [self._expand_seed(seed, Label.CHILDREN, 32) for seed in seeds]
             seeds = [child for pair in pairs for child in (pair[:16], pair[16:])]
         tree_digest = self._hash_bytes(b"".join(self._expand_seed(seed, Label.DIGEST, _DIGEST_SIZE) for seed in seeds))
-        for seed in seeds:
-            column = column - np.frombuffer(self._expand_seed(seed, tensor.leaf_offset, column.nbytes), np.uint32)
+        key, words = self._layout.get_share_key(self._context), np.frombuffer(b"".join(seeds), np.uint32)
+        shares = expand_shares(key, words.reshape(len(seeds), -1), tensor.leaf_offset, len(column))
+        column = column - shares.sum(axis=0, dtype=np.uint32)
         salt, _ = self._derive_secrets(step, self._layout.groups[tensor.group].leaf_offset + unit)
         return self._hash_bytes(salt + column.tobytes() + tree_digest)

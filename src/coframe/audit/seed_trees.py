@@ -1,8 +1,10 @@
 """Binary trees of seeds. SHARE_BITS sibling nodes disclose every leaf seed of a tree but one."""
 
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from coframe.audit.hashing import DIGEST_WORDS, SEED_WORDS, Words, hash_rows
 from coframe.model.formats import Int64Array
@@ -14,7 +16,7 @@ OPENING_WORDS = SHARE_BITS * SEED_WORDS + DIGEST_WORDS  # The siblings, then the
 
 
 class Label(IntEnum):
-    """A seed expands to `H(seed ‖ label)`. The label of a tensor's share is the tensor's first leaf number."""
+    """Selects one expansion of a seed. The label of a tensor's share is the tensor's first leaf number."""
 
     CHILDREN = 1 << 30
     DIGEST = CHILDREN + 1
@@ -30,6 +32,28 @@ def expand_seeds(context: bytes, seeds: Words, label: int, word_count: int) -> W
     messages[..., SEED_WORDS] = label
     words = hash_rows(context, messages.reshape(-1, SEED_WORDS + 1), word_count=word_count)
     return words.reshape(*seeds.shape[:-1], word_count)
+
+
+class ShareKey(NamedTuple):
+    """Selects the function that expands a seed to its shares and its tape."""
+
+    context: bytes
+    uses_aes: bool  # Format version 2 uses BLAKE3.
+
+
+def expand_shares(key: ShareKey, seeds: Words, label: int, word_count: int) -> Words:
+    """Like `expand_seeds`. It defines what `native/aes.c` computes.
+
+    With a public key, AES(x) ^ x is a correlation-robust hash (Guo, Katz, Wang and Yu, 2020).
+    """
+    if not key.uses_aes:
+        return expand_seeds(key.context, seeds, label, word_count)
+    tweaks = np.zeros((-(-word_count // SEED_WORDS), SEED_WORDS), np.uint32)
+    tweaks[:, 0], tweaks[:, 2] = np.arange(len(tweaks)), label
+    inputs = (seeds[..., None, :] ^ tweaks).reshape(*seeds.shape[:-1], tweaks.size)
+    outputs = Cipher(algorithms.AES(key.context[:16]), modes.ECB()).encryptor().update(inputs.tobytes())
+    words: Words = np.frombuffer(outputs, np.uint32).reshape(inputs.shape) ^ inputs
+    return words[..., :word_count]
 
 
 def derive_tree_roots(secret: bytes, tree_indices: Int64Array) -> Words:

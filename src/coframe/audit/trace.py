@@ -84,7 +84,8 @@ def create_committer(
     layout = build_trace_layout(manifest.model, manifest.policy.version)
     ranges = assign_tree_ranges(manifest.model, manifest.recipe.local_steps, manifest.policy)
     tensors = [tensor for tensor in layout.tensors.values() if tensor not in omitted_tensors]
-    return StepCommitter(layout, secret, context, expand_masks(ranges, tensors, secret, context, runner), runner)
+    masks = expand_masks(ranges, tensors, secret, layout.get_share_key(context), runner)
+    return StepCommitter(layout, secret, context, masks, runner)
 
 
 class _TraceWriter:

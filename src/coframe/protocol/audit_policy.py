@@ -11,6 +11,20 @@ EXCHANGE_COUNT = 3
 CheckCount = Annotated[int, msgspec.Meta(ge=1, le=1 << 16)]
 
 
+INPUT_CHECK_PERCENT = 140  # Input columns for each draw, relative to a matmul's inputs / outputs.
+MAX_NARROW_INPUT_COUNT = 256
+
+
+def _scale_input_checks(percent: int, input_count: int, output_count: int) -> int:
+    return max(1, (percent * input_count // output_count + 50) // 100)
+
+
+def count_narrow_input_checks(input_count: int, output_count: int) -> int:
+    """The count of format version 3. A wide matmul would need dozens of checks, which forged units evade anyway."""
+    is_narrow = input_count <= MAX_NARROW_INPUT_COUNT
+    return _scale_input_checks(INPUT_CHECK_PERCENT, input_count, output_count) if is_narrow else 1
+
+
 class Version1AuditPolicy(Message, frozen=True):
     uniform_step_count: CheckCount = 34
     weighted_step_count: CheckCount = 4
@@ -43,16 +57,16 @@ class CheckCounts(Message, frozen=True, kw_only=True):
 
     def count_input_checks(self, input_count: int, output_count: int) -> int:
         """Return the number of input columns of a matmul that each draw checks."""
-        return 1
+        return count_narrow_input_checks(input_count, output_count)
 
 
 class Version2AuditPolicy(CheckCounts, frozen=True, kw_only=True):
     version: ClassVar[int] = 2
 
-    input_check_percent: CheckCount = 140  # Input columns for each draw, relative to a matmul's inputs / outputs.
+    input_check_percent: CheckCount = INPUT_CHECK_PERCENT
 
     def count_input_checks(self, input_count: int, output_count: int) -> int:
-        return max(1, (self.input_check_percent * input_count // output_count + 50) // 100)
+        return _scale_input_checks(self.input_check_percent, input_count, output_count)
 
 
 class AuditPolicy(CheckCounts, frozen=True, kw_only=True):

@@ -26,6 +26,7 @@ enum {
     COLUMN_WORDS = MAX_ROW_COUNT + BLINDING_ROW_COUNT,
     PARITY_WORDS = 3,
     PROGRESS_BITS = 8,
+    AES_ROUND_COUNT = 10,
     FREE_TREE = -1,
     MAX_MASK_WORDS = 144, /* A column with its blinding rows, rounded up to whole BLAKE3 blocks. */
     TILE_ROW_COUNT = 64,
@@ -36,7 +37,8 @@ enum {
 typedef uint32_t lanes_t __attribute__((vector_size(4 * LANE_COUNT), aligned(4), may_alias));
 
 enum { SIMD_PORTABLE, SIMD_AVX2, SIMD_AVX512 };
-extern int audit_simd_level;
+enum { AES_PORTABLE, AES_NI, AES_VAES };
+extern int audit_simd_level, audit_aes_level;
 
 #define ALWAYS_INLINE static inline __attribute__((always_inline))
 #define ALIGNED __attribute__((aligned(sizeof(lanes_t))))
@@ -65,6 +67,13 @@ ALWAYS_INLINE void fill_lanes(lanes_t *lanes, uint32_t word) {
 #else
 #define DEFINE_KERNEL(name, parameters, arguments) void name parameters { name##_body arguments; }
 #endif
+
+/* The ShareKey of seed_trees.py. */
+typedef struct {
+    const uint32_t *context;
+    bool uses_aes;
+    uint32_t round_keys[4 * (AES_ROUND_COUNT + 1)];
+} share_key_t;
 
 /* A row-major int16 or int32 tensor. */
 typedef struct {
@@ -171,8 +180,16 @@ void copy_items(const void *source, const copy_job_t *job, int32_t *output);
 void gather_strips(const tensor_t *matrix, bool are_columns, const int64_t *units, size_t unit_count, void *output,
                    bool is_quantized);
 
+/* aes.c. `seeds` are those of one tree. Each output has room for word_count rounded up to a multiple of 8. */
+share_key_t create_share_key(const uint32_t *context, bool uses_aes);
+void sum_aes_shares(const share_key_t *key, const uint32_t *seeds, uint32_t label, size_t word_count, uint32_t *sums,
+                    uint32_t *weighted_sums);
+/* Row 0 of `sums` is the XOR of all tapes, and row 1 + b that over the parties with bit b set. */
+void xor_aes_tapes(const share_key_t *key, const uint32_t *seeds, uint32_t label, size_t first_word, size_t word_count,
+                   uint32_t *sums, size_t sum_stride);
+
 /* masks.c. `seeds` is [mask, share, word]. Each output has word_count lanes for every LANE_COUNT masks. */
-void sum_shares(const uint32_t *key, const uint32_t *seeds, const uint32_t *labels, size_t mask_count, size_t word_count,
+void sum_shares(const share_key_t *key, const uint32_t *seeds, const uint32_t *labels, size_t mask_count, size_t word_count,
                 lanes_t *sums, lanes_t *weighted_sums);
 
 /* codes.c. `output` holds 5 * count + 9 bytes. A decoder consumes 0 bytes if `input` is truncated or not canonical. */
@@ -194,12 +211,12 @@ size_t hash_paths(const uint32_t *context, int64_t *keys, uint32_t *digests, siz
 
 /* views.c. `scratch` holds get_view_scratch_count lanes. */
 size_t get_view_scratch_count(const circuit_t *circuit);
-void compute_messages(const uint32_t *key, const circuit_t *circuit, const view_batch_t *views, uint32_t *messages,
+void compute_messages(const share_key_t *key, const circuit_t *circuit, const view_batch_t *views, uint32_t *messages,
                       lanes_t *scratch);
-void compute_setups(const uint32_t *key, const circuit_t *circuit, const setup_batch_t *setups, lanes_t *scratch);
+void compute_setups(const share_key_t *key, const circuit_t *circuit, const setup_batch_t *setups, lanes_t *scratch);
 
 /* openings.c */
-void open_columns(const uint32_t *key, const opened_trees_t *trees, const uint32_t *words, const column_job_t *jobs,
+void open_columns(const share_key_t *key, const opened_trees_t *trees, const uint32_t *words, const column_job_t *jobs,
                   size_t count, size_t row_count, uint32_t *masked, uint32_t *tags, uint32_t *digests);
 void gather_ranges(const tensor_t *matrix, bool are_columns, int32_t factor, const strip_range_t *ranges, size_t count,
                    int16_t *output);

@@ -2,8 +2,17 @@
 #include "binding.h"
 #include "model/native/arithmetic.h"
 
-int audit_simd_level;
+int audit_simd_level, audit_aes_level;
 static int supported_simd_level;
+
+/* A level below the supported one also excludes VAES, as on most processors of that level. */
+static void set_simd_level(int level) {
+    audit_simd_level = Py_MAX(SIMD_PORTABLE, Py_MIN(level, supported_simd_level)), audit_aes_level = AES_PORTABLE;
+#if defined(__x86_64__)
+    if (audit_simd_level >= SIMD_AVX2 && __builtin_cpu_supports("aes"))
+        audit_aes_level = audit_simd_level == supported_simd_level && __builtin_cpu_supports("vaes") ? AES_VAES : AES_NI;
+#endif
+}
 
 const vector_kernels_t *get_vector_kernels(void) {
 #if defined(__x86_64__)
@@ -250,14 +259,15 @@ static PyObject *bind_multiply_strips(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *bind_sum_shares(PyObject *module, PyObject *arguments) {
-    PyObject *key_object, *seeds_object, *labels_object, *sums_object, *weighted_sums_object;
-    BEGIN_CALL("OOOOO", &key_object, &seeds_object, &labels_object, &sums_object, &weighted_sums_object)
-    READ_KEY(key) READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(labels, 4, seeds->shape[0], 1)
+    int uses_aes;
+    PyObject *context_object, *seeds_object, *labels_object, *sums_object, *weighted_sums_object;
+    BEGIN_CALL("(Op)OOOO", &context_object, &uses_aes, &seeds_object, &labels_object, &sums_object, &weighted_sums_object)
+    READ_SHARE_KEY() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(labels, 4, seeds->shape[0], 1)
     WRITE(sums, 4, (seeds->shape[0] + LANE_COUNT - 1) / LANE_COUNT, ANY)
     REQUIRE(sums->ndim == 3 && sums->shape[1] <= MAX_MASK_WORDS && sums->shape[2] == LANE_COUNT)
     WRITE(weighted_sums, 4, sums->shape[0], sums->shape[1] * LANE_COUNT)
     Py_BEGIN_ALLOW_THREADS
-    sum_shares(key->buf, seeds->buf, labels->buf, seeds->shape[0], sums->shape[1], sums->buf, weighted_sums->buf);
+    sum_shares(&key, seeds->buf, labels->buf, seeds->shape[0], sums->shape[1], sums->buf, weighted_sums->buf);
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
 }
@@ -349,7 +359,7 @@ static PyObject *bind_unpack_tensor(PyObject *module, PyObject *arguments) {
 static PyObject *bind_limit_simd_level(PyObject *module, PyObject *arguments) {
     int level;
     if (!PyArg_ParseTuple(arguments, "i", &level)) return NULL;
-    audit_simd_level = Py_MAX(SIMD_PORTABLE, Py_MIN(level, supported_simd_level));
+    set_simd_level(level);
     return PyLong_FromLong(audit_simd_level);
 }
 
@@ -367,7 +377,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) supported_simd_level = SIMD_AVX2;
     if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl")) supported_simd_level = SIMD_AVX512;
 #endif
-    audit_simd_level = supported_simd_level;
+    set_simd_level(supported_simd_level);
     PyObject *module = PyModule_Create(&module_definition);
     if (module && (PyModule_AddFunctions(module, trace_methods) < 0 || PyModule_AddFunctions(module, field_methods) < 0 ||
                    PyModule_AddFunctions(module, opening_methods) < 0))

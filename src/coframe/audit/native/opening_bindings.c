@@ -31,26 +31,28 @@ static bool validate_circuit(circuit_t *circuit) {
     ALLOCATE_SCRATCH(get_view_scratch_count(&circuit) * sizeof(lanes_t))
 
 static PyObject *bind_compute_messages(PyObject *module, PyObject *arguments) {
-    PyObject *key_object, CIRCUIT_OBJECTS(*), *seeds_object, *hidden_shares_object, *masked_cells_object;
+    int uses_aes;
+    PyObject *context_object, CIRCUIT_OBJECTS(*), *seeds_object, *hidden_shares_object, *masked_cells_object;
     PyObject *padded_wires_object, *messages_object;
-    BEGIN_CALL("O(OOOOO)OOOOOO", &key_object, CIRCUIT_OBJECTS(&), &seeds_object, &hidden_shares_object,
+    BEGIN_CALL("(Op)(OOOOO)OOOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &seeds_object, &hidden_shares_object,
                &masked_cells_object, &padded_wires_object, &messages_object)
-    READ_KEY(key) READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS)
+    READ_SHARE_KEY() READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS)
     Py_ssize_t count = seeds->shape[0];
     READ(hidden_shares, 8, count, 1) READ(masked_cells, 4, count, circuit.cell_count)
     READ(padded_wires, 8, count, circuit.secret_count) WRITE(messages, 4, count, (SHARE_BITS + 1) * PARITY_WORDS)
     view_batch_t views = {seeds->buf, masked_cells->buf, padded_wires->buf, hidden_shares->buf, count};
     Py_BEGIN_ALLOW_THREADS
-    compute_messages(key->buf, &circuit, &views, messages->buf, call.scratch);
+    compute_messages(&key, &circuit, &views, messages->buf, call.scratch);
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
 static PyObject *bind_compute_setups(PyObject *module, PyObject *arguments) {
-    PyObject *key_object, CIRCUIT_OBJECTS(*), *seeds_object, *tensors_object, *padded_masks_object, *corrections_object;
-    BEGIN_CALL("O(OOOOO)OOOOO", &key_object, CIRCUIT_OBJECTS(&), &seeds_object, &tensors_object, &padded_masks_object,
+    int uses_aes;
+    PyObject *context_object, CIRCUIT_OBJECTS(*), *seeds_object, *tensors_object, *padded_masks_object, *corrections_object;
+    BEGIN_CALL("(Op)(OOOOO)OOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &seeds_object, &tensors_object, &padded_masks_object,
                &corrections_object)
-    READ_KEY(key) READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(tensors, 8, ANY, 2)
+    READ_SHARE_KEY() READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(tensors, 8, ANY, 2)
     WRITE(padded_masks, 8, seeds->shape[0], ANY) WRITE(corrections, 4, seeds->shape[0], PARITY_WORDS)
     REQUIRE(padded_masks->ndim == 2 && (size_t)padded_masks->shape[1] <= circuit.secret_input_count)
     size_t cell_count = 0;
@@ -61,18 +63,19 @@ static PyObject *bind_compute_setups(PyObject *module, PyObject *arguments) {
     REQUIRE(cell_count == circuit.cell_count)
     setup_batch_t setups = {seeds->buf, tensors->buf, padded_masks->buf, corrections->buf, seeds->shape[0], padded_masks->shape[1]};
     Py_BEGIN_ALLOW_THREADS
-    compute_setups(key->buf, &circuit, &setups, call.scratch);
+    compute_setups(&key, &circuit, &setups, call.scratch);
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
 static PyObject *bind_open_columns(PyObject *module, PyObject *arguments) {
-    PyObject *key_object, *seeds_object, *salts_object, *tree_digests_object, *hidden_shares_object, *words_object;
+    int uses_aes;
+    PyObject *context_object, *seeds_object, *salts_object, *tree_digests_object, *hidden_shares_object, *words_object;
     PyObject *jobs_object, *masked_object, *tags_object, *digests_object;
     Py_ssize_t row_count;
-    BEGIN_CALL("OOOOOOOnOOO", &key_object, &seeds_object, &salts_object, &tree_digests_object, &hidden_shares_object,
+    BEGIN_CALL("(Op)OOOOOOnOOO", &context_object, &uses_aes, &seeds_object, &salts_object, &tree_digests_object, &hidden_shares_object,
                &words_object, &jobs_object, &row_count, &masked_object, &tags_object, &digests_object)
-    READ_KEY(key) READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(salts, 4, seeds->shape[0], SEED_WORDS)
+    READ_SHARE_KEY() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(salts, 4, seeds->shape[0], SEED_WORDS)
     READ(tree_digests, 4, seeds->shape[0], DIGEST_WORDS) READ(hidden_shares, 8, seeds->shape[0], 1)
     READ(words, 4, ANY, 1) READ(jobs, 8, ANY, sizeof(column_job_t) / 8) WRITE(masked, 4, ANY, COLUMN_WORDS)
     WRITE(tags, 4, masked->shape[0], COLUMN_WORDS) WRITE(digests, 4, masked->shape[0], DIGEST_WORDS)
@@ -84,7 +87,7 @@ static PyObject *bind_open_columns(PyObject *module, PyObject *arguments) {
     }
     opened_trees_t trees = {seeds->buf, salts->buf, tree_digests->buf, hidden_shares->buf};
     Py_BEGIN_ALLOW_THREADS
-    open_columns(key->buf, &trees, words->buf, first_job, jobs->shape[0], row_count, masked->buf, tags->buf, digests->buf);
+    open_columns(&key, &trees, words->buf, first_job, jobs->shape[0], row_count, masked->buf, tags->buf, digests->buf);
     Py_END_ALLOW_THREADS
     return finish_call(&call, Py_NewRef(Py_None));
 }

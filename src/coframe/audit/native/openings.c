@@ -11,7 +11,7 @@ ALWAYS_INLINE void store_column(const uint32_t *words, size_t row_count, uint32_
     memcpy(row + MAX_ROW_COUNT, words + row_count, 4 * BLINDING_ROW_COUNT);
 }
 
-ALWAYS_INLINE void open_columns_body(const uint32_t *key, const opened_trees_t *trees, const uint32_t *words,
+ALWAYS_INLINE void open_columns_body(const share_key_t *key, const opened_trees_t *trees, const uint32_t *words,
                                      const column_job_t *jobs, size_t count, size_t row_count, uint32_t *masked,
                                      uint32_t *tags, uint32_t *digests) {
     enum { TREE_WORDS = SHARE_COUNT * SEED_WORDS, MAX_MESSAGE_WORDS = SEED_WORDS + COLUMN_WORDS + DIGEST_WORDS };
@@ -33,7 +33,7 @@ ALWAYS_INLINE void open_columns_body(const uint32_t *key, const opened_trees_t *
         }
         if (lane_count < LANE_COUNT) memset(message, 0, sizeof message);
         load_lanes(rows, lane_count, message_length, message);
-        hash_lanes(key, message, message_length, results, 16);
+        hash_lanes(key->context, message, message_length, results, 16);
         sum_shares(key, seeds, labels, lane_count, length, sums[0], sums[1]);
         for (size_t word = 0; word < length; word++) {
             uint32_t *restrict tag = (uint32_t *)(sums[0] + word);
@@ -50,7 +50,7 @@ ALWAYS_INLINE void open_columns_body(const uint32_t *key, const opened_trees_t *
 }
 
 DEFINE_KERNEL(open_columns,
-              (const uint32_t *key, const opened_trees_t *trees, const uint32_t *words, const column_job_t *jobs,
+              (const share_key_t *key, const opened_trees_t *trees, const uint32_t *words, const column_job_t *jobs,
                size_t count, size_t row_count, uint32_t *masked, uint32_t *tags, uint32_t *digests),
               (key, trees, words, jobs, count, row_count, masked, tags, digests))
 

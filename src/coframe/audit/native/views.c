@@ -41,16 +41,34 @@ static workspace_t divide_scratch(const circuit_t *circuit, lanes_t *scratch) {
     return space;
 }
 
+static void expand_aes_tapes(const share_key_t *key, const uint32_t *seeds, size_t count, size_t half_count,
+                             const workspace_t *space) {
+    enum { PART_WORDS = 64 };
+    uint32_t rows[SHARE_BITS + 1][LANE_COUNT * PART_WORDS] ALIGNED;
+    for (size_t first = 0; first < space->tape_length; first += PART_WORDS) {
+        size_t length = space->tape_length - first < PART_WORDS ? space->tape_length - first : PART_WORDS;
+        for (size_t lane = 0; lane < count; lane++)
+            xor_aes_tapes(key, seeds + lane * SHARE_COUNT * SEED_WORDS, TAPE_LABEL, first, length, rows[0] + lane * length,
+                          LANE_COUNT * PART_WORDS);
+        for (size_t index = 0; index <= half_count; index++)
+            load_lanes(rows[index], count, length, space->total + index * space->tape_length + first);
+    }
+}
+
 /* Set `total` to the XOR of all tapes, and each of half_count `halves` to that over the parties with one bit set. */
-ALWAYS_INLINE void expand_tapes(const uint32_t *key, const uint32_t *seeds, size_t count, size_t half_count,
+ALWAYS_INLINE void expand_tapes(const share_key_t *key, const uint32_t *seeds, size_t count, size_t half_count,
                                 const workspace_t *space) {
+    if (key->uses_aes) {
+        expand_aes_tapes(key, seeds, count, half_count, space);
+        return;
+    }
     lanes_t parties[SHARE_COUNT * SEED_WORDS] = {0}, message[SEED_WORDS + 1];
     load_lanes(seeds, count, SHARE_COUNT * SEED_WORDS, parties);
     fill_lanes(message + SEED_WORDS, TAPE_LABEL);
     memset(space->total, 0, (half_count + 1) * space->tape_length * sizeof(lanes_t));
     for (size_t party = 0; party < SHARE_COUNT; party++) {
         memcpy(message, parties + party * SEED_WORDS, SEED_WORDS * sizeof(lanes_t));
-        hash_lanes(key, message, SEED_WORDS + 1, space->tape, space->tape_length);
+        hash_lanes(key->context, message, SEED_WORDS + 1, space->tape, space->tape_length);
         for (size_t index = 0; index <= half_count; index++) {
             uint32_t *restrict sum = (uint32_t *)(space->total + index * space->tape_length);
             const uint32_t *restrict tape = (const uint32_t *)space->tape;
@@ -115,7 +133,7 @@ ALWAYS_INLINE void hash_constraints(const circuit_t *circuit, const workspace_t 
 
 static size_t count_lanes(size_t count, size_t first) { return count - first < LANE_COUNT ? count - first : LANE_COUNT; }
 
-ALWAYS_INLINE void compute_messages_body(const uint32_t *key, const circuit_t *circuit, const view_batch_t *views,
+ALWAYS_INLINE void compute_messages_body(const share_key_t *key, const circuit_t *circuit, const view_batch_t *views,
                                          uint32_t *messages, lanes_t *scratch) {
     enum { OUTPUT_WORDS = (SHARE_BITS + 1) * PARITY_WORDS };
     workspace_t space = divide_scratch(circuit, scratch);
@@ -158,10 +176,10 @@ ALWAYS_INLINE void compute_messages_body(const uint32_t *key, const circuit_t *c
 }
 
 DEFINE_KERNEL(compute_messages,
-              (const uint32_t *key, const circuit_t *circuit, const view_batch_t *views, uint32_t *messages, lanes_t *scratch),
+              (const share_key_t *key, const circuit_t *circuit, const view_batch_t *views, uint32_t *messages, lanes_t *scratch),
               (key, circuit, views, messages, scratch))
 
-ALWAYS_INLINE void compute_setups_body(const uint32_t *key, const circuit_t *circuit, const setup_batch_t *setups,
+ALWAYS_INLINE void compute_setups_body(const share_key_t *key, const circuit_t *circuit, const setup_batch_t *setups,
                                        lanes_t *scratch) {
     workspace_t space = divide_scratch(circuit, scratch);
     size_t section = circuit->cell_count / 2, mask_words = 2 * setups->mask_count;
@@ -189,5 +207,5 @@ ALWAYS_INLINE void compute_setups_body(const uint32_t *key, const circuit_t *cir
     }
 }
 
-DEFINE_KERNEL(compute_setups, (const uint32_t *key, const circuit_t *circuit, const setup_batch_t *setups, lanes_t *scratch),
+DEFINE_KERNEL(compute_setups, (const share_key_t *key, const circuit_t *circuit, const setup_batch_t *setups, lanes_t *scratch),
               (key, circuit, setups, scratch))

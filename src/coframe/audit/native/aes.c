@@ -1,0 +1,102 @@
+/* The expansion of seeds in format version 3: block i is AES(x) ^ x, for x = seed ^ (i, 0, label, 0) and a public key.
+ * seed_trees.py defines it. */
+#include <string.h>
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
+#include "kernels.h"
+
+static uint8_t substitution[256];
+static uint32_t round_table[256]; /* SubBytes and MixColumns of a byte in row 0. */
+
+static inline uint32_t rotate_left(uint32_t word, int count) { return word << count | word >> (-count & 31); }
+static inline uint8_t double_byte(uint8_t byte) { return byte << 1 ^ (byte >> 7) * 0x1B; }
+
+/* FIPS 197, section 5.1.1. 3 generates the multiplicative group of the field. */
+__attribute__((constructor)) static void build_tables(void) {
+    uint8_t powers[256] = {1};
+    for (int exponent = 1; exponent < 256; exponent++) powers[exponent] = powers[exponent - 1] ^ double_byte(powers[exponent - 1]);
+    substitution[0] = 0x63;
+    for (int exponent = 0; exponent < 255; exponent++) {
+        uint32_t inverse = powers[255 - exponent], sum = inverse ^ inverse << 1 ^ inverse << 2 ^ inverse << 3 ^ inverse << 4;
+        substitution[powers[exponent]] = sum ^ sum >> 8 ^ 0x63;
+    }
+    for (int index = 0; index < 256; index++) {
+        uint32_t byte = substitution[index], doubled = double_byte(byte);
+        round_table[index] = doubled | byte << 8 | byte << 16 | (doubled ^ byte) << 24;
+    }
+}
+
+static inline uint32_t substitute_byte(uint32_t word, int row) { return (uint32_t)substitution[word >> 8 * row & 255] << 8 * row; }
+
+share_key_t create_share_key(const uint32_t *context, bool uses_aes) {
+    share_key_t key = {context, uses_aes};
+    memcpy(key.round_keys, context, 16);
+    for (uint32_t index = 4, constant = 1; index < 4 * (AES_ROUND_COUNT + 1); index++) {
+        uint32_t word = key.round_keys[index - 1];
+        if (index % 4 == 0) {
+            word = substitute_byte(word, 0) | substitute_byte(word, 1) | substitute_byte(word, 2) | substitute_byte(word, 3);
+            word = rotate_left(word, 24) ^ constant, constant = double_byte(constant);
+        }
+        key.round_keys[index] = key.round_keys[index - 4] ^ word;
+    }
+    return key;
+}
+
+typedef uint32_t block_t __attribute__((vector_size(16), aligned(4), may_alias));
+
+static inline block_t load_block(const uint32_t *words) { return *(const block_t *)words; }
+
+static inline block_t run_portable_round(block_t state, block_t key, bool is_last) {
+#pragma GCC unroll 16
+    for (int index = 0; index < 16; index++) {
+        int column = index / 4, row = index % 4;
+        uint32_t word = state[(column + row) % 4];
+        key[column] ^= is_last ? substitute_byte(word, row) : rotate_left(round_table[word >> 8 * row & 255], 8 * row);
+    }
+    return key;
+}
+
+#define VARIANT(name) name##_portable
+#define VARIANT_TARGET
+#define vector_t block_t
+#define BROADCAST_BLOCK load_block
+#define RUN_ROUND run_portable_round
+#include "aes_shares.h"
+
+#if defined(__x86_64__)
+#define VARIANT(name) name##_aesni
+#define VARIANT_TARGET __attribute__((target("avx2,aes")))
+#define vector_t block_t
+#define BROADCAST_BLOCK load_block
+#define RUN_ROUND(state, key, is_last) \
+    (block_t)(is_last ? _mm_aesenclast_si128((__m128i)state, (__m128i)key) : _mm_aesenc_si128((__m128i)state, (__m128i)key))
+#include "aes_shares.h"
+
+typedef uint32_t block_pair_t __attribute__((vector_size(32), aligned(4), may_alias));
+
+#define VARIANT(name) name##_vaes
+#define VARIANT_TARGET __attribute__((target("avx2,aes,vaes")))
+#define vector_t block_pair_t
+#define BROADCAST_BLOCK(words) (block_pair_t) _mm256_broadcastsi128_si256((__m128i)load_block(words))
+#define RUN_ROUND(state, key, is_last)                                              \
+    (block_pair_t)(is_last ? _mm256_aesenclast_epi128((__m256i)state, (__m256i)key) \
+                           : _mm256_aesenc_epi128((__m256i)state, (__m256i)key))
+#include "aes_shares.h"
+
+#define SELECT_VARIANT(name) \
+    (audit_aes_level == AES_VAES ? name##_vaes : audit_aes_level == AES_NI ? name##_aesni : name##_portable)
+#else
+#define SELECT_VARIANT(name) name##_portable
+#endif
+
+void sum_aes_shares(const share_key_t *key, const uint32_t *seeds, uint32_t label, size_t word_count, uint32_t *sums,
+                    uint32_t *weighted_sums) {
+    SELECT_VARIANT(sum_aes_shares)(key, seeds, label, word_count, sums, weighted_sums);
+}
+
+void xor_aes_tapes(const share_key_t *key, const uint32_t *seeds, uint32_t label, size_t first_word, size_t word_count,
+                   uint32_t *sums, size_t sum_stride) {
+    SELECT_VARIANT(xor_aes_tapes)(key, seeds, label, first_word, word_count, sums, sum_stride);
+}
