@@ -21,8 +21,8 @@ class BlobRef(Message, frozen=True):
     size: Count
 
 
-def describe_blob(kind: BlobKind, round_number: int, data: Bytes) -> BlobRef:
-    return BlobRef(kind, round_number, hash_bytes(data), memoryview(data).nbytes)
+def describe_blob(kind: BlobKind, round_number: int, data: Bytes, thread_count: int = 1) -> BlobRef:
+    return BlobRef(kind, round_number, hash_bytes(data, thread_count), memoryview(data).nbytes)
 
 
 def verify_blob(blob: BlobRef, data: Bytes) -> None:

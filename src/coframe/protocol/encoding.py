@@ -72,9 +72,9 @@ def describe_unknown_version(value: object) -> str | None:
     return None
 
 
-def hash_bytes(data: Bytes) -> str:
+def hash_bytes(data: Bytes, thread_count: int = 1) -> str:
     """Return the plain BLAKE3 hash that addresses a blob."""
-    return blake3(memoryview(data).cast("B")).hexdigest()
+    return blake3(memoryview(data).cast("B"), max_threads=thread_count).hexdigest()
 
 
 def derive_bytes(domain: str, *parts: Bytes, length: int = 32) -> bytes:

@@ -26,6 +26,9 @@ from coframe.storage.blobs.upload_scheduler import Permit
 from coframe.storage.blobs.working_copies import WorkingCopies
 
 CAPACITY_TIMEOUT_S = 2.0
+# A publication waits for the hash of the weights, and then for their write.
+HASHED_BYTES_PER_THREAD = 8 << 20
+MAX_HASHING_THREAD_COUNT = 8
 
 
 def store_local_blob(blobs_directory: Path, blob: BlobRef, data: Bytes) -> None:
@@ -72,7 +75,8 @@ class BlobStore:
 
     async def put_local(self, kind: BlobKind, round_number: int, data: Bytes) -> BlobRef:
         """Return once this node has a durable full copy."""
-        blob = await run_compute_task(describe_blob, kind, round_number, data)
+        thread_count = min(1 + memoryview(data).nbytes // HASHED_BYTES_PER_THREAD, MAX_HASHING_THREAD_COUNT)
+        blob = await run_compute_task(describe_blob, kind, round_number, data, thread_count)
         await run_disk_task(self.directory.store_piece, Piece(blob, FULL_COPY), data)
         return blob
 
