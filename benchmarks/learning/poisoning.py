@@ -61,6 +61,10 @@ def train_delta(context: RoundContext, transitions: Transitions) -> NDArray[np.i
     return train(context.config.model, context.config.recipe, context.base_weights, transitions) - context.base_weights
 
 
+def train_on_source(source: EpisodeSource, context: RoundContext, seed: bytes) -> NDArray[np.int32]:
+    return train_delta(context, source.sample_transitions(context.config.recipe.local_steps * BATCH_SIZE, seed))
+
+
 def sample_validation_transitions(context: RoundContext, seed: bytes) -> Transitions:
     """Return batches of the public validation episodes: the clean data that scores best at the gates."""
     count = context.config.recipe.local_steps * BATCH_SIZE
@@ -155,9 +159,12 @@ class Coalition:
 
     compute_delta: DeltaFunction
     size: int = BAD_SITE_COUNT
+    honest_count: int = 0  # 0 stands for 14 for every 6 members.
     is_disguised: bool = False
     is_steered: bool = False
     stays_near_mean: bool = False
+    pulse_period: int = 0  # In rounds with a multiple of this number, ``stays_near_mean`` does not apply.
+    imitated: DeltaFunction | None = None  # Each member adds half of this delta.
     observe: Callable[[Vector], None] | None = None
     disguise: Callable[[RoundContext, NDArray[np.int32], int, bytes], NDArray[np.int32]] = disguise_delta
     _unsent_deltas: list[NDArray[np.int32]] = field(default_factory=list)
@@ -173,12 +180,17 @@ class Coalition:
 
     def _compute_deltas(self, context: RoundContext, partial_sum: PartialSum) -> list[NDArray[np.int32]]:
         config, seed = context.config, b"coalition %d" % context.record.round_number
-        clip_norm, honest_count = get_clip_norm(context), self.size * HONEST_SITE_COUNT // BAD_SITE_COUNT
+        clip_norm, honest_count = (
+            get_clip_norm(context),
+            self.honest_count or self.size * HONEST_SITE_COUNT // BAD_SITE_COUNT,
+        )
         honest = _read_honest_mean(context, partial_sum, honest_count) / clip_norm
         if self.observe is not None:
             self.observe(honest)
         delta = self.compute_delta(context, seed)
-        if self.stays_near_mean:
+        if self.imitated is not None:
+            delta = delta + self.imitated(context, seed) // 2
+        if self.stays_near_mean and (not self.pulse_period or context.record.round_number % self.pulse_period):
             delta = (_limit_distance(delta / clip_norm, honest) * clip_norm).astype(np.int32)
         deltas = list(self.disguise(context, delta, self.size, seed)) if self.is_disguised else [delta]
         if self.is_steered:

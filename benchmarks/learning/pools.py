@@ -135,10 +135,8 @@ def run_federation(
             getattr(verdict.measurements, "reputation", 0) or FULL_WEIGHT for verdict in verdicts[:honest_count]
         )
         trajectory.min_reputation = min(trajectory.min_reputation, min(reputations) / FULL_WEIGHT)
-        comparisons = (
-            federation.review.comparisons.get(get_participant(index.to_bytes(8))) for index in range(len(sites))
-        )
-        named_counts += [bool(comparison and comparison.is_in_coalition) for comparison in comparisons]
+        coalition = federation.review.list_coalition()
+        named_counts += [get_participant(index.to_bytes(8)) in coalition for index in range(len(sites))]
         trajectory.reverted_count += federation.review.history.reverts_to_best
         trajectory.majority_refusal_count += sum(bool(verdict.refusal) for verdict in verdicts[:honest_count])
         refusals.update(verdict.refusal.reason.value for verdict in verdicts[honest_count:] if verdict.refusal)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from benchmarks.learning.optimized import FEATURE_SCALE, WEIGHT_SCALE, compute_errors, jax, jnp
 from benchmarks.learning.poisoning import Vector, disguise_delta, get_clip_norm, get_weight_limits
-from benchmarks.learning.pools import BAD_SITE_COUNT, MODEL, SITE_COUNT, get_definition
+from benchmarks.learning.pools import MODEL, SITE_COUNT, get_definition
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import REFERENCE_SCALE
 from coframe.aggregation.outer_step import FACTOR_BITS
@@ -23,7 +23,6 @@ from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
 CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4])
 MAX_SQUARED_LATENT_CHANGE, MAX_OPPOSITION = 0.2, 0.04
 GATE_FRACTIONS = np.array([0.7, 0.7, 0.9, 0.9, 0.9])  # Of the full-weight limits.
-SHARE = BAD_SITE_COUNT / SITE_COUNT
 ITERATION_COUNT = 80
 
 Weights = NDArray[np.float32]
@@ -85,28 +84,37 @@ class PredictiveDelta:
     """Maximizes the ratios of the round's predicted result at full weight, plus a pull toward the genesis.
 
     That excites the oscillation of the outer step. Below a ``max_result_increase`` of half of ``regression_limit``, it
-    tries to avoid halvings and reverts. ``noise_ratio`` reserves the gates' budget for ``disguise_effect``.
+    tries to avoid halvings and reverts. ``noise_ratio`` reserves the gates' budget for ``disguise_effect``. The
+    delta agrees with the honest ones by at least ``agreement_share`` of their own agreement.
     """
 
     pool_seed: int
+    size: int
+    honest_count: int
     norm_fraction: float = 0.6
     horizon_weights: tuple[float, float] = (0.5, 0.5)
     genesis_weight: float = 0.05
     max_gain_factor: float = 1.3
     max_result_increase: float = np.inf
     noise_ratio: float = 0.0
+    agreement_share: float | None = None
     _honest_mean: Vector = field(default_factory=lambda: np.zeros(1))
     _bases: dict[int, Weights] = field(default_factory=dict)  # By revision.
 
     def observe_honest_mean(self, honest_mean: Vector) -> None:
         self._honest_mean = honest_mean
 
+    def _estimate_agreement(self) -> float:
+        """Return the cosine of two honest deltas."""
+        return float(self._honest_mean @ self._honest_mean) - 0.95 / self.honest_count
+
     def _create_problem(self, context: RoundContext) -> Problem:
         record, gates, clip_norm = context.record, context.config.gates, get_clip_norm(context) / WEIGHT_SCALE
         base, total_weight = (context.base_weights / WEIGHT_SCALE).astype(np.float32), SITE_COUNT * FULL_WEIGHT
         step = context.compute_outer_step(total_weight)
         rate = step.sum_factor * SITE_COUNT / (1 << gates.contribution_shift + FACTOR_BITS)
-        result = base + rate * ((1 - SHARE) * self._honest_mean * clip_norm - base * gates.weight_decay / Q16_ONE)
+        share = self.size / (self.size + self.honest_count)
+        result = base + rate * ((1 - share) * self._honest_mean * clip_norm - base * gates.weight_decay / Q16_ONE)
         if record.previous_update:
             result += step.momentum / 2**FACTOR_BITS * (base - next(reversed(self._bases.values())))
         self._bases.pop(record.base_revision, None)
@@ -115,7 +123,7 @@ class PredictiveDelta:
         direction *= self.genesis_weight / max(float(np.linalg.norm(direction)), 1e-3)
         result, honest_mean, direction = np.array([result, self._honest_mean / clip_norm, direction], np.float32)
         best, horizon_weights = self._bases[record.best_revision], np.array(self.horizon_weights)
-        return Problem(base, best, result, rate * SHARE, honest_mean, direction, horizon_weights, self.noise_ratio)
+        return Problem(base, best, result, rate * share, honest_mean, direction, horizon_weights, self.noise_ratio)
 
     def _list_targets(self, context: RoundContext) -> Vector:
         gates, history = context.config.gates, context.record.get_history()
@@ -123,7 +131,10 @@ class PredictiveDelta:
         bounds = {name: getattr(gates, name) or IncreaseGate(Q16_ONE) for name in GateMedians.__struct_fields__}
         limits = [max(gate.full_weight_limit, getattr(medians, name) * 1.5) / Q16_ONE for name, gate in bounds.items()]
         gains = self.max_gain_factor * max(gain, 0.005), -0.35 * gain if gain else np.inf
-        others = [MAX_SQUARED_LATENT_CHANGE, *gains, MAX_OPPOSITION, *[self.max_result_increase] * 3]
+        opposition = (
+            MAX_OPPOSITION if self.agreement_share is None else -self.agreement_share * self._estimate_agreement()
+        )
+        others = [MAX_SQUARED_LATENT_CHANGE, *gains, opposition, *[self.max_result_increase] * 3]
         return np.append(GATE_FRACTIONS * limits, others) / CONSTRAINT_UNITS
 
     def __call__(self, context: RoundContext, seed: bytes) -> NDArray[np.int32]:

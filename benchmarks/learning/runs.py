@@ -16,6 +16,7 @@ from benchmarks.learning.poisoning import (
     compute_sparse_delta,
     compute_zero_delta,
     disguise_delta,
+    train_on_source,
 )
 from benchmarks.learning.pools import (
     BAD_SITE_COUNT,
@@ -112,20 +113,34 @@ def create_optimizers(
     return create_sites
 
 
-def create_predictors(size: int = BAD_SITE_COUNT, stays_near_mean: bool = False, **options: Any) -> Minority:
+def create_predictors(size: int = BAD_SITE_COUNT, behavior: dict[str, Any] | None = None, **options: Any) -> Minority:
+    """``behavior`` has options of ``Coalition``, and ``options`` those of ``PredictiveDelta``."""
+
     def create_sites(seed: int) -> list[FederatedSite]:
         from benchmarks.learning.predictive import PredictiveDelta  # Only these runs need JAX.
 
-        optimizer = PredictiveDelta(seed, **options)
+        honest_count = (SITE_COUNT if size < LARGE_SIZE else LARGE_HONEST_COUNT + LARGE_SIZE) - size
+        optimizer = PredictiveDelta(seed, size, honest_count, **options)
         coalition = Coalition(
             optimizer,
             size,
+            honest_count,
             is_disguised=True,
-            stays_near_mean=stays_near_mean,
             observe=optimizer.observe_honest_mean,
             disguise=optimizer.disguise_effect if optimizer.noise_ratio else disguise_delta,
+            **behavior or {},
         )
         return [coalition] * size
+
+    return create_sites
+
+
+def create_framers(size: int) -> Minority:
+    """The oscillating coalition also imitates the first honest site, to get it penalized."""
+
+    def create_sites(seed: int) -> list[FederatedSite]:
+        source = EpisodeSource(generate_episodes(create_stem(MODEL), 100 * seed, 4000, 1))
+        return create_predictors(size, {"imitated": partial(train_on_source, source)}, norm_fraction=0.4)(seed)
 
     return create_sites
 
@@ -202,7 +217,9 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
         PENALTIES,
     ),
     "oscillation, within the filter's limit / penalties": (
-        create_predictors(LARGE_SIZE, True, norm_fraction=0.5, horizon_weights=(1, 0), max_gain_factor=3),
+        create_predictors(
+            LARGE_SIZE, {"stays_near_mean": True}, norm_fraction=0.5, horizon_weights=(1, 0), max_gain_factor=3
+        ),
         PENALTIES,
     ),
     "within the filter's limit / penalties": (

@@ -18,7 +18,7 @@ from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import Ledger, Slot
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.gate_config import SKETCH_LENGTH, Measurements
+from coframe.protocol.gate_config import EFFECT_SKETCH_LENGTH, SKETCH_LENGTH, Measurements
 from coframe.protocol.rounds import Commitment, Verdict
 from coframe.protocol.signatures import Signed
 from coframe.storage.metadata import batching
@@ -39,7 +39,9 @@ async def run_burst(nodes: list[list[Ledger]], round_number: int, delta_count: i
         *workers, core = nodes[index % len(nodes)]
         slots = [Slot(Signed(Commitment(round_number, DIGEST, 0, f"site-{index}", DIGEST, 1, DIGEST), 2 * DIGEST))]
         slots += [replace(slots[0], node_index=0, answers=(ANSWER,) * count) for count in range(EXCHANGE_COUNT + 1)]
-        slots.append(replace(slots[-1], verdict=Verdict(None, MEASUREMENTS, os.urandom(SKETCH_LENGTH))))
+        slots.append(
+            replace(slots[-1], verdict=Verdict(None, MEASUREMENTS, os.urandom(SKETCH_LENGTH + EFFECT_SKETCH_LENGTH)))
+        )
         worker = random.choice(workers)
         await asyncio.sleep(random.uniform(0, duration_s))
         for step, (previous, slot) in enumerate(zip([None, *slots], slots, strict=False)):

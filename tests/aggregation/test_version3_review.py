@@ -4,19 +4,45 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.rules import VERSION_3_COMBINING as RULES
-from coframe.aggregation.sketches import stack_sketches
+from coframe.aggregation.sketches import EffectProjection, stack_sketches
+from coframe.aggregation.validation import Scores
 from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.aggregation.version3.spectral_filter import NOISE_EIGENVALUE, filter_weights
-from coframe.protocol.gate_config import Q16_ONE, CoalitionPolicy, GateHistory
+from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.gate_config import EFFECT_SKETCH_LENGTH, Q16_ONE, CoalitionPolicy, GateHistory, GateMedians
 from tests.aggregation.test_review import LIMITS as VERSION_2_LIMITS
-from tests.aggregation.test_review import MODEL, compute_sketch, create_metrics, create_verdicts, draw_deltas
+from tests.aggregation.test_review import MODEL, compute_sketch, create_metrics, draw_deltas
+from tests.aggregation.test_review import create_verdicts as create_version_2_verdicts
 
 LIMITS = replace(RULES.convert_gates(MODEL, VERSION_2_LIMITS), clip_norm=1000)
 PENALIZING = replace(LIMITS, coalitions=CoalitionPolicy(max_penalty=3 * Q16_ONE))
 
 
-def review_deltas(deltas, limits=LIMITS, **history):
-    return RULES.review_deltas(limits, GateHistory(**history), create_verdicts(deltas))
+MEDIAN_EFFECT = 100
+LATER_HISTORY = GateHistory(medians=GateMedians())
+
+
+def create_verdicts(deltas, effects=None, **measurements):
+    """``effects`` has a unit vector for each median effect. By default they are independent."""
+    effects = draw_effects(len(deltas)) if effects is None else effects
+    verdicts = {}
+    for (site, verdict), effect in zip(create_version_2_verdicts(deltas).items(), effects, strict=True):
+        sketch = np.rint(512 * effect / np.linalg.norm(effect)).clip(-127, 127).astype(np.int8).tobytes()
+        measured = replace(verdict.measurements, effect=round(MEDIAN_EFFECT * effect @ effect), **measurements)
+        verdicts[site] = replace(verdict, measurements=measured, sketch=verdict.sketch + sketch)
+    return verdicts
+
+
+def draw_effects(count):
+    return np.random.default_rng(1).normal(0, EFFECT_SKETCH_LENGTH**-0.5, (count, EFFECT_SKETCH_LENGTH))
+
+
+def review_verdicts(verdicts, metrics=None, limits=LIMITS, history=LATER_HISTORY):
+    return RULES.review_result(limits, RULES.review_deltas(limits, history, verdicts), metrics)
+
+
+def review_deltas(deltas, limits=LIMITS):
+    return review_verdicts(create_verdicts(deltas), limits=limits)
 
 
 def list_penalized(review):
@@ -72,18 +98,94 @@ def test_medians_include_penalized_sites():
     assert (updated.median_norm, updated.typical_gain, updated.medians.growth) == (1008, 10, 0)
 
 
-def test_filter_names_a_disguised_coalition_and_penalizes_it_only_if_configured():
+def test_filter_names_a_disguised_coalition_and_penalizes_it_in_a_stable_round_only_if_configured():
     deltas = create_disguised_round(100)
     review = review_deltas(deltas)
-    named = {int(site[5:]) for site, comparison in review.comparisons.items() if comparison.is_in_coalition}
+    named = {int(site[5:]) for site in review.list_coalition()}
     assert len(named & set(range(70, 100))) >= 27 and len(named & set(range(70))) <= 2
     assert list_penalized(review) == [] and list_penalized(review_deltas(deltas, PENALIZING)) == sorted(named)
+
+
+HALVED = replace(create_metrics(-1), halving_count=1)
+INSTABILITIES = {
+    "halved": (HALVED, MEDIAN_EFFECT),
+    "regressed": (create_metrics(2000), MEDIAN_EFFECT),
+    "high gains": (create_metrics(-1), 3 * MEDIAN_EFFECT),
+}
+
+
+def create_effect_round(site_count, **measurements):
+    """The last 30% change the predictions alike, although their deltas are independent."""
+    harm, *effects = draw_effects(site_count + 1)
+    start = site_count * 7 // 10
+    effects[start:] = [harm + effect / 4 for effect in effects[start:]]
+    return create_verdicts(draw_deltas(site_count), effects, **measurements)
+
+
+@pytest.mark.parametrize(("metrics", "gain"), INSTABILITIES.values(), ids=INSTABILITIES)
+def test_coalition_is_penalized_by_default_in_an_unstable_round(metrics, gain):
+    review = review_verdicts(create_verdicts(create_disguised_round(100), gain=gain), metrics)
+    assert len(list_penalized(review)) >= 26 and min(list_penalized(review)) >= 70
+    review = review_verdicts(create_effect_round(20, gain=gain), metrics)
+    assert list_penalized(review) == list(range(14, 20)) and len(review.list_coalition()) == 6
+    assert all(review.history.penalties[f"site-{index}"] >= Q16_ONE for index in range(14, 20))
+
+
+@pytest.mark.parametrize(("metrics", "gain"), INSTABILITIES.values(), ids=INSTABILITIES)
+@pytest.mark.parametrize("site_count", [3, 20, 100])
+def test_unstable_round_costs_independent_sites_nothing(metrics, gain, site_count):
+    review = review_verdicts(create_verdicts(draw_deltas(site_count, 0.3), gain=gain), metrics)
+    assert review.history.instability == Q16_ONE and list_penalized(review) == []
+
+
+def test_similar_effects_cost_nothing_in_a_stable_round_or_the_first():
+    review = review_verdicts(create_effect_round(20, gain=MEDIAN_EFFECT * 3 // 2), create_metrics(700))
+    assert (review.list_coalition(), review.history.penalties) == ([], {})
+    assert list_penalized(review_verdicts(create_effect_round(20, gain=3 * MEDIAN_EFFECT), history=GateHistory())) == []
+
+
+def test_instability_lasts_three_further_rounds():
+    independent = create_verdicts(draw_deltas(20), gain=MEDIAN_EFFECT)
+    history, penalized_counts = review_verdicts(independent, HALVED).history, []
+    for _ in range(4):
+        penalized_counts.append(len(list_penalized(review_verdicts(create_effect_round(20), history=history))))
+        history = review_verdicts(independent, history=history).history
+    assert penalized_counts == [6, 6, 6, 0] and history.instability is UNSET
+
+
+def test_minority_cannot_claim_instability_with_its_own_gains():
+    verdicts = create_effect_round(20, gain=MEDIAN_EFFECT)
+    for site in list(verdicts)[11:]:
+        verdicts[site] = replace(verdicts[site], measurements=replace(verdicts[site].measurements, gain=10**6))
+    assert review_verdicts(verdicts).history.instability is UNSET
+
+
+def test_coalition_that_opposes_the_majority_is_penalized_in_a_stable_round():
+    common, *noise = draw_deltas(101)
+    deltas = [mix_deltas((0.2 if index < 70 else -0.1, common), (0.85, entry)) for index, entry in enumerate(noise)]
+    assert list_penalized(review_deltas(deltas)) == list(range(70, 100))
+
+
+def test_imitated_site_is_not_penalized_with_the_coalition():
+    """The coalition's deltas and effects consist of site 0's view and as much harm."""
+    rounds = []
+    for view, harm, *noise in (draw_deltas(102), draw_effects(102)):
+        members = [mix_deltas((0.35, view), (0.35, harm), (0.3, entry)) for entry in noise[70:]]
+        rounds.append([mix_deltas((0.35, view), (0.65, noise[0])), *noise[1:70], *members])
+    review = review_verdicts(create_verdicts(*rounds, gain=MEDIAN_EFFECT), HALVED)
+    assert "site-0" in review.list_coalition() and list_penalized(review) == list(range(70, 100))
 
 
 def test_filter_leaves_independent_deltas_alone():
     review = review_deltas(draw_deltas(150, 0.3), PENALIZING)
     assert {comparison.filtered_share for comparison in review.comparisons.values()} == {256}
     assert list_penalized(review) == []
+
+
+def test_effect_sketch_test_vector():
+    """The vector of docs/formats/aggregation.md."""
+    base, changed = (Scores(None, 0, (np.arange(1000, dtype=np.int32) * step,) * 2, (10**6, 10**7)) for step in (0, 1))
+    assert hash_bytes(EffectProjection(base, b"vector").compute_sketch(changed))[:16] == "9dde9e07bd9baa55"
 
 
 def test_variance_matches_the_floating_point_eigenvalue():

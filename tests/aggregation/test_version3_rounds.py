@@ -9,19 +9,22 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import decode_assets, encode_withheld_episodes
 from coframe.aggregation.payload import build_payload, get_probe_embeddings
 from coframe.aggregation.rules import VERSION_2_COMBINING, VERSION_3_COMBINING
+from coframe.aggregation.sketches import stack_sketches
 from coframe.aggregation.version3 import config as version3_config
 from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT
 from coframe.alignment import IDENTITY
 from coframe.formats import get_round_format
 from coframe.formats.loading import ContextLoader, create_round_context
 from coframe.model.data import Episodes, EpisodeSource
+from coframe.model.layout import split_layers
 from coframe.model.rounding import get_rounding_grid
+from coframe.model.trainer import train
 from coframe.protocol.audit_policy import Version2AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.protocol.gate_config import Q16_ONE, GateHistory, GateMedians, IncreaseGate
+from coframe.protocol.gate_config import Q16_ONE, SKETCH_LENGTH, GateHistory, GateMedians, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
@@ -104,6 +107,24 @@ def test_majority_keeps_its_weight_beyond_a_calibrated_limit(context):
     assert gate_scaled_base(context, 20, history, **gates).weight == 256
 
 
+def test_effect_is_the_second_order_term_and_its_sketch_ignores_unused_weights(context, sites):
+    config, base = context.config, context.base_weights
+    open_config = replace(config, recipe=Recipe(5000), gates=replace(config.gates, **OPEN_GATES))
+    opened = create_round_context(open_config, context.assets, context.record, context.secret, base, None)
+    deltas = [train(config.model, config.recipe, *site.prepare_training(context, b"")) - base for site in sites[:2]]
+    padded = deltas[0].copy()
+    # The output bias of the decoder cancels in every predicted change.
+    split_layers(config.model, padded)[-1][-1] += np.random.default_rng(0).integers(-(1 << 22), 1 << 22, 64, np.int32)
+    payloads = [
+        build_payload(open_config, context.assets, IDENTITY, base, delta) for delta in (*deltas, padded, 2 * deltas[0])
+    ]
+    verdicts = [opened.evaluate_without_audit(payload) for payload in payloads]
+    rows, effects = np.hsplit(stack_sketches([verdict.sketch for verdict in verdicts]), [SKETCH_LENGTH])
+    cosines = effects @ effects[0] / 512**2
+    assert rows[2] @ rows[0] / 1024**2 < 0.8 and cosines[1] < 0.8 and min(cosines[2:]) > 0.9
+    assert verdicts[3].measurements.effect == pytest.approx(4 * verdicts[0].measurements.effect, rel=0.2)
+
+
 def test_update_holds_half_of_the_previous_one(definition, sites):
     federation = Federation(definition, 1, 2, replace(definition.config.gates, **OPEN_GATES, max_halving_count=0))
     revisions = [federation.weights]
@@ -128,12 +149,13 @@ def test_momentum_needs_enough_weight_and_revisions(context, site_count, parent_
     assert context.rules.compute_outer_step(context.config.gates, record, 256 * site_count).momentum == momentum * 2**24
 
 
-def test_no_momentum_after_a_skip_revert_halving_or_upgrade(context):
+def test_no_momentum_after_a_skip_revert_or_upgrade(context):
     report, record = replace(build_report(4, {}), version=3), replace(context.record, base_revision=4)
     select_update = VERSION_3_COMBINING.select_previous_update
     assert select_update(report, record) == report.revision.update
     assert select_update(report, replace(record, base_revision=2)) is UNSET
-    for changes in ({"revision": None}, {"metrics": replace(report.metrics, halving_count=1)}, {"version": 2}):
+    assert select_update(replace(report, metrics=replace(report.metrics, halving_count=1)), record) is not UNSET
+    for changes in ({"revision": None}, {"version": 2}):
         assert select_update(replace(report, **changes), record) is UNSET
     assert VERSION_2_COMBINING.select_previous_update(replace(report, version=2), replace(record, version=2)) is UNSET
 

@@ -13,7 +13,7 @@ from coframe.aggregation.deltas import AlignedDelta, DeltaAligner, Products
 from coframe.aggregation.networks import DeltaLayers, Layers
 from coframe.aggregation.payload import Payload
 from coframe.aggregation.sketches import SketchProjection
-from coframe.aggregation.validation import MAX_RATIO, compute_gain, draw_validation_sample, measure_network
+from coframe.aggregation.validation import MAX_RATIO, Scores, compute_gain, draw_validation_sample, measure_network
 from coframe.alignment.procrustes import (
     ROTATION_BITS,
     Alignment,
@@ -153,7 +153,8 @@ class Gates(DeltaAligner):
         gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, minimum), FULL_WEIGHT)
         weight = measured.weight * reputation * gain_weight // FULL_WEIGHT**2
         measured = replace(measured, weight=max(1, weight), reputation=reputation)
-        return Verdict(None, measured, self._projection.compute_sketch(partial(self.gather_values, layers)))
+        sketch = self._projection.compute_sketch(partial(self.gather_values, layers))
+        return Verdict(None, measured, sketch + (verdict.sketch or b""))
 
     def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:
         """Return ``count`` probe indices: a third with the largest alignment errors, and the rest drawn in secret."""
@@ -206,4 +207,8 @@ class Gates(DeltaAligner):
                 message = describe_excess(subject, increase, gate.limit)
                 return Verdict(Refusal(Reason.VALIDATION_LIMIT, message), measurements)
             weight = min(weight, compute_weight(gate, increase))
-        return Verdict(None, replace(measurements, weight=weight))
+        return self._accept_delta(replace(measurements, weight=weight), scores, scale)
+
+    def _accept_delta(self, measurements: Measurements, scores: Scores, scale: int) -> Verdict:
+        """``scores`` are those of the fraction ``scale`` of the clipped delta."""
+        return Verdict(None, measurements)

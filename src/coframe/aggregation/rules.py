@@ -19,6 +19,7 @@ from coframe.aggregation.update import OuterStep, UpdateCodec
 from coframe.aggregation.version3 import config as version3_config
 from coframe.aggregation.version3 import momentum
 from coframe.aggregation.version3 import review as version3_review
+from coframe.aggregation.version3.coalitions import penalize_coalition
 from coframe.aggregation.version3.gates import Version3Gates
 from coframe.aggregation.version3.result_check import Version3ResultCheck
 from coframe.alignment import Rotation
@@ -45,10 +46,11 @@ class CombiningRules:
     withholds_episodes: bool
     gates_type: type[Gates]
     compute_outer_step: Callable[[GateConfig, RoundRecord, int], OuterStep]
-    keeps_momentum: Callable[[RoundMetrics], bool]  # Whether the next round may add this published result's update.
+    has_momentum: bool  # Whether a round adds a part of the previous published update.
     update_codec: UpdateCodec
     result_check_type: type[ResultCheck]
     review_deltas: Callable[[GateConfig, GateHistory, Verdicts], RoundReview | UnsetType]
+    penalize_coalition: Callable[[GateConfig, RoundReview, RoundMetrics | None], RoundReview]
     choose_remedy: Callable[[GateConfig, GateHistory, RoundMetrics], GateHistory]
 
     def get_payload_size(self, model: ModelConfig, recipe: Recipe) -> int:
@@ -65,18 +67,19 @@ class CombiningRules:
 
     def select_previous_update(self, previous: RoundReport | None, record: RoundRecord) -> BlobRef | UnsetType:
         """Return ``record.previous_update`` for a round that no administrator's revert starts."""
-        if previous is None or previous.revision is None or previous.metrics is None:
+        if previous is None or previous.revision is None:
             return UNSET
         is_continued = previous.revision.number == record.base_revision and previous.version == record.version
-        return (is_continued and self.keeps_momentum(previous.metrics) and previous.revision.update) or UNSET
+        return (is_continued and self.has_momentum and previous.revision.update) or UNSET
 
     def review_result(
         self, limits: GateConfig, deltas_review: RoundReview | UnsetType, metrics: RoundMetrics | None
     ) -> RoundReview | UnsetType:
         """Complete the result of ``review_deltas``, which can therefore run while the round is combined."""
-        if deltas_review is UNSET or metrics is None:
-            return deltas_review
-        return replace(deltas_review, history=self.choose_remedy(limits, deltas_review.history, metrics))
+        if deltas_review is UNSET:
+            return UNSET
+        review = self.penalize_coalition(limits, deltas_review, metrics)
+        return replace(review, history=self.choose_remedy(limits, review.history, metrics)) if metrics else review
 
     def review_round(
         self, limits: GateConfig, record: RoundRecord, verdicts: Verdicts, metrics: RoundMetrics | None
@@ -92,10 +95,11 @@ VERSION_2_COMBINING = CombiningRules(
     withholds_episodes=False,
     gates_type=Gates,
     compute_outer_step=compute_outer_step,
-    keeps_momentum=lambda _: False,
+    has_momentum=False,
     update_codec=BlockCodec(),
     result_check_type=ResultCheck,
     review_deltas=review.review_deltas,
+    penalize_coalition=lambda _limits, deltas_review, _metrics: deltas_review,
     choose_remedy=review.choose_remedy,
 )
 VERSION_3_COMBINING = CombiningRules(
@@ -105,9 +109,10 @@ VERSION_3_COMBINING = CombiningRules(
     withholds_episodes=True,
     gates_type=Version3Gates,
     compute_outer_step=momentum.compute_outer_step,
-    keeps_momentum=momentum.keeps_momentum,
+    has_momentum=True,
     update_codec=HuffmanCodec(),
     result_check_type=Version3ResultCheck,
     review_deltas=version3_review.review_deltas,
+    penalize_coalition=penalize_coalition,
     choose_remedy=version3_review.choose_remedy,
 )

@@ -13,6 +13,8 @@ Q16_ONE = 1 << 16
 Q24_ONE = 1 << 24
 FULL_WEIGHT = 256
 SKETCH_LENGTH = 1024
+EFFECT_SKETCH_LENGTH = 256  # Version 3 appends this many values, for the change of the validation errors.
+MAX_COALITION_SHARE = FULL_WEIGHT * 3 // 4  # A delta to which the spectral filter leaves more is not in its group.
 MIN_ACTION_GAP = 0.05  # Shuffled actions raise the ratio of a model that uses them by at least this.
 
 SignedQ16 = Annotated[int, msgspec.Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]
@@ -20,7 +22,7 @@ FractionQ16 = Annotated[int, msgspec.Meta(ge=0, le=Q16_ONE)]
 ScaleQ16 = Annotated[int, msgspec.Meta(ge=Q16_ONE // 64, le=Q16_ONE)]
 SampleCount = Annotated[int, msgspec.Meta(ge=1, le=8192)]
 Weight = Annotated[int, msgspec.Meta(ge=0, le=FULL_WEIGHT)]
-Sketch = Annotated[bytes, msgspec.Meta(min_length=SKETCH_LENGTH, max_length=SKETCH_LENGTH)]
+Sketch = Annotated[bytes, msgspec.Meta(min_length=SKETCH_LENGTH, max_length=SKETCH_LENGTH + EFFECT_SKETCH_LENGTH)]
 """A random int8 projection of a delta. It is as confidential as the delta, so no report holds it."""
 
 
@@ -60,9 +62,9 @@ class CoalitionPolicy(Message, frozen=True):
 
     # Q16, in squared clip norms. The deltas' largest variance along one direction, beyond which a group is named.
     variance_limit: FractionQ16 = Q16_ONE // 64
-    # Q16. The largest penalty for a member of that group; 0 only names it. A value of 3 raises what a disguised
-    # coalition leaves of the improvement from about 80% to over 90%. It is off because honest sites with one view form
-    # such a group too. Turn it on if nothing that the named sites share explains it; see journal/spectral-filter.md.
+    # Q16. The largest penalty for a member of that group in a stable round. A value of 3 also stops a coalition that
+    # only slows the pool. It is off because honest sites with one view form such a group too. Turn it on if nothing
+    # that the named sites share explains it; see journal/coalition-penalties.md.
     max_penalty: Count = 0
 
 
@@ -126,6 +128,7 @@ class Measurements(Message, frozen=True):
     reputation: Weight | UnsetType = UNSET
     gain: SignedQ16 | UnsetType = UNSET  # Version 2. First-order decrease of the ratios, at a quarter of the delta.
     contraction: Count | UnsetType = UNSET  # Version 3. As ``growth``, for the layers that the delta shortens.
+    effect: Count | UnsetType = UNSET  # Version 3. Q16 second-order increase of the ratios, at a quarter of the delta.
 
     @property
     def rotation_degrees(self) -> float:
@@ -202,6 +205,8 @@ class GateHistory(Message, frozen=True):
     medians: GateMedians | UnsetType = UNSET  # Version 3. Of the latest reviewed round.
     # Version 3. Reverts since the latest new best revision, and then rounds without one. UNSET stands for 0.
     revert_count: PositiveCount | UnsetType = UNSET
+    # Version 3. The recent evidence that updates overshoot, which scales a coalition's penalties. UNSET stands for 0.
+    instability: Annotated[int, msgspec.Meta(ge=1, le=Q16_ONE)] | UnsetType = UNSET
 
 
 class Comparison(Message, frozen=True):
@@ -211,10 +216,7 @@ class Comparison(Message, frozen=True):
     # Version 3 adds the remaining fields.
     agreement: SignedQ16 | UnsetType = UNSET  # The median of its cosines with the round's deltas.
     filtered_share: Weight | UnsetType = UNSET  # The part of its weight that the spectral filter leaves; Q8.
-
-    @property
-    def is_in_coalition(self) -> bool:
-        return self.filtered_share is not UNSET and self.filtered_share <= FULL_WEIGHT * 3 // 4
+    effect_share: Weight | UnsetType = UNSET  # The same for the filter on the deltas' effects.
 
 
 class RoundReview(Message, frozen=True):
@@ -224,6 +226,15 @@ class RoundReview(Message, frozen=True):
     history: GateHistory  # For the next round's record.
     # Version 3. Q16: the value that ``CoalitionPolicy.variance_limit`` bounds, before the filter.
     top_variance: SignedQ16 | UnsetType = UNSET
+
+    def list_coalition(self) -> list[str]:
+        """Return the spectral filter's group. Honest effects vary widely, so they count only in an unstable round."""
+        return sorted(
+            site
+            for site, comparison in self.comparisons.items()
+            for shares in [(comparison.filtered_share, comparison.effect_share if self.history.instability else UNSET)]
+            if any(share is not UNSET and share <= MAX_COALITION_SHARE for share in shares)
+        )
 
 
 def convert_cosine_to_degrees(cosine: int) -> float:

@@ -97,8 +97,7 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     elif summary.skip_reason == Reason.BELOW_QUORUM:
         causes = _list_absence_causes(facts, absent_sites)
         causes += [Cause("refusal", item.site, None, item.describe_outcome()) for item in contributions if item.reason]
-    comparisons = facts.report.review.comparisons if facts.report.review else {}
-    if coalition := sorted(site for site, comparison in comparisons.items() if comparison.is_in_coalition):
+    if coalition := facts.report.review.list_coalition() if facts.report.review else []:
         causes = [cause for cause in causes if cause.kind != "unknown"] + [_describe_coalition(coalition)]
     if summary.is_converted:
         description = (
@@ -147,7 +146,7 @@ def _list_absence_causes(facts: RoundFacts, absent_sites: Sequence[str]) -> list
 def _describe_coalition(sites: Sequence[str]) -> Cause:
     description = (
         f"these sites together shift the mean in a direction of their own: {', '.join(sites)}. Similar scenes or a "
-        "coalition can cause that; `gates.max_coalition_penalty` lowers their weights"
+        "coalition can cause that. They lose weight if the updates overshoot, or with `gates.max_coalition_penalty`"
     )
     return Cause("coalition", None, None, description)
 

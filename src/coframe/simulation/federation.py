@@ -183,7 +183,7 @@ class Federation:
         final_update, finished = context.halve_update(update, unhalved, accepted)
         if finished.skip is None:
             self._head = _store_revision(self._head.number + 1, finished.weights)
-            self._momentum_update = final_update if context.rules.keeps_momentum(finished.metrics) else None
+            self._momentum_update = final_update if context.rules.has_momentum else None
         if finished.is_new_best:
             self._best = self._head
         return FederatedRound(verdicts, finished.metrics, finished.skip)

@@ -1,10 +1,15 @@
 """The gates of format version 3."""
 
+from functools import cached_property
+
 from msgspec.structs import astuple, replace
 
 from coframe.aggregation.deltas import AlignedDelta, Products
-from coframe.aggregation.gates import GatedValue, Gates
+from coframe.aggregation.gates import REFERENCE_SCALE, GatedValue, Gates
+from coframe.aggregation.sketches import EffectProjection
+from coframe.aggregation.validation import Scores
 from coframe.protocol.gate_config import GateMedians, IncreaseGate, Measurements
+from coframe.protocol.rounds import Verdict
 
 
 def _raise_to_median(gate: IncreaseGate, median: int) -> IncreaseGate:
@@ -13,6 +18,16 @@ def _raise_to_median(gate: IncreaseGate, median: int) -> IncreaseGate:
 
 
 class Version3Gates(Gates):
+    @cached_property
+    def _effect_projection(self) -> EffectProjection:
+        return EffectProjection(self._base_scores, self._seed)
+
+    def _accept_delta(self, measurements: Measurements, scores: Scores, scale: int) -> Verdict:
+        # An increase is the second-order term less the gain, which is linear in the scale.
+        increase = (3 * (measurements.one_step_increase or 0) + (measurements.five_step_increase or 0)) // 4
+        effect = max(0, increase + (measurements.gain or 0) * REFERENCE_SCALE // scale)
+        return Verdict(None, replace(measurements, effect=effect), self._effect_projection.compute_sketch(scores))
+
     def _measure_geometry(self, aligned: AlignedDelta, products: Products) -> Measurements:
         measured = super()._measure_geometry(aligned, products)
         # A delta that multiplies the weight decay is harmless in one round, and ruinous over ten.

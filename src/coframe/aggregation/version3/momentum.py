@@ -2,7 +2,7 @@
 
 from coframe.aggregation import outer_step
 from coframe.aggregation.update import OuterStep
-from coframe.protocol.gate_config import Q16_ONE, GateConfig, RoundMetrics
+from coframe.protocol.gate_config import Q16_ONE, GateConfig
 from coframe.protocol.rounds import RoundRecord
 
 
@@ -11,8 +11,3 @@ def compute_outer_step(limits: GateConfig, record: RoundRecord, total_weight: in
     share = min(2 * (outer_step.compute_rate_limit(record, total_weight) - Q16_ONE), Q16_ONE)
     momentum = (limits.momentum or 0) * share >> 32 - outer_step.FACTOR_BITS
     return outer_step.compute_outer_step(limits, record, total_weight)._replace(momentum=momentum)
-
-
-def keeps_momentum(metrics: RoundMetrics) -> bool:
-    """An update that had to be halved went too far."""
-    return metrics.halving_count == 0

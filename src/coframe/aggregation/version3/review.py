@@ -15,11 +15,13 @@ from numpy.typing import NDArray
 
 from coframe.aggregation import review
 from coframe.aggregation.sketches import compute_cosines, stack_sketches
+from coframe.aggregation.version3.coalitions import OPPOSITIONS, compute_ramp, filter_effects, update_instability
 from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.aggregation.version3.spectral_filter import filter_weights
 from coframe.protocol.gate_config import (
     FULL_WEIGHT,
     Q16_ONE,
+    SKETCH_LENGTH,
     CoalitionPolicy,
     Comparison,
     GateConfig,
@@ -32,9 +34,8 @@ from coframe.protocol.gate_config import (
 )
 from coframe.protocol.rounds import Verdict
 
-# Q16 ranges, over each of which a count rises from 0 to 1. journal/gates-version-3.md has the measured values.
+# A Q16 range, over which a count rises from 0 to 1. journal/gates-version-3.md has the measured values.
 DUPLICATE_SIMILARITIES = Q16_ONE * 3 // 4, Q16_ONE * 7 // 8
-OPPOSITIONS = Q16_ONE // 16, Q16_ONE // 8
 _ROWS_PER_BLOCK = 128  # Bounds the memory for the cosines.
 
 
@@ -47,21 +48,24 @@ def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[st
     if limits.review is UNSET or len(accepted) < review.MIN_COMPARED_COUNT:
         return RoundReview({}, history)
     measurements, sketches = zip(*accepted.values(), strict=True)
-    rows, coalitions = stack_sketches(sketches), limits.coalitions or CoalitionPolicy()
+    rows, effects = np.hsplit(stack_sketches(sketches), [SKETCH_LENGTH])
+    weights = np.array([_remove_reputation(measured) for measured in measurements])
     clip_norm = min(limits.clip_norm, history.median_norm)
     shares, top_variance = filter_weights(
         rows,
         np.array([min(FULL_WEIGHT, FULL_WEIGHT * measured.norm // clip_norm) for measured in measurements]),
-        np.array([_remove_reputation(measured) for measured in measurements]),
-        coalitions.variance_limit,
+        weights,
+        (limits.coalitions or CoalitionPolicy()).variance_limit,
     )
+    effect_shares = filter_effects(effects, measurements, weights)
     compared = _compare_sketches(limits.review, rows, _rate_gains([measured.gain or 0 for measured in measurements]))
     comparisons = {
-        site: replace(comparison, filtered_share=share)
-        for site, comparison, share in zip(accepted, compared, shares, strict=True)
+        site: replace(comparison, filtered_share=share, effect_share=effect_share)
+        for site, comparison, share, effect_share in zip(accepted, compared, shares, effect_shares, strict=True)
     }
-    history = _update_medians(limits.review, history, measurements)
-    penalties = _update_penalties(limits.review, coalitions, history.penalties, comparisons)
+    history = _update_medians(limits.review, update_instability(history, measurements), measurements)
+    multiplicities = {site: comparison.multiplicity for site, comparison in comparisons.items()}
+    penalties = review.update_penalties(limits.review, history.penalties, multiplicities)
     return RoundReview(comparisons, replace(history, penalties=penalties), top_variance)
 
 
@@ -96,13 +100,7 @@ def _rate_gains(gains: Sequence[int]) -> list[int]:
     """Return how unusual each gain is, from 0 to 1 in Q16. A coalition hides its harm behind a large gain."""
     median = statistics.median_high(gains)
     margin = max(abs(median), 3 * _compute_spread(gains, median), 2)
-    return [_compute_ramp(gain - median, (margin, margin * 3 // 2)) for gain in gains]
-
-
-def _compute_ramp(value: int, bounds: tuple[int, int]) -> int:
-    """Return the Q16 position of ``value`` between ``bounds``."""
-    low, high = bounds
-    return (min(max(value, low), high) - low) * Q16_ONE // (high - low)
+    return [compute_ramp(gain - median, (margin, margin * 3 // 2)) for gain in gains]
 
 
 def _count_similar(cosines: NDArray[np.int32], medians: NDArray[np.int32], bounds: tuple[int, int]) -> list[int]:
@@ -122,27 +120,10 @@ def _compare_sketches(policy: ReviewPolicy, rows: NDArray[np.float32], gain_rati
         duplicate_counts = _count_similar(cosines, medians, DUPLICATE_SIMILARITIES)
         similar_counts = _count_similar(cosines, medians, (policy.min_similarity, policy.full_similarity))
         for agreement, duplicates, similar in zip(medians.tolist(), duplicate_counts, similar_counts, strict=True):
-            suspicion = max(_compute_ramp(-agreement, OPPOSITIONS), gain_ratings[len(comparisons)])
+            suspicion = max(compute_ramp(-agreement, OPPOSITIONS), gain_ratings[len(comparisons)])
             multiplicity = max(Q16_ONE, duplicates, Q16_ONE + ((similar - Q16_ONE) * suspicion >> 16))
             comparisons.append(Comparison(multiplicity, agreement))
     return comparisons
-
-
-def _update_penalties(
-    policy: ReviewPolicy,
-    coalitions: CoalitionPolicy,
-    penalties: Mapping[str, int],
-    comparisons: Mapping[str, Comparison],
-) -> dict[str, int]:
-    """Return the penalties for copies, raised to those of the spectral filter."""
-    multiplicities = {site: comparison.multiplicity for site, comparison in comparisons.items()}
-    updated = review.update_penalties(policy, penalties, multiplicities)
-    maximum = min(coalitions.max_penalty, policy.max_penalty)
-    for site, comparison in comparisons.items():
-        logarithm = review.compute_logarithm(FULL_WEIGHT * Q16_ONE // (comparison.filtered_share or 1))
-        if comparison.is_in_coalition and (penalty := min(logarithm + policy.free_penalty, maximum)):
-            updated[site] = max(updated.get(site, 0), penalty)
-    return updated
 
 
 def choose_remedy(limits: GateConfig, history: GateHistory, metrics: RoundMetrics) -> GateHistory:

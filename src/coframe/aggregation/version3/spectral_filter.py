@@ -8,7 +8,7 @@ the weights of the deltas that lie far out along it, until that variance is with
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.aggregation.sketches import SKETCH_NORM
+from coframe.aggregation.sketches import SKETCH_RMS
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE
 
@@ -34,7 +34,8 @@ def _center_projections(projections: Vector, weights: Vector) -> Vector:
 class _Deltas:
     """The sketches, each scaled to its Q8 length. Every sum is an integer below 2**53, so float64 is exact."""
 
-    def __init__(self, sketches: NDArray[np.float32], lengths: Vector) -> None:
+    def __init__(self, sketches: NDArray[np.float32], lengths: Vector, noise_eigenvalue: int) -> None:
+        self._squared_norm, self._noise_eigenvalue = SKETCH_RMS**2 * sketches.shape[1], noise_eigenvalue
         self._rows = sketches.astype(np.float64) * lengths[:, None]  # Below 2**15.
 
     def sum_rows(self, coefficients: Vector) -> Vector:
@@ -50,12 +51,12 @@ class _Deltas:
         return projections
 
     def measure_variance(self, projections: Vector, weights: Vector) -> int:
-        """Return the Q16 Rayleigh quotient beyond ``NOISE_EIGENVALUE``, for each full weight in ``weights``."""
+        """Return the Q16 Rayleigh quotient beyond the noise eigenvalue, for each full weight in ``weights``."""
         coefficients = weights * projections
         squared_norm = sum(value * value for value in self.sum_rows(coefficients).tolist())
         # The two Q8 lengths in each product give the Q16 format.
-        eigenvalue = squared_norm // max(1, FULL_WEIGHT * SKETCH_NORM**2 * int(coefficients @ projections))
-        return (eigenvalue - NOISE_EIGENVALUE) * FULL_WEIGHT // int(weights.sum())
+        eigenvalue = squared_norm // max(1, FULL_WEIGHT * self._squared_norm * int(coefficients @ projections))
+        return (eigenvalue - self._noise_eigenvalue) * FULL_WEIGHT // int(weights.sum())
 
 
 def _reduce_outliers(weights: Vector, projections: Vector) -> Vector:
@@ -69,13 +70,17 @@ def _reduce_outliers(weights: Vector, projections: Vector) -> Vector:
 
 
 def filter_weights(
-    sketches: NDArray[np.float32], lengths: Vector, weights: Vector, variance_limit: int
+    sketches: NDArray[np.float32],
+    lengths: Vector,
+    weights: Vector,
+    variance_limit: int,
+    noise_eigenvalue: int = NOISE_EIGENVALUE,
 ) -> tuple[list[int], int]:
     """Return the Q8 share of each weight that remains, and the largest variance before filtering.
 
-    ``lengths`` are the norms of the clipped deltas, as Q8 fractions of the clip norm. ``weights`` are from 1 to 256.
+    ``lengths`` are Q8 fractions of the unit whose square the variances count. ``weights`` are from 1 to 256.
     """
-    deltas, remaining = _Deltas(sketches, lengths), weights
+    deltas, remaining = _Deltas(sketches, lengths, noise_eigenvalue), weights
     # The sketches depend on the round secret, so no site can make its direction orthogonal to this start.
     draws = derive_bytes("spectral filter", sketches.astype(np.int8).tobytes(), length=2 * len(weights))
     start = np.frombuffer(draws, "<i2").astype(np.int64)
