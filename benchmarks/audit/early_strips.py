@@ -4,7 +4,7 @@ import msgspec
 
 from benchmarks.audit.inputs import get_start_weights
 from benchmarks.privacy.decoders import WeightDecoder
-from benchmarks.privacy.recovery import Attacker
+from benchmarks.privacy.recovery import FrameMatcher, fit_pixel_map
 from benchmarks.privacy.scenarios import WarehouseScenario
 from coframe.model.data import EpisodeSource
 from coframe.model.step_table import BATCH_SIZE
@@ -28,7 +28,8 @@ def attack_early_strips(index: int) -> list[StripRow]:
     """The attacker reads every strip of three layers at full precision."""
     model, start_weights, rows = MODEL_PRESETS["full"], get_start_weights("full"), []
     scenario = WarehouseScenario(model, _EPISODE_COUNT)
-    attacker, site = Attacker(model, start_weights, scenario.public_frames), scenario.create_site(index)
+    site = scenario.create_site(index)
+    matcher = FrameMatcher(fit_pixel_map(scenario.public_frames), site)
     decoder = WeightDecoder(model, start_weights, scenario.public_frames.features)
     transitions = EpisodeSource(site.episodes).sample_transitions(Recipe().local_steps * BATCH_SIZE, b"%d" % index)
     for warmup_steps in (0, WARMUP_STEPS):
@@ -39,6 +40,6 @@ def attack_early_strips(index: int) -> list[StripRow]:
             trainer.update_weights()
             if (move_count := trainer.step + 1 - warmup_steps) in _MOVE_COUNTS:
                 delta = trainer.weights - start_weights
-                score = attacker.score_candidates(decoder.decode_units(delta), site)
+                score = matcher.score_candidates(decoder.decode_units(delta))
                 rows.append(StripRow(warmup_steps, move_count, *score[:3]))
     return rows

@@ -12,10 +12,10 @@ from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.network import Network
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.protocol.model_config import MODEL_PRESETS, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, WARMUP_STEPS, Recipe
 from coframe.simulation.warehouse import FRAME_SIZE, Warehouse, create_stem, generate_episodes
 
-MODEL, RECIPE = MODEL_PRESETS["small"], Recipe()
+MODEL, RECIPE = MODEL_PRESETS["small"], Recipe(warmup_steps=WARMUP_STEPS)
 STEM = create_stem(MODEL)
 ATTACKED_SITE_COUNT, SIMULATED_SITE_COUNT, THREAD_COUNT = 100, 600, 4
 

@@ -57,13 +57,13 @@ class WeightDecoder:
 
 
 class GradientObserver:
-    """Records more than any audit opens: whole gradient columns of each step, and all weights after the first step."""
+    """Records more than any audit opens: whole gradient columns of each step, and all weights after the first move."""
 
     def __init__(self) -> None:
         self.exact_count, self.columns, self.batch_means = 0, [], []
 
     def __call__(self, trainer: Trainer) -> None:
-        if trainer.step == 1:
+        if trainer.step == trainer.recipe.count_warmup_steps() + 1:
             self.first_step_weights = trainer.weights.copy()
         for name, part in (("action", "predictor"), ("frame", "encoder")):
             inputs = np.float64(trainer.tensors[name])

@@ -22,8 +22,10 @@ class HistoryDecoder:
     It simulates `similar_episodes` with the site's true weights, which no real reader has.
     """
 
-    def __init__(self, model: ModelConfig, recipe: Recipe, similar_episodes: Episodes, seed: bytes) -> None:
-        self._cells = Challenge(model, recipe, AuditPolicy(), derive_bytes("benchmark seed", seed)).cells
+    def __init__(
+        self, model: ModelConfig, recipe: Recipe, policy: AuditPolicy, similar_episodes: Episodes, seed: bytes
+    ) -> None:
+        self._cells = Challenge(model, recipe, policy, derive_bytes("benchmark seed", seed)).cells
         self._transitions = EpisodeSource(similar_episodes).sample_transitions(SIMULATED_BATCH_COUNT * BATCH_SIZE, b"")
         self.candidates: list[np.ndarray] = []
 

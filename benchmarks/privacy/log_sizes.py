@@ -38,6 +38,7 @@ def main() -> None:
     parser.add_argument("--episodes", type=int, nargs="+", default=[4, 12, 40, 85], help="A site's training episodes.")
     parser.add_argument("--deltas", type=int, default=200)
     parser.add_argument("--rounds", type=int, default=16, help="Earlier rounds, on the public episodes only.")
+    parser.add_argument("--seed", type=int, default=1, help="Of the genesis and the splits.")
     parser.add_argument("--threads", type=int, default=4)
     arguments = parser.parse_args()
     logs = open_logs(arguments.logs)
@@ -46,12 +47,13 @@ def main() -> None:
     with ThreadPoolExecutor(arguments.threads) as executor:
         parts = list(executor.map(lambda index: read_logged_episodes(logs, stem, (index,)), range(logs.episode_count)))
     (public, public_frames), parts = merge_parts(parts[:PUBLIC_EPISODE_COUNT]), parts[PUBLIC_EPISODE_COUNT:]
-    definition = create_definition(model, PublicData(stem, validation), arguments.threads)
+    definition = create_definition(model, PublicData(stem, validation), arguments.threads, arguments.seed)
     base_weights = run_rounds(definition, [public], arguments.rounds, arguments.threads).genesis_weights
     attacker, recipe = Attacker(model, base_weights, public_frames), definition.config.recipe
 
     def attack_site(episode_count: int, trial: int) -> tuple[dict[str, Score], int]:
-        shuffled = [parts[index] for index in np.random.default_rng([episode_count, trial]).permutation(len(parts))]
+        generator = np.random.default_rng([episode_count, trial, arguments.seed])
+        shuffled = [parts[index] for index in generator.permutation(len(parts))]
         unused, training = shuffled[:SCORED_EPISODE_COUNT], shuffled[SCORED_EPISODE_COUNT:][:episode_count]
         episodes = merge_parts([(item, Frames(np.empty(0), np.empty(0))) for item, _ in training])[0]
         site = Site(episodes, merge_parts(training[:SCORED_EPISODE_COUNT])[1], merge_parts(unused)[1], public)

@@ -1,81 +1,105 @@
-"""Run the weight decoders on deltas of extreme recipes and models.
+"""Run the weight decoders on deltas of many recipes and models.
 
-python -m benchmarks.privacy.recipes
+python -m benchmarks.privacy.recipes small "encoder 8" --seeds 1 2 3
+
+Each site trains twice, once on each half of its episodes, and the other half is the control. That cancels the chance
+that one half is closer to the candidates, so the test is far more sensitive than one with independent deltas.
 """
 
 import argparse
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import product
 
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.privacy.recovery import Attacker, Score, print_scores
+from benchmarks.privacy.recovery import Attacker, FrameMatcher, Score, merge_scores, print_scores
 from benchmarks.privacy.scenarios import WarehouseScenario
 from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
-from coframe.protocol.model_config import MAX_STEP_SIZE, MODEL_PRESETS, Architecture, ModelConfig, Recipe
-from coframe.simulation.warehouse import generate_mixed_episodes
+from coframe.protocol.model_config import MODEL_PRESETS, WARMUP_STEPS, Architecture, ModelConfig, Recipe
+from coframe.simulation.warehouse import TRANSITIONS_PER_EPISODE, generate_mixed_episodes
+from coframe.site.disclosure_policy import DisclosurePolicy, get_required_transition_count
 
-TRANSITIONS_PER_EPISODE = 8
-SMALL, FULL = MODEL_PRESETS["small"], MODEL_PRESETS["full"]
-CASES: dict[str, tuple[ModelConfig, list[Recipe]]] = {
-    "full": (
-        FULL,
-        [
-            *(Recipe(count) for count in (1, 2, 4, 8, 16, 32, 100)),
-            *(Recipe(100, size) for size in (12, 24, 128, 1024, 32768, MAX_STEP_SIZE)),
-        ],
-    ),
-    "full, many deltas": (FULL, [Recipe(count, size) for count in (100, 500) for size in (8192, 16384, 32768)]),
-    "small": (SMALL, [Recipe(1), Recipe(16), *(Recipe(100, size) for size in (1, 16, 8192, 32768, MAX_STEP_SIZE))]),
-    "small, default": (SMALL, [Recipe()]),
-    "relu": (replace(FULL, architecture=Architecture(decoder_width=512, activation="relu")), [Recipe(100)]),
-    "no decoder": (replace(FULL, architecture=Architecture(loss_terms=("prediction", "whitening"))), [Recipe(100)]),
-    "affine": (replace(SMALL, architecture=Architecture(0, 0, 0)), [Recipe(16), Recipe(100)]),
-    "deep": (replace(SMALL, hidden_width=512, architecture=Architecture(8, 2, 8)), [Recipe(16), Recipe(100)]),
-    "wide": (replace(SMALL, hidden_width=8192, architecture=Architecture(2, 1, 1)), [Recipe(16), Recipe(100)]),
+DEFAULT_RECIPE = Recipe(warmup_steps=WARMUP_STEPS)
+
+
+def create_model(hidden_width: int = 512, feature_width: int = 256, **architecture: object) -> ModelConfig:
+    return ModelConfig(feature_width, 16, hidden_width, Architecture(**architecture))
+
+
+MODELS = MODEL_PRESETS | {
+    "medium": create_model(),
+    "narrow": create_model(64),
+    "wide": create_model(8192, predictor_width=512, decoder_width=512, encoder_depth=1),
+    "wide decoder": create_model(decoder_width=4096),
+    "few features": create_model(feature_width=64),
+    "many features": create_model(feature_width=1024),
+    "affine": create_model(encoder_depth=0, predictor_depth=0, decoder_depth=0),
+    "shallow": create_model(encoder_depth=1, decoder_depth=0),
+    "manual": create_model(encoder_depth=3, decoder_width=256),
+    "encoder 4": create_model(encoder_depth=4),
+    "encoder 8": create_model(encoder_depth=8),
+    "decoder 2": create_model(decoder_depth=2),
+    "decoder 8": create_model(decoder_depth=8),
+    "encoder and decoder 8": create_model(encoder_depth=8, decoder_depth=8),
+    "predictor 0": create_model(predictor_depth=0),
+    "predictor 8": create_model(predictor_depth=8),
+    "all loss terms": create_model(loss_terms=(*Architecture().loss_terms, "motion", "whitening")),
+    "no decoder": create_model(loss_terms=("prediction", "whitening")),
+    "relu": create_model(3072, decoder_width=512, activation="relu"),
 }
 
 
-def attack_recipe(attacker: Attacker, recipe: Recipe, arguments: argparse.Namespace) -> list[dict[str, Score]]:
-    """Each site has just the transitions that the recipe uses once, and as many unused ones."""
+def attack_site(attacker: Attacker, recipe: Recipe, decodes_units: bool, index: int) -> dict[str, Score]:
+    """Each half has the fewest transitions with which a default site trains `recipe`."""
     example_count = recipe.local_steps * BATCH_SIZE
-    scenario = WarehouseScenario(attacker.model, example_count // TRANSITIONS_PER_EPISODE)
+    episode_count = get_required_transition_count(DisclosurePolicy(), example_count) // TRANSITIONS_PER_EPISODE
+    site = WarehouseScenario(attacker.model, episode_count).create_site(index)
+    matcher, scores = FrameMatcher(attacker.pixel_map, site), []
+    for is_swapped, episodes in ((False, site.episodes), (True, site.unused_episodes)):
+        transitions = EpisodeSource(episodes).sample_transitions(example_count, b"")
+        delta = train(attacker.model, recipe, attacker.base_weights, transitions) - attacker.base_weights
+        candidates = attacker.decode_weights(delta, decodes_units)
+        scores.append({name: matcher.score_candidates(rows, is_swapped) for name, rows in candidates.items()})
+    return {name: merge_scores([score[name] for score in scores]) for name in scores[0]}
 
-    def attack_site(index: int) -> dict[str, Score]:
-        site, base_weights = scenario.create_site(index), attacker.base_weights
-        transitions = EpisodeSource(site.episodes).sample_transitions(example_count, b"")
-        delta = train(attacker.model, recipe, base_weights, transitions) - base_weights
-        return attacker.attack_weights("delta", delta, site, arguments.units)
 
-    with ThreadPoolExecutor(arguments.threads) as executor:
-        return list(executor.map(attack_site, range(arguments.deltas)))
-
-
-def train_base_weights(scenario: WarehouseScenario) -> np.ndarray:
+def train_base_weights(scenario: WarehouseScenario, seed: int) -> np.ndarray:
     source = EpisodeSource(generate_mixed_episodes(scenario.stem, range(4), 2048))
-    weights = initialize_weights(scenario.model, 1)
+    weights = initialize_weights(scenario.model, seed)
     for index in range(3):
-        weights = train(scenario.model, Recipe(), weights, source.sample_transitions(32000, b"%d" % index))
+        weights = train(scenario.model, DEFAULT_RECIPE, weights, source.sample_transitions(32000, b"%d" % index))
     return weights
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
-    parser.add_argument("--deltas", type=int, default=8)
+    parser.add_argument("models", nargs="*", default=list(MODELS), help=", ".join(MODELS))
+    parser.add_argument("--local-steps", type=int, nargs="+", default=[DEFAULT_RECIPE.local_steps])
+    parser.add_argument("--step-sizes", type=int, nargs="+", default=[DEFAULT_RECIPE.step_size])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="Each has its own base weights and sites.")
+    parser.add_argument("--sites", type=int, default=12, help="For each seed.")
     parser.add_argument("--units", action=argparse.BooleanOptionalAction, default=True, help="The slower decoder.")
     parser.add_argument("--threads", type=int, default=4)
     arguments = parser.parse_args()
-    for name in arguments.cases:
-        model, recipes = CASES[name]
-        scenario = WarehouseScenario(model, 1)
-        attacker = Attacker(model, train_base_weights(scenario), scenario.public_frames)
-        for recipe in recipes:
-            print(f"{name}, {recipe.local_steps} steps of size {recipe.step_size}")
-            print_scores(attack_recipe(attacker, recipe, arguments))
+    for name in arguments.models:
+        scenario = WarehouseScenario(MODELS[name], 1)
+        attackers = {
+            seed: Attacker(scenario.model, train_base_weights(scenario, seed), scenario.public_frames)
+            for seed in arguments.seeds
+        }
+        for local_steps, step_size in product(arguments.local_steps, arguments.step_sizes):
+            recipe, trials = replace(DEFAULT_RECIPE, local_steps=local_steps, step_size=step_size), []
+            with ThreadPoolExecutor(arguments.threads) as executor:
+                for seed, attacker in attackers.items():
+                    indices = range(1000 * seed, 1000 * seed + arguments.sites)
+                    trials += executor.map(partial(attack_site, attacker, recipe, arguments.units), indices)
+            print(f"{name}, {local_steps} steps of size {step_size}")
+            print_scores(trials)
 
 
 if __name__ == "__main__":

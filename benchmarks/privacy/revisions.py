@@ -7,7 +7,9 @@ fits a map from a delta to a floor plan. It is given each round's exact outer st
 """
 
 import argparse
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -70,6 +72,10 @@ def solve_ridge(gram: np.ndarray, targets: np.ndarray, penalty: float) -> np.nda
     return np.linalg.solve(gram + penalty * gram.diagonal().mean() * np.eye(len(gram)), targets)
 
 
+def simulate_delta(base_weights: np.ndarray, seed: int) -> np.ndarray:
+    return train_delta(base_weights, generate_episodes(STEM, seed, 1024))
+
+
 def observe_rounds(site_seeds: range, arguments: argparse.Namespace) -> Observations:
     options = {"cache_directory": get_cache_directory(), "format_version": arguments.format_version}
     definition = create_pool_definition(MODEL, Recipe(), RoundPolicy(quorum=10), 1, **options)
@@ -100,11 +106,11 @@ def observe_rounds(site_seeds: range, arguments: argparse.Namespace) -> Observat
                 observations.shares.append([factor / 2**16 / metrics.total_weight for factor in factors])
         if round_index in SIMULATED_ROUNDS:
             seeds = range(1000 * round_index, 1000 * round_index + 100)
-            deltas = [
-                train_delta(federation.context.base_weights, generate_episodes(STEM, seed, 1024)) for seed in seeds
-            ]
+            with ThreadPoolExecutor(arguments.threads) as executor:
+                deltas = list(executor.map(partial(simulate_delta, federation.context.base_weights), seeds))
             observations.simulated_deltas.extend(center_rows(deltas))
             observations.simulated_maps.extend(center_rows(build_shelf_maps(seeds)))
+    print(f"Validation ratios of the last round: {metrics.ratios}")
     return observations
 
 
@@ -141,16 +147,18 @@ def separate_sources(round_maps: np.ndarray, component_count: int) -> np.ndarray
         decomposition = np.linalg.svd((unmixing @ sources) ** 2 @ sources.T)
         unmixing = decomposition.U @ decomposition.Vh
     rows = unmixing @ (values[:component_count, None] * right[:component_count])
-    return np.vstack([rows, -rows]) / np.tile(4 * rows.std(axis=1), 2)[:, None]
+    return np.vstack([rows, -rows])
 
 
 def print_blind_recovery(round_maps: np.ndarray, truth: Truth) -> None:
-    for component_count in COMPONENT_COUNTS:
-        candidates = truth.prior + separate_sources(round_maps, component_count)
+    attacks = {f"{count} components": separate_sources(round_maps, count) for count in COMPONENT_COUNTS}
+    attacks["single rounds"] = np.median(round_maps, axis=0) - round_maps  # What a round lacks: its absent sites.
+    for name, rows in attacks.items():
+        candidates = truth.prior + rows / (4 * rows.std(axis=1, keepdims=True))
         for label, masks in (("members", truth.members), ("other warehouses", truth.others)):
             areas = np.array([max(compute_auc(row[mask], row[~mask]) for row in candidates) for mask in masks])
             print(
-                f"Blind, {component_count} components, {label}: {np.sum(areas > 0.95)} of {len(masks)} above 0.95; "
+                f"Blind, {name}, {label}: {np.sum(areas > 0.95)} of {len(masks)} above 0.95; "
                 f"mean best AUC {areas.mean():.3f}, standard error {areas.std(ddof=1) / len(masks) ** 0.5:.3f}"
             )
 

@@ -1,6 +1,7 @@
 """Sites whose logs are split at random into training episodes and equally many unused ones."""
 
 from dataclasses import replace
+from functools import cached_property
 from itertools import combinations
 from pathlib import Path
 from typing import NamedTuple
@@ -35,12 +36,15 @@ class Site(NamedTuple):
     training_frames: Frames
     unused_frames: Frames
     similar_episodes: Episodes  # Further episodes of the same scene, which the attacker has.
+    unused_episodes: Episodes | None = None
 
 
-def create_definition(model: ModelConfig, public_data: PublicData | None, thread_count: int) -> PoolDefinition:
+def create_definition(
+    model: ModelConfig, public_data: PublicData | None, thread_count: int, seed: int = 1
+) -> PoolDefinition:
     options = {"thread_count": thread_count, "cache_directory": get_cache_directory(), "require_improvement": False}
     return create_pool_definition(
-        model, Recipe(), RoundPolicy(quorum=1), 1, public_data, format_version=FORMAT_VERSION, **options
+        model, Recipe(), RoundPolicy(quorum=1), seed, public_data, format_version=FORMAT_VERSION, **options
     )
 
 
@@ -68,13 +72,21 @@ def read_logged_episodes(logs: Logs, stem: Stem, indices: tuple[int, ...]) -> tu
 class WarehouseScenario:
     def __init__(self, model: ModelConfig, episode_count: int) -> None:
         self.model, self.stem, self.public_data, self._episode_count = model, create_stem(model), None, episode_count
-        public = [generate_raw_episodes(10**6 + seed, 16).frames[:, 4] for seed in range(500)]
-        self.public_frames = describe_frames(self.stem, np.concatenate(public))
+
+    @cached_property
+    def public_frames(self) -> Frames:
+        frames = [generate_raw_episodes(10**6 + seed, 16).frames[:, 4] for seed in range(500)]
+        return describe_frames(self.stem, np.concatenate(frames))
 
     def create_site(self, index: int) -> Site:
-        seed, count = 5000 + index, self._episode_count
-        halves = (describe_frames(self.stem, generate_raw_episodes(seed, count, half).frames) for half in range(2))
-        return Site(generate_episodes(self.stem, seed, count), *halves, generate_episodes(self.stem, seed, 512, 2))
+        stem, seed = self.stem, 5000 + index
+        halves = [generate_raw_episodes(seed, self._episode_count, half) for half in range(2)]
+        training, unused = (
+            Episodes(stem.compute_frame_features(raw.frames), stem.compute_action_features(raw.actions))
+            for raw in halves
+        )
+        frames = (describe_frames(stem, raw.frames) for raw in halves)
+        return Site(training, *frames, generate_episodes(stem, seed, 512, 2), unused)
 
     def list_earlier_episodes(self) -> list[Episodes]:
         """Return the episodes of each site of the rounds before the attacked one."""
