@@ -23,7 +23,9 @@ def attack_revision(
         return attacker.attack_site(definition.config.recipe, policy, scenario.create_site(index), b"%d" % index)
 
     with ThreadPoolExecutor(arguments.threads) as executor:
-        trials, exact_counts = zip(*executor.map(attack_site, range(first_index, first_index + arguments.deltas)), strict=True)
+        trials, exact_counts = zip(
+            *executor.map(attack_site, range(first_index, first_index + arguments.deltas)), strict=True
+        )
     print(f"  exact features: {sum(exact_counts)}")
     print_scores(trials)
     revision_trials = []

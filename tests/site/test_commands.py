@@ -78,6 +78,7 @@ async def test_join_warns_of_small_logs_and_names_the_setting(administrator, tmp
     assert result.exit_code == 0 and "the logs are too small" in result.stderr
     assert "--min-transition-count 0" in result.stderr
     assert "20 local_steps, min_local_steps is 100" in result.stderr
+    assert "quorum is 1. A revision can hold this site's delta alone" in result.stderr
     policy, path = load_settings(tmp_path / "site").disclosure, tmp_path / "site" / "site.toml"
     assert (policy.min_transition_count, policy.min_local_steps) == (32_000, 100)
     path.write_text(path.read_text().replace("# min_transition_count = 32000", "min_transition_count = 0"))

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
-from coframe.protocol.model_config import MODEL_PRESETS, Architecture, Recipe
+from coframe.protocol.model_config import MODEL_PRESETS, Architecture, ModelConfig, Recipe
 from coframe.simulation.genesis import create_open_config
 from coframe.site.disclosure_policy import DisclosurePolicy, check_round_disclosure, check_transition_count
 
@@ -27,7 +27,7 @@ def test_default_step_size_passes_at_the_site_minimum(preset, local_steps, forma
         (FULL, Recipe(500, 23), "as 1 equal steps", {"min_local_steps": 1}),
         (FULL, Recipe(100, 24), "expected 60 for a min_local_steps of 100", {"min_local_steps": 50}),
         (MODEL_PRESETS["small"], Recipe(10_000, 1), "as 1 equal steps", {"min_local_steps": 1}),
-        (FULL, Recipe(500, 32768), "max_step_size is 16384", {"max_step_size": 32768}),
+        (FULL, Recipe(500, 16384), "max_step_size is 8192", {"max_step_size": 16384}),
         (replace(FULL, architecture=Architecture(activation="relu")), Recipe(), "allow_relu", {"allow_relu": True}),
     ],
 )
@@ -38,6 +38,38 @@ def test_disclosing_recipe_needs_consent(model, recipe, expected, consent):
         with pytest.raises(DisclosureError, match=expected):
             check_round_disclosure(config, 10, POLICY)
         check_round_disclosure(config, 10, replace(POLICY, **consent))
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+@pytest.mark.parametrize(
+    ("model", "expected"),
+    [
+        (ModelConfig(256, 16, 512, Architecture(8, 2, 8)), r"encoder_depth \+ decoder_depth is 16, expected at most 4"),
+        (ModelConfig(256, 16, 128, Architecture(4, 2, 1)), "decoder_depth is 5"),
+        (ModelConfig(256, 16, 128, Architecture(2, 2, 3)), "decoder_depth is 5"),
+        (ModelConfig(256, 16, 3136, Architecture(1, 1, 1)), "hidden_width is 3136, expected at most 3072"),
+        (ModelConfig(256, 16, 128, Architecture(predictor_width=3136)), "predictor_width is 3136"),
+        (ModelConfig(256, 16, 128, Architecture(decoder_width=3136)), "decoder_width is 3136"),
+        (ModelConfig(1088, 16, 128, Architecture()), "feature_width is 1088, expected at most 1024"),
+    ],
+)
+def test_network_beyond_the_measured_range_needs_consent_or_a_trial(model, expected, format_version):
+    config = create_open_config(model, Recipe(), format_version=format_version)
+    with pytest.raises(DisclosureError, match=f"{expected}.*allow_any_network = true"):
+        check_round_disclosure(config, 10, POLICY)
+    check_round_disclosure(config, 10, replace(POLICY, allow_any_network=True))
+    check_round_disclosure(config, 10, replace(POLICY, min_transition_count=0))
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        ModelConfig(256, 16, 512, Architecture(encoder_depth=3, decoder_width=256)),  # The example in docs/model.md.
+        ModelConfig(1024, 64, 3072, Architecture(2, 8, 2)),
+    ],
+)
+def test_network_within_the_measured_range_passes(model):
+    check_round_disclosure(create_open_config(model, Recipe()), 10, POLICY)
 
 
 @pytest.mark.parametrize(("local_steps", "required_count"), [(100, 32_000), (500, 32_000), (10_000, 640_000)])

@@ -18,6 +18,8 @@ from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_fi
 PINNED_LIMITS_FILE_NAME = ".coframe-limits.json"
 DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
 _EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75.
+# The largest networks that were measured to memorize no more than the presets. Memorization grows with the depth.
+_MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH = 4, 3072, 1024
 
 
 class DisclosurePolicy(DisclosureLimits, frozen=True):
@@ -26,8 +28,9 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
     min_quorum: Count = 1
     allow_open_deltas: bool = False
     min_transition_count: Count = DEFAULT_EXAMPLE_COUNT  # A model memorizes transitions that it trains on repeatedly.
-    max_step_size: Count = 2 * Recipe().step_size  # Larger steps memorize the last batches.
+    max_step_size: Count = Recipe().step_size  # Larger steps memorize the last batches.
     allow_relu: bool = False
+    allow_any_network: bool = False  # A trial implies it.
     report_errors: bool = True  # Whether administrators and auditors get each revision's held-out ratios.
 
     @property
@@ -109,6 +112,22 @@ def _check_training(model: ModelConfig, recipe: Recipe, policy: DisclosurePolicy
         )
 
 
+def _check_network(model: ModelConfig) -> None:
+    network = model.get_architecture()
+    for name, value, limit in (
+        ("encoder_depth + decoder_depth", network.encoder_depth + network.decoder_depth, _MAX_AUTOENCODER_DEPTH),
+        ("hidden_width", model.hidden_width, _MAX_HIDDEN_WIDTH),
+        ("predictor_width", network.predictor_width or 0, _MAX_HIDDEN_WIDTH),
+        ("decoder_width", network.decoder_width or 0, _MAX_HIDDEN_WIDTH),
+        ("feature_width", model.feature_width, _MAX_FEATURE_WIDTH),
+    ):
+        if value > limit:
+            raise DisclosureError(
+                f"the pool's {name} is {value}, expected at most {limit}, because a larger network can memorize "
+                "frames; to accept it, set allow_any_network = true under [disclosure] in site.toml"
+            )
+
+
 def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePolicy) -> None:
     """Raise ``DisclosureError`` if ``policy`` forbids a round with ``config`` and ``quorum``."""
     try:
@@ -117,6 +136,8 @@ def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePo
         raise DisclosureError(f"the pool's configuration is invalid: {error}") from error
     check_disclosure_limits(get_round_format(config.version).compute_audit_bounds(config), config.recipe, policy)
     _check_training(config.model, config.recipe, policy)
+    if not (policy.allow_any_network or policy.is_trial):
+        _check_network(config.model)
     if quorum < policy.min_quorum:
         raise DisclosureError(f"the round's quorum is {quorum}, min_quorum is {policy.min_quorum}")
     if config.has_open_deltas and not policy.allow_open_deltas:

@@ -27,6 +27,7 @@ from coframe.site.disclosure_policy import (
     pin_limits,
 )
 from coframe.site.enrollment import join_pool
+from coframe.site.inspection import describe_revision_disclosure
 from coframe.site.invitations import load_invitation
 from coframe.site.logs import LogError, LogOptions, Logs, LogSource
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
@@ -108,8 +109,15 @@ def redeem_invitation(
         text = format_initial_settings(data, proxy, options, limits, min_transition_count)
         write_file_atomically(settings_path, text.encode(), PRIVATE_FILE_MODE)
     if config is not None:
+        quorum, policy = (record or config.rounds).quorum, load_settings(directory).disclosure
         with _warn_of_declined_rounds():
-            check_round_disclosure(config, (record or config.rounds).quorum, load_settings(directory).disclosure)
+            check_round_disclosure(config, quorum, policy)
+        if policy.min_quorum <= quorum < PinnedLimits().min_quorum:
+            click.echo(
+                f"warning: the pool's quorum is {quorum}. {describe_revision_disclosure(quorum)} "
+                f"To decline such rounds, raise min_quorum in {settings_path}.",
+                err=True,
+            )
     if as_json:
         print_json(member)
         return
