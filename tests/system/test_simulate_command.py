@@ -15,6 +15,7 @@ import psutil
 import pytest
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.testbed.local_pool import create_workload_pool
 from coframe.testbed.workload import load_workload
 
@@ -132,3 +133,19 @@ async def test_shards_drive_an_existing_pool_twice(tmp_path: Path) -> None:
             [item] = summary["rounds"]
             assert (item["round"], item["revision"], item["accepted_count"]) == (1, revision, 3)
             assert (summary["violations"], summary["replay_matches"]) == ([], True)
+
+
+async def test_runner_learns_node_addresses_from_the_round_record(tmp_path: Path) -> None:
+    workload_path, pool_directory = write_workload(tmp_path, 2, 3), tmp_path / "pool"
+    create_workload_pool(load_workload(workload_path), pool_directory, lambda _: None)
+    admin_directory = pool_directory / "admin"
+    first_url = load_credentials(admin_directory).identity.node_urls[0]
+    async with LocalCluster(pool_directory):
+        with socket.socket() as unused:
+            unused.bind(("127.0.0.1", 0))
+            outdated_url = f"https://127.0.0.1:{unused.getsockname()[1]}"
+            save_node_urls(admin_directory, (first_url, outdated_url, outdated_url))
+            options = ("-o", tmp_path / "output", "--credentials", admin_directory, "--replay", "none")
+            await asyncio.to_thread(run_command, "simulate", workload_path, *options)
+    events = map(json.loads, (tmp_path / "output" / "history.jsonl").read_text().splitlines())
+    assert {event["node"] for event in events if event.get("client") == "runner" and event.get("status")} > {0}

@@ -46,6 +46,16 @@ class Connection(ClientState):
             self.monitor.set_node_urls(urls)
             self.select_node(self._rank)
 
+    def adopt_node_urls(self, urls: Sequence[str]) -> bool:
+        """Use the ``urls`` of a signed round record, and return whether they apply.
+
+        A client that uses none of them reaches the pool under other names, such as a load balancer's.
+        """
+        if set(urls).isdisjoint(self.node_urls):
+            return False
+        self.set_node_urls(urls)
+        return True
+
     def select_node(self, rank: int) -> None:
         """Move to the first usable node for ``rank``. Consecutive ranks spread evenly, also after a node fails."""
         self._rank, node_count = rank, len(self.node_urls)

@@ -93,7 +93,8 @@ class PoolFollower:
         record = status.record.message
         await self.chain.follow_record(status.record)
         await self.chain.save_head(record=status.record)
-        await self._adopt_node_urls(record)
+        if self.pool.connection.adopt_node_urls(record.node_urls or ()):
+            await asyncio.to_thread(save_node_urls, self.store.directory, self.pool.connection.node_urls)
         entry = await self._load_roster_entry(record)
         if is_roster_replica(entry):
             await update_checkpoint(self.pool, self.store.directory)
@@ -107,12 +108,6 @@ class PoolFollower:
             await self.synchronize_weights(record.base_weights)
         self._last_round = record.round_number
         return Round(status.record, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
-
-    async def _adopt_node_urls(self, record: RoundRecord) -> None:
-        # A site that uses none of the listed URLs reaches the pool under other names, such as a load balancer's.
-        if record.node_urls and not set(record.node_urls).isdisjoint(self.pool.connection.node_urls):
-            self.pool.connection.set_node_urls(record.node_urls)
-            await asyncio.to_thread(save_node_urls, self.store.directory, record.node_urls)
 
     async def _load_roster_entry(self, record: RoundRecord) -> RosterEntry:
         if record.roster not in self._roster_entries:

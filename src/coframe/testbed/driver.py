@@ -142,8 +142,9 @@ class Simulation:
         """Read the head from each node in turn until cancelled, so that the history shows any stale answer."""
         options = ClientOptions(retry_timeout_s=0, observer=self._observer)
         async with PoolClient(self.client.credentials, options) as client:
-            for node_index in itertools.cycle(range(self.workload.pool.node_count)):
-                client.connection.node_index = node_index
+            for poll_index in itertools.count():
+                client.connection.set_node_urls(self.client.connection.node_urls)
+                client.connection.node_index = poll_index % len(client.connection.node_urls)
                 with contextlib.suppress(UnavailableError):
                     await client.get_head()
                 await asyncio.sleep(HEAD_POLL_INTERVAL_S)
@@ -189,6 +190,7 @@ class Simulation:
             record = (await self.client.get_round(pool_round - 1, MAX_WAIT_MS)).record
             if record is not None and record.message.round_number >= pool_round:
                 break
+        self.client.connection.adopt_node_urls(record.message.node_urls or ())
         self.barrier.set_value(Stage.OBSERVED.format_key(number), 1)
         if self.workload.run.burst:
             await self._wait_for_sites(Stage.PREPARED.format_key(number))
