@@ -130,7 +130,9 @@ def get_allocated_bytes():
     return (info := get_info()).mapped + info.used
 
 
-def test_a_stalled_download_holds_little_memory_and_pauses_the_writer(run_scenario):
+def test_stalled_downloads_hold_little_memory_and_pause_their_writers(run_scenario, monkeypatch):
+    monkeypatch.setattr(tls, "BLOCKED_RECORD_BUDGET", 8)
+
     async def scenario(endpoints):
         servers, data = [], 2 * DATA
 
@@ -151,7 +153,7 @@ def test_a_stalled_download_holds_little_memory_and_pauses_the_writer(run_scenar
             clients += [await asyncio.to_thread(connect_client) for _ in range(10)]
             while any(server.events != ["pause"] for server in servers):
                 await asyncio.sleep(0.01)
-            assert get_allocated_bytes() - initial_bytes < 10 * 500_000
+            assert get_allocated_bytes() - initial_bytes < 10 * 200_000
             for client in clients:
                 client.close()
             await asyncio.gather(*(server.closed for server in servers))

@@ -12,11 +12,14 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any, TypeVar, cast
+from weakref import WeakSet
 
 HANDSHAKE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 30.0
 RECEIVE_SIZE = 256 << 10
-SEND_RECORD_COUNT = 16  # In one system call. A connection holds these while its socket is full.
+# Records in one system call. A connection holds them while its socket is full, so many such connections use fewer.
+MAX_SEND_RECORD_COUNT, MIN_SEND_RECORD_COUNT = 16, 2
+BLOCKED_RECORD_BUDGET = 512
 RECORD_SIZE = 16 << 10  # Of plaintext.
 ENCRYPTED_RECORD_SIZE = RECORD_SIZE + 32
 _NO_BYTES = memoryview(b"")
@@ -24,13 +27,14 @@ _NO_BYTES = memoryview(b"")
 ProtocolT = TypeVar("ProtocolT", bound=asyncio.BaseProtocol)
 
 
-class _SharedBuffers(threading.local):
+class _ThreadState(threading.local):
     def __init__(self) -> None:
         self.ciphertext = memoryview(bytearray(RECEIVE_SIZE))
         self.plaintext = memoryview(bytearray(RECEIVE_SIZE))
+        self.blocked_transports: WeakSet[TlsTransport] = WeakSet()  # Their sockets are full.
 
 
-_shared_buffers = _SharedBuffers()
+_thread_state = _ThreadState()
 
 
 class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
@@ -73,6 +77,7 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         self._timer.cancel()
         self._is_closing, self._unread = True, _NO_BYTES
         self._unsent.clear()
+        _thread_state.blocked_transports.discard(self)
         protocol, error = self._protocol, self._error or exc
         self._protocol, self._error = asyncio.Protocol(), None  # Both would form reference cycles.
         if self._is_established:
@@ -81,13 +86,13 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
             self.handshake.set_result(error or ConnectionResetError("the connection closed during the TLS handshake"))
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _shared_buffers.ciphertext
+        return _thread_state.ciphertext
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._has_sent_close:  # The peer has replied to close_notify, or ignores it.
             self._tcp.close()
         elif not self._is_closing:
-            data = _shared_buffers.ciphertext[:nbytes]
+            data = _thread_state.ciphertext[:nbytes]
             self._unread = memoryview(b"".join((self._unread, data))) if self._unread else data
             self._process_input()
             self._unread = memoryview(bytes(self._unread)) if self._unread else _NO_BYTES
@@ -98,9 +103,11 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
 
     def pause_writing(self) -> None:
         self._is_socket_full = True
+        _thread_state.blocked_transports.add(self)
 
     def resume_writing(self) -> None:
         self._is_socket_full = False
+        _thread_state.blocked_transports.discard(self)
         self._loop.call_soon(self._send_output)
 
     # The transport of the application's protocol.
@@ -216,7 +223,7 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
             target = memoryview(protocol.get_buffer(-1))
             if size := self._decrypt_into(target):
                 protocol.buffer_updated(size)
-        elif size := self._decrypt_into(target := _shared_buffers.plaintext):
+        elif size := self._decrypt_into(target := _thread_state.plaintext):
             cast(asyncio.Protocol, protocol).data_received(bytes(target[:size]))
         if self._has_received_close:
             self._end_input()
@@ -242,11 +249,13 @@ class TlsTransport(asyncio.Transport, asyncio.BufferedProtocol):
         return size
 
     def _encrypt_records(self) -> bytes:
+        share = BLOCKED_RECORD_BUDGET // (1 + len(_thread_state.blocked_transports))
+        record_count = min(max(share, MIN_SEND_RECORD_COUNT), MAX_SEND_RECORD_COUNT)
         records: list[bytes] = []
         write, read = self._ssl.write, self._outgoing.read
-        while self._unsent and len(records) < SEND_RECORD_COUNT:
+        while self._unsent and len(records) < record_count:
             data = self._unsent.popleft()
-            while data and len(records) < SEND_RECORD_COUNT:
+            while data and len(records) < record_count:
                 data = data[write(data[:RECORD_SIZE]) :]
                 records.append(read())
             if data:

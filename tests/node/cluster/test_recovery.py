@@ -7,7 +7,6 @@ import pytest
 
 from coframe.concurrency.tasks import map_concurrently
 from coframe.node.etcd.extraction import extract_records
-from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.etcd.rejoin import list_members
 from coframe.node.etcd.write_ahead_log import read_log
 from coframe.protocol.errors import UnavailableError
@@ -174,7 +173,7 @@ async def test_a_member_of_a_replaced_cluster_joins_the_new_one(pool_path):
 
 async def test_extraction_covers_snapshots_and_the_entries_after_the_commit_index(pool_path):
     async with MetadataCluster(pool_path, 3) as cluster:
-        keys = [f"record/{index}" for index in range(2 * SNAPSHOT_ENTRY_COUNT + 100)]
+        keys = [f"record/{index}" for index in range(10_100)]  # etcd's log keeps at least 5,000 entries.
         async with cluster.open_store(A) as store:
             await map_concurrently(lambda key: store.transact({}, {key: b"value"}), keys, 200)
         cluster.kill_node(C)

@@ -18,6 +18,7 @@ from coframe.protocol.signatures import Signed
 # A slower download of a payload or an answer is closed, and can resume with a Range header.
 MIN_DOWNLOAD_BYTES_PER_S = 1_000_000
 MIN_UPDATE_BYTES_PER_S = 10_000  # Stalled readers would otherwise keep the buffer of every past update.
+FILE_CHUNK_SIZE = 128 << 10  # Each download of weights holds one chunk.
 
 
 def _get_page(call: Call) -> tuple[int, int]:
@@ -54,7 +55,7 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         update = await call.context.head_update.get_result(blob, partial(blobs.get, blob))
         return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
     if blob.kind != BlobKind.SUBMISSION:
-        return web.FileResponse(await blobs.get_local_path(blob))
+        return web.FileResponse(await blobs.get_local_path(blob), FILE_CHUNK_SIZE)
     async with call.context.downloads.acquire_permit(member, blob.size):
         return await _send_range(call, await blobs.get(blob), MIN_DOWNLOAD_BYTES_PER_S)
 

@@ -24,7 +24,8 @@ from coframe.protocol.nodes import format_url
 from coframe.storage.metadata import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 
 HISTORY_RETENTION_S = 10  # Only a paged read and the start of a watch need earlier revisions.
-SNAPSHOT_ENTRY_COUNT = 5000  # Bounds the Raft log in memory.
+SNAPSHOT_ENTRY_COUNT = 1000  # Bounds the Raft log in memory, with the 5,000 entries that etcd keeps for slow members.
+HEAP_GROWTH_PERCENT = 50  # Between collections. Go's 100 costs 30 MB more; see journal/node-memory.md.
 THREAD_COUNT = 1  # A second costs a quarter more CPU time, and helps only at saturation; see journal/metadata-cost.md.
 STOP_GRACE_PERIOD_S = 1.0  # Enough to transfer the leadership.
 # 3.3 has no learners, and 3.7 has renamed an option of build_member_options.
@@ -66,7 +67,7 @@ def _read_version(executable: str) -> str:
 def _build_environment() -> dict[str, str]:
     # ETCD_* variables would conflict with the options, and a proxy variable would divert the traffic between members.
     environment = {name: value for name, value in os.environ.items() if name in ("PATH", "ETCD_UNSUPPORTED_ARCH")}
-    return environment | {"GOMAXPROCS": str(THREAD_COUNT)}
+    return environment | {"GOMAXPROCS": str(THREAD_COUNT), "GOGC": str(HEAP_GROWTH_PERCENT)}
 
 
 def _list_listen_addresses(bind_host: str) -> list[str]:

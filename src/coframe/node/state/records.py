@@ -33,7 +33,7 @@ class Records:
         self._blobs = blobs
         self._configs: TaskCache[BlobRef, PoolConfig] = TaskCache(2)
         self._rosters: TaskCache[BlobRef, Roster] = TaskCache(2)
-        self._ended_rounds: TaskCache[int, EndedRound] = TaskCache(4)
+        self._ended_rounds: TaskCache[int, EndedRound] = TaskCache(2)  # Each holds about 2.5 kB a site.
 
     async def read_message(self, blob: BlobRef, message_type: type[MessageT]) -> MessageT:
         return decode_message(await self._blobs.get(blob), message_type)

@@ -148,7 +148,6 @@ class CoreWorker:
 
 async def run_core_worker(node_directory: Path) -> None:
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
-    gc.freeze()  # A collection then skips the modules, and takes milliseconds.
     async with open_runtime(node_directory) as runtime, ControlClient(runtime) as control:
         worker = await CoreWorker.load(runtime, control)
         async with serve_control(runtime, worker.routes):

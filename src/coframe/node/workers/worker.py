@@ -1,6 +1,7 @@
 """The set-up that every process of a node shares."""
 
 import asyncio
+import gc
 import logging
 import os
 import resource
@@ -101,6 +102,7 @@ def run_worker(main: Main) -> None:
     """The entry point of a ``python -m`` worker."""
     node_index = os.environ.get(WORKER_NODE_VARIABLE)
     configure_process(os.environ.get(LOG_LEVEL_VARIABLE, "info"), node=node_index, process=Path(sys.argv[0]).stem)
+    gc.freeze()  # A collection then skips the modules, and takes milliseconds.
     # Workers import their modules while etcd catches up. The supervisor then writes one byte to each of them.
     if node_index is not None and not sys.stdin.buffer.read(1):
         return
