@@ -13,9 +13,9 @@ from benchmarks.audit.inputs import create_recipe, get_start_weights, get_transi
 from coframe.audit.base_responder import Fields
 from coframe.audit.commitment import encode_delta, train_and_commit
 from coframe.audit.memory_trace import MemoryTrace, estimate_complete_memory_trace_size
+from coframe.audit.native_verifier import verify_transcript
 from coframe.audit.prover import Prover
 from coframe.audit.responder import Responder
-from coframe.audit.verifier import verify_transcript
 from coframe.model.layout import split_layers
 from coframe.protocol.audit_policy import AuditPolicy
 from coframe.protocol.model_config import MODEL_PRESETS

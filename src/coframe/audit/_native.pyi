@@ -202,3 +202,14 @@ def advance_weights(momenta: _Array, step_sizes: _Array, weights: _Array, histor
 
 def limit_simd_level(level: int, /) -> int:
     """Use at most 0 (portable), 1 (AVX2) or 2 (AVX-512), and return the level in use. All give identical bits."""
+
+def find_failed_check(
+    tables: tuple[Any, ...],
+    circuits: tuple[Any, ...],
+    start_layers: tuple[_Array, ...],
+    delta: _Array,
+    context: bytes,
+    strings: tuple[Any, ...],
+    /,
+) -> str | None:
+    """See `native_verifier.py`. `strings` are the trace root, the seeds and the answers."""

@@ -58,7 +58,7 @@ def build_public_wires(circuit: Circuit, masked_cells: Words) -> Wires:
     return wires
 
 
-def _describe_circuit(circuit: Circuit) -> tuple[NDArray[np.integer], ...]:
+def describe_circuit(circuit: Circuit) -> tuple[NDArray[np.integer], ...]:
     secret_inputs = circuit.secret_wires[: len(circuit.secret_wires) - circuit.and_count]
     return circuit.gates, circuit.constraints, secret_inputs, circuit.addends, circuit.bit_counts
 
@@ -69,7 +69,7 @@ def compute_setups(
     """Return the padded mask wires and the corrections. `tensors` is from `TraceLayout.describe_group_masks`."""
     padded_masks = np.empty((len(seeds), len(circuit.mask_wires)), np.uint64)
     corrections = np.empty((len(seeds), PARITY_WORDS), np.uint32)
-    _native.compute_setups(key, _describe_circuit(circuit), matrix, seeds, tensors, padded_masks, corrections)
+    _native.compute_setups(key, describe_circuit(circuit), matrix, seeds, tensors, padded_masks, corrections)
     return padded_masks, corrections
 
 
@@ -89,7 +89,7 @@ def compute_messages(
     """
     parities = np.empty((len(seeds), SHARE_BITS + 1, PARITY_WORDS), np.uint32)
     views = seeds, hidden_shares, masked_cells, padded_wires
-    _native.compute_messages(key, _describe_circuit(circuit), matrix, *views, parities)
+    _native.compute_messages(key, describe_circuit(circuit), matrix, *views, parities)
     is_hidden = (hidden_shares[:, None, None] >> np.arange(SHARE_BITS)[:, None] & 1).astype(np.uint32)
     messages: Words = parities[:, :-1] ^ (parities[:, -1] ^ corrections)[:, None] * is_hidden
     return messages.reshape(len(seeds), SHARE_BITS * PARITY_WORDS)

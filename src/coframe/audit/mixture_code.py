@@ -57,8 +57,8 @@ class MixtureCode:
         self._offsets = np.array([matmul.mixture_offset for matmul in matmuls])
         self._owners = self._offsets.searchsorted(np.arange(0, self.padded_length, BATCH_SIZE), side="right") - 1
         # A segment lies within one row and one matmul.
-        self._bounds = np.union1d(self._offsets, np.arange(0, self.padded_length + 1, self.row_length))
-        self._roots = list_roots(self.point_count)
+        self.segment_bounds = np.union1d(self._offsets, np.arange(0, self.padded_length + 1, self.row_length))
+        self.roots = list_roots(self.point_count)
 
     def _pad_mixture(self, mixture: Words) -> Int64Array:
         values = np.zeros(self.padded_length, np.int64)
@@ -69,12 +69,12 @@ class MixtureCode:
         return self._pad_mixture(mixture).reshape(self.row_count, self.row_length)
 
     def _list_powers(self, points: Int64Array, count: int) -> Elements:
-        powers: Elements = self._roots[points[..., None] * np.arange(count) & self.point_count - 1]
+        powers: Elements = self.roots[points[..., None] * np.arange(count) & self.point_count - 1]
         return powers
 
     def build_tree(self, context: bytes, mixture: Words) -> Words:
         nodes, rows = allocate_tree(self.point_count), self._build_rows(mixture)
-        nodes[: self.point_count] = hash_rows(context, evaluate_polynomials(rows.T, self._roots))
+        nodes[: self.point_count] = hash_rows(context, evaluate_polynomials(rows.T, self.roots))
         _native.build_tree(context, nodes, self.point_count)
         return nodes
 
@@ -135,12 +135,12 @@ class MixtureCode:
 
     def _evaluate_products(self, queries: Queries, factors: Elements, powers: Elements, columns: Elements) -> Elements:
         """Return [draw, point]: sum(a[r] * m[r]), from the descending `powers` of each point and the m[r] at it."""
-        starts = self._bounds[:-1]
+        starts = self.segment_bounds[:-1]
         weights = multiply_elements(
             factors[:, :, self._owners[starts // BATCH_SIZE]], columns[:, :, starts // self.row_length]
         )
         sums = np.empty((*columns.shape[:2], 2, self.row_length), np.int64)
-        _native.weigh_cells(queries.strips, self._bounds, weights, sums)
+        _native.weigh_cells(queries.strips, self.segment_bounds, weights, sums)
         low, high = (multiply_rows(convert_integers(sums[:, :, part]), powers) for part in range(2))
         rows, positions = np.divmod(queries.entries[:, None], self.row_length)
         terms = multiply_elements(np.take_along_axis(columns, rows, 2), np.take_along_axis(powers, positions, 2))

@@ -7,9 +7,9 @@ from typing import Any
 from msgspec import UNSET, UnsetType
 
 from coframe.audit.commitment import TrainedDelta, get_trace_size, train_and_commit
+from coframe.audit.native_verifier import verify_transcript
 from coframe.audit.sizes import compute_audit_bounds
 from coframe.audit.transcript import AuditBounds
-from coframe.audit.verifier import verify_transcript
 from coframe.audit.version2 import sizes as version2_sizes
 from coframe.audit.version2 import verifier as version2_verifier
 from coframe.protocol.model_config import WARMUP_STEPS, ModelConfig, Recipe

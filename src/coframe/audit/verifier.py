@@ -1,4 +1,7 @@
-"""The coordinator's side: checks a complete transcript against the starting weights, the delta and the trace root."""
+"""The coordinator's side: checks a complete transcript against the starting weights, the delta and the trace root.
+
+This is the definition of `native_verifier.py`, and words its refusals. A change here needs the same in `native/`.
+"""
 
 from typing import Any
 
@@ -61,6 +64,3 @@ class Verifier(BaseVerifier[CheckPlan]):
             column = describe_leaf(self.layout.find_tensor(checks.right_keys[index]), checks.right_keys, index)
             detail = f"{column} gives {products[index]}, expected {minima[index]} to {minima[index] + (1 << 31) - 1}"
             raise AuditError("moment" if is_square[index] else "gradient", detail)
-
-
-verify_transcript = Verifier.verify_transcript

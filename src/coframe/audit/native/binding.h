@@ -83,5 +83,32 @@ static inline bool is_within(int64_t offset, int64_t count, int64_t limit) {
         REQUIRE(is_within(((const int64_t *)(first))[index * (stride)], 1, limit))    \
     }
 
+/* Count the AND gates into secret_count. Return whether each gate reads earlier wires, and each index is a wire. */
+static inline bool validate_circuit(circuit_t *circuit) {
+    int64_t wire_count = 2 + 2 * circuit->cell_count;
+    bool is_valid = circuit->cell_count % 64 == 0;
+    for (size_t cell = 0; cell < circuit->cell_count; cell++) is_valid &= circuit->bit_counts[cell] < 32;
+    for (size_t index = 0; index < circuit->secret_input_count; index++)
+        is_valid &= is_within(circuit->secret_inputs[index], 1, wire_count - 2);
+    circuit->secret_count = circuit->secret_input_count;
+    for (const gate_t *gate = circuit->gates; gate < circuit->gates + circuit->gate_count; gate++, wire_count++) {
+        is_valid &= is_within(gate->left, 1, wire_count) && is_within(gate->right, 1, wire_count);
+        circuit->secret_count += gate->is_and != 0;
+    }
+    for (size_t index = 0; index < 3 * circuit->constraint_count; index++)
+        is_valid &= is_within(circuit->constraints[index], 1, wire_count);
+    return is_valid;
+}
+
+#define CIRCUIT_OBJECTS(prefix) \
+    prefix gates_object, prefix constraints_object, prefix secret_inputs_object, prefix addends_object, prefix bit_counts_object
+/* Declare `circuit`, without its matrix. */
+#define READ_CIRCUIT()                                                                                             \
+    READ_TABLE(gates, gate_t) READ(constraints, 4, 3, ANY) READ(secret_inputs, 8, ANY, 1) READ(addends, 4, ANY, 1) \
+    READ(bit_counts, 4, addends->shape[0], 1)                                                                      \
+    circuit_t circuit = {gates->buf, constraints->buf, secret_inputs->buf,    addends->buf,            bit_counts->buf, \
+                         NULL,       gates->shape[0],  constraints->len / 12, secret_inputs->shape[0], addends->shape[0]}; \
+    REQUIRE(validate_circuit(&circuit))
+
 #define METHOD(name) {#name, bind_##name, METH_VARARGS, NULL}
-__attribute__((visibility("hidden"))) extern PyMethodDef trace_methods[], field_methods[], opening_methods[];
+__attribute__((visibility("hidden"))) extern PyMethodDef trace_methods[], field_methods[], opening_methods[], verifier_methods[];

@@ -1,4 +1,4 @@
-/* Keyed BLAKE3 on LANE_COUNT messages of equal length at once, one message in each SIMD lane. */
+/* Keyed BLAKE3 on LANE_COUNT messages of equal length at once, one message in each SIMD lane, and key derivation. */
 #include <string.h>
 #if defined(__x86_64__)
 #include <immintrin.h>
@@ -7,9 +7,10 @@
 #include "kernels.h"
 
 enum { BLOCK_WORDS = 16, CHUNK_WORDS = 256, MAX_TREE_DEPTH = 32 };
-enum { CHUNK_START = 1, CHUNK_END = 2, PARENT = 4, ROOT = 8, KEYED_HASH = 16 };
+enum { CHUNK_START = 1, CHUNK_END = 2, PARENT = 4, ROOT = 8, KEYED_HASH = 16, DERIVE_KEY_CONTEXT = 32, DERIVE_KEY_MATERIAL = 64 };
 
-static const uint32_t IV[4] = {0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A};
+static const uint32_t IV[8] = {0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19};
+static const lanes_t LANE_INDICES = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
 /* The message permutation, applied 0 to 6 times. */
 static const uint8_t SCHEDULE[7][BLOCK_WORDS] = {
@@ -32,17 +33,19 @@ static const uint8_t SCHEDULE[7][BLOCK_WORDS] = {
 #define GET_PART(lanes, index) ((part_t *)((lanes) + (index)))[part]
 
 /* Define a function that writes 16 output words. `output` may be `chaining_value`, whose successor is its first 8 words.
+ * `parameters` are the last 4 words of the state, and then a mask: all ones adds each lane's index to its counter.
  * It compresses one register of `part_lane_count` lanes at a time, because a wider state would spill to the stack. */
-#define DEFINE_COMPRESSION(name, part_lane_count, rotate)                                                            \
+#define DEFINE_COMPRESSION(name, lane_count, part_lane_count, rotate)                                                \
     static void name(const lanes_t *chaining_value, const lanes_t *block, const uint32_t *parameters,                \
                      lanes_t *output) {                                                                              \
         typedef uint32_t part_t __attribute__((vector_size(4 * part_lane_count), aligned(4), may_alias));            \
-        _Pragma("GCC unroll 1") for (int part = 0; part < LANE_COUNT / part_lane_count; part++) {                    \
+        _Pragma("GCC unroll 1") for (int part = 0; part < lane_count / part_lane_count; part++) {                    \
             part_t state[16];                                                                                        \
             _Pragma("GCC unroll 8") for (int index = 0; index < 8; index++) {                                        \
                 state[index] = GET_PART(chaining_value, index);                                                      \
                 state[8 + index] = (part_t){0} + (index < 4 ? IV[index] : parameters[index - 4]);                    \
             }                                                                                                        \
+            state[12] += GET_PART(&LANE_INDICES, 0) & parameters[4];                                                 \
             _Pragma("GCC unroll 28") for (int stage = 0; stage < 28; stage++) {                                      \
                 const int round = stage / 4, shift = stage / 2 % 2, half = stage % 2;                                \
                 FOR_EACH_MIX(state[a] += GET_PART(block, SCHEDULE[round][8 * shift + 2 * a + half]) + state[b])      \
@@ -56,7 +59,8 @@ static const uint8_t SCHEDULE[7][BLOCK_WORDS] = {
         }                                                                                                            \
     }
 
-DEFINE_COMPRESSION(compress_portable, 4, ROTATE)
+DEFINE_COMPRESSION(compress_portable, LANE_COUNT, 4, ROTATE)
+DEFINE_COMPRESSION(compress_first_lane, 1, 1, ROTATE)
 
 #if defined(__x86_64__)
 typedef uint32_t avx2_words_t __attribute__((vector_size(32)));
@@ -69,19 +73,22 @@ __attribute__((target("avx2"))) ALWAYS_INLINE avx2_words_t rotate_avx2(avx2_word
     return (avx2_words_t)_mm256_shuffle_epi8((__m256i)value, (__m256i)ROTATE(identity, count));
 }
 
-__attribute__((target("avx2"))) DEFINE_COMPRESSION(compress_avx2, 8, rotate_avx2)
-__attribute__((target("avx512f,avx512vl"))) DEFINE_COMPRESSION(compress_avx512, 16, ROTATE)
+__attribute__((target("avx2"))) DEFINE_COMPRESSION(compress_avx2, LANE_COUNT, 8, rotate_avx2)
+__attribute__((target("avx512f,avx512vl"))) DEFINE_COMPRESSION(compress_avx512, LANE_COUNT, 16, ROTATE)
 #endif
 
-ALWAYS_INLINE void compress_block(const lanes_t *chaining_value, const lanes_t *block, uint32_t counter,
-                                  uint32_t word_count, uint32_t flags, lanes_t *output) {
-    const uint32_t parameters[4] = {counter, 0, 4 * word_count, flags | KEYED_HASH};
+ALWAYS_INLINE void compress_lanes(const lanes_t *chaining_value, const lanes_t *block, const uint32_t *parameters, lanes_t *output) {
 #if defined(__x86_64__)
     if (audit_simd_level == SIMD_AVX512) compress_avx512(chaining_value, block, parameters, output);
     else if (audit_simd_level == SIMD_AVX2) compress_avx2(chaining_value, block, parameters, output);
     else
 #endif
         compress_portable(chaining_value, block, parameters, output);
+}
+
+ALWAYS_INLINE void compress_block(const lanes_t *chaining_value, const lanes_t *block, uint32_t counter,
+                                  uint32_t word_count, uint32_t flags, lanes_t *output) {
+    compress_lanes(chaining_value, block, (const uint32_t[]){counter, 0, 4 * word_count, flags | KEYED_HASH, 0}, output);
 }
 
 ALWAYS_INLINE void load_key(const uint32_t *key, lanes_t *chaining_value) {
@@ -232,5 +239,57 @@ void hash_rows(const uint32_t *key, const uint32_t *rows, size_t row_count, size
         load_lanes(rows + row * word_count, get_part_size(row_count, row), word_count, message);
         hash_lanes(key, message, word_count, result, output_count);
         store_lanes(result, get_part_size(row_count, row), output_count, output + row * output_count);
+    }
+}
+
+/* The inputs of the last compression of a chunk or of a parent. */
+typedef struct {
+    uint32_t chaining_value[KEY_WORDS], block[BLOCK_WORDS], parameters[5];
+} node_t;
+
+static void compress_node(const node_t *node, uint32_t *output, size_t word_count) {
+    lanes_t words[BLOCK_WORDS], block[BLOCK_WORDS];
+    for (size_t index = 0; index < BLOCK_WORDS; index++)
+        words[index][0] = node->chaining_value[index % KEY_WORDS], block[index][0] = node->block[index];
+    compress_first_lane(words, block, node->parameters, words);
+    for (size_t index = 0; index < word_count; index++) output[index] = words[index][0];
+}
+
+static node_t build_node(const uint32_t *key, uint32_t flags, const uint8_t *input, size_t size, uint32_t chunk_index) {
+    enum { BLOCK_SIZE = 4 * BLOCK_WORDS, CHUNK_SIZE = 4 * CHUNK_WORDS };
+    node_t node = {.parameters = {chunk_index, 0, BLOCK_SIZE, flags | CHUNK_START}};
+    memcpy(node.chaining_value, key, sizeof node.chaining_value);
+    if (size > CHUNK_SIZE) {
+        size_t left_size = CHUNK_SIZE;
+        while (2 * left_size < size) left_size *= 2;
+        node_t left = build_node(key, flags, input, left_size, chunk_index);
+        node_t right = build_node(key, flags, input + left_size, size - left_size, chunk_index + left_size / CHUNK_SIZE);
+        compress_node(&left, node.block, KEY_WORDS), compress_node(&right, node.block + KEY_WORDS, KEY_WORDS);
+        node.parameters[0] = 0, node.parameters[3] = flags | PARENT;
+        return node;
+    }
+    for (; size > BLOCK_SIZE; input += BLOCK_SIZE, size -= BLOCK_SIZE, node.parameters[3] = flags) {
+        memcpy(node.block, input, BLOCK_SIZE);
+        compress_node(&node, node.chaining_value, KEY_WORDS);
+    }
+    memcpy(memset(node.block, 0, BLOCK_SIZE), input, size);
+    node.parameters[2] = size, node.parameters[3] |= CHUNK_END;
+    return node;
+}
+
+void derive_key(const char *context, size_t context_size, const uint8_t *input, size_t input_size, uint8_t *output, size_t output_size) {
+    uint32_t words[LANE_COUNT * BLOCK_WORDS] ALIGNED;
+    node_t node = build_node(IV, DERIVE_KEY_CONTEXT, (const uint8_t *)context, context_size, 0);
+    node.parameters[3] |= ROOT;
+    compress_node(&node, words, KEY_WORDS);
+    node = build_node(words, DERIVE_KEY_MATERIAL, input, input_size, 0);
+    node.parameters[3] |= ROOT, node.parameters[4] = UINT32_MAX;
+    lanes_t chaining_value[KEY_WORDS] ALIGNED, block[BLOCK_WORDS] ALIGNED, results[BLOCK_WORDS] ALIGNED;
+    load_key(node.chaining_value, chaining_value);
+    for (size_t index = 0; index < BLOCK_WORDS; index++) fill_lanes(block + index, node.block[index]);
+    for (size_t offset = 0; offset < output_size; offset += sizeof words, node.parameters[0] += LANE_COUNT) {
+        compress_lanes(chaining_value, block, node.parameters, results);
+        store_lanes(results, LANE_COUNT, BLOCK_WORDS, words);
+        memcpy(output + offset, words, output_size - offset < sizeof words ? output_size - offset : sizeof words);
     }
 }

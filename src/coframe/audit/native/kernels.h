@@ -24,6 +24,8 @@ enum {
     SHARE_BITS = 4,
     SHARE_COUNT = 1 << SHARE_BITS,
     COLUMN_WORDS = MAX_ROW_COUNT + BLINDING_ROW_COUNT,
+    OPENING_WORDS = SHARE_BITS * SEED_WORDS + DIGEST_WORDS,
+    HISTORY_SHIFT = 9,
     PARITY_WORDS = 3,
     PROGRESS_BITS = 8,
     AES_ROUND_COUNT = 10,
@@ -164,6 +166,12 @@ void store_lanes(const lanes_t *lanes, size_t row_count, size_t word_count, uint
 /* `scratch` holds word_count + output_count lanes. */
 void hash_rows(const uint32_t *key, const uint32_t *rows, size_t row_count, size_t word_count, uint32_t *output,
                size_t output_count, lanes_t *scratch);
+/* BLAKE3 in key-derivation mode, on one message. */
+void derive_key(const char *context, size_t context_size, const uint8_t *input, size_t input_size, uint8_t *output, size_t output_size);
+
+/* seed_trees.c. `inputs` are openings, or roots if hidden_shares is NULL. */
+void expand_trees(const uint32_t *context, const uint32_t *inputs, const int64_t *hidden_shares, size_t count, uint32_t *seeds,
+                  uint32_t *digests);
 
 /* trace.c. `scratch` holds get_commit_scratch_count lanes. A row of `masks` holds, for LANE_COUNT masks, the lanes of
  * the seed tree's digest and of the mask. */
@@ -202,6 +210,9 @@ void unpack_tensor(const uint8_t *input, size_t input_size, const tensor_t *tens
 /* histories.c */
 void advance_weights(const int32_t *momenta, const int32_t *step_sizes, size_t count, int32_t *restrict weights,
                      int16_t *restrict forward_weights);
+/* Replace the entries of LANE_COUNT histories by the momenta after each step, and advance `weights`. Arrays are [step, lane]. */
+void replay_histories(const int32_t *step_sizes, size_t step_count, int32_t *restrict entries, int32_t *restrict weights,
+                      int16_t *restrict forward_weights);
 
 /* merkle.c. `keys` are sorted, distinct leaves `step << 32 | position`, and both functions overwrite them. */
 void count_proof_nodes(int64_t *keys, size_t key_count, size_t level_count, int64_t *node_counts);

@@ -380,7 +380,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     set_simd_level(supported_simd_level);
     PyObject *module = PyModule_Create(&module_definition);
     if (module && (PyModule_AddFunctions(module, trace_methods) < 0 || PyModule_AddFunctions(module, field_methods) < 0 ||
-                   PyModule_AddFunctions(module, opening_methods) < 0))
+                   PyModule_AddFunctions(module, opening_methods) < 0 || PyModule_AddFunctions(module, verifier_methods) < 0))
         Py_CLEAR(module);
     return module;
 }

@@ -1,42 +1,18 @@
 /* The bindings of views.c, openings.c and merkle.c. */
 #include "binding.h"
 
-/* Count the AND gates into secret_count. Return whether each gate reads earlier wires, and each index is a wire. */
-static bool validate_circuit(circuit_t *circuit) {
-    int64_t wire_count = 2 + 2 * circuit->cell_count;
-    bool is_valid = circuit->cell_count % 64 == 0;
-    for (size_t cell = 0; cell < circuit->cell_count; cell++) is_valid &= circuit->bit_counts[cell] < 32;
-    for (size_t index = 0; index < circuit->secret_input_count; index++)
-        is_valid &= is_within(circuit->secret_inputs[index], 1, wire_count - 2);
-    circuit->secret_count = circuit->secret_input_count;
-    for (const gate_t *gate = circuit->gates; gate < circuit->gates + circuit->gate_count; gate++, wire_count++) {
-        is_valid &= is_within(gate->left, 1, wire_count) && is_within(gate->right, 1, wire_count);
-        circuit->secret_count += gate->is_and != 0;
-    }
-    for (size_t index = 0; index < 3 * circuit->constraint_count; index++)
-        is_valid &= is_within(circuit->constraints[index], 1, wire_count);
-    return is_valid;
-}
-
-#define CIRCUIT_OBJECTS(prefix)                                                                               \
-    prefix gates_object, prefix constraints_object, prefix secret_inputs_object, prefix addends_object,       \
-        prefix bit_counts_object, prefix matrix_object
-#define READ_CIRCUIT()                                                                                        \
-    READ_TABLE(gates, gate_t) READ(constraints, 4, 3, ANY) READ(secret_inputs, 8, ANY, 1) READ(addends, 4, ANY, 1) \
-    READ(bit_counts, 4, addends->shape[0], 1) READ(matrix, 8, 32 * PARITY_WORDS, constraints->len / 12)       \
-    circuit_t circuit = {gates->buf,      constraints->buf,      secret_inputs->buf,      addends->buf,       \
-                         bit_counts->buf, matrix->buf,           gates->shape[0],         matrix->len / (8 * 32 * PARITY_WORDS), \
-                         secret_inputs->shape[0], addends->shape[0]};                                         \
-    REQUIRE(validate_circuit(&circuit))                                                                       \
+#define READ_CIRCUIT_WITH_MATRIX()                                                    \
+    READ_CIRCUIT() READ(matrix, 8, 32 * PARITY_WORDS, circuit.constraint_count)       \
+    circuit.matrix = matrix->buf;                                                     \
     ALLOCATE_SCRATCH(get_view_scratch_count(&circuit) * sizeof(lanes_t))
 
 static PyObject *bind_compute_messages(PyObject *module, PyObject *arguments) {
     int uses_aes;
-    PyObject *context_object, CIRCUIT_OBJECTS(*), *seeds_object, *hidden_shares_object, *masked_cells_object;
+    PyObject *context_object, CIRCUIT_OBJECTS(*), *matrix_object, *seeds_object, *hidden_shares_object, *masked_cells_object;
     PyObject *padded_wires_object, *messages_object;
-    BEGIN_CALL("(Op)(OOOOO)OOOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &seeds_object, &hidden_shares_object,
+    BEGIN_CALL("(Op)(OOOOO)OOOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &matrix_object, &seeds_object, &hidden_shares_object,
                &masked_cells_object, &padded_wires_object, &messages_object)
-    READ_SHARE_KEY() READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS)
+    READ_SHARE_KEY() READ_CIRCUIT_WITH_MATRIX() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS)
     Py_ssize_t count = seeds->shape[0];
     READ(hidden_shares, 8, count, 1) READ(masked_cells, 4, count, circuit.cell_count)
     READ(padded_wires, 8, count, circuit.secret_count) WRITE(messages, 4, count, (SHARE_BITS + 1) * PARITY_WORDS)
@@ -49,10 +25,10 @@ static PyObject *bind_compute_messages(PyObject *module, PyObject *arguments) {
 
 static PyObject *bind_compute_setups(PyObject *module, PyObject *arguments) {
     int uses_aes;
-    PyObject *context_object, CIRCUIT_OBJECTS(*), *seeds_object, *tensors_object, *padded_masks_object, *corrections_object;
-    BEGIN_CALL("(Op)(OOOOO)OOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &seeds_object, &tensors_object, &padded_masks_object,
+    PyObject *context_object, CIRCUIT_OBJECTS(*), *matrix_object, *seeds_object, *tensors_object, *padded_masks_object, *corrections_object;
+    BEGIN_CALL("(Op)(OOOOO)OOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &matrix_object, &seeds_object, &tensors_object, &padded_masks_object,
                &corrections_object)
-    READ_SHARE_KEY() READ_CIRCUIT() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(tensors, 8, ANY, 2)
+    READ_SHARE_KEY() READ_CIRCUIT_WITH_MATRIX() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(tensors, 8, ANY, 2)
     WRITE(padded_masks, 8, seeds->shape[0], ANY) WRITE(corrections, 4, seeds->shape[0], PARITY_WORDS)
     REQUIRE(padded_masks->ndim == 2 && (size_t)padded_masks->shape[1] <= circuit.secret_input_count)
     size_t cell_count = 0;

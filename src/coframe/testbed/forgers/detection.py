@@ -12,13 +12,13 @@ from coframe.audit.committed_run import CommittedRun
 from coframe.audit.delta_claim import DeltaClaim
 from coframe.audit.hashing import DIGEST_WORDS
 from coframe.audit.merkle import compute_trace_root
+from coframe.audit.native_verifier import verify_transcript
 from coframe.audit.openings import Openings
 from coframe.audit.step_commitment import StepCommitter
 from coframe.audit.tasks import TaskRunner
 from coframe.audit.trace import ReplayedTrace, create_committer
 from coframe.audit.trace_directory import TraceManifest
 from coframe.audit.transcript import AuditError
-from coframe.audit.verifier import verify_transcript
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
 from coframe.model.layout import split_layers
