@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 
 SAMPLE_INTERVAL_S = 0.1
+# Only release 0.2.0 has audit processes.
 ROLES = ("api_worker", "audit_process", "core_worker", "maintenance_worker", "site_worker", "etcd")
 
 

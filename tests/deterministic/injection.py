@@ -17,7 +17,6 @@ from coframe.concurrency.resources import count_available_cores
 from coframe.formats import RoundFormat
 from coframe.formats.loading import ContextLoader
 from coframe.node.http_buffers import send_buffer
-from coframe.node.rounds.audit_processes import AuditProcesses
 from coframe.node.state.base_converter import needs_conversion
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.site.http_session import create_session, measure_receive_idle_time
@@ -87,7 +86,6 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
             loop.now - exchange.received_at if exchange is not None else math.inf
         ),
         ContextLoader: partial(SimulatedLoader, world),
-        AuditProcesses: lambda *_: SimpleNamespace(start_round=lambda _: None, run_audit=None),
         needs_conversion: lambda *_: False,
     }
     with replace_attributes(

@@ -47,9 +47,6 @@ from coframe.protocol.rounds import (
 _PUBLICATION_THREAD_COUNT = 8  # Every site waits for the revision, and the evaluator threads are idle by then.
 _MIN_THREADED_WEIGHTS = 1 << 20
 
-AuditRunner = Callable[[DeltaAudit, Sequence[Bytes], Callable[[], None]], None]
-"""Calls its last argument, unless it has seen the audit pass elsewhere, from the payload and the answers."""
-
 
 class Decided(Protocol):
     """A ``Submission``, or anything else with a verdict."""
@@ -121,7 +118,6 @@ class RoundContext:
         answers: Sequence[Bytes],
         partial_sum: PartialSum | None,
         thread_count: int = 1,
-        run_audit: AuditRunner = lambda _audit, _blobs, verify_here: verify_here(),
     ) -> Verdict:
         """Audit, align and gate a delta, and add it to ``partial_sum`` if it is accepted.
 
@@ -133,7 +129,7 @@ class RoundContext:
             audit = DeltaAudit(self.audit, self.config, self.secret, commitment, commitment.trace_context)
             # The gates refuse a sheared frame, with the more useful reason.
             if check_frame(parsed.frame) is None:
-                run_audit(audit, [payload, *answers], partial(audit.verify_answers, start_layers, parsed, answers))
+                audit.verify_answers(start_layers, parsed, answers)
 
         thread_count, delta_id = self._limit_thread_count(thread_count), bytes.fromhex(hash_message(commitment))
         try:

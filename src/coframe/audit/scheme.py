@@ -25,7 +25,7 @@ class ProverScheme:
 
 @dataclass(frozen=True, kw_only=True)
 class AuditScheme:
-    """The audit's part of a ``RoundFormat``. It is pickled for the audit processes, so it holds no lambda."""
+    """The audit's part of a ``RoundFormat``."""
 
     verify_transcript: Callable[..., None]
     compute_bounds: Callable[[ModelConfig, Recipe, Any], AuditBounds]

@@ -21,7 +21,7 @@ LOOPBACK_HOST = "127.0.0.1"
 ALL_INTERFACES = "::"  # As a listen host: both IPv4 and IPv6.
 PORTS_PER_NODE = 5
 MAX_DEFAULT_API_WORKER_COUNT = 3  # Each holds up to 300 MB.
-MAX_DEFAULT_EVALUATOR_THREAD_COUNT = 8  # With its share of the audit processes, each holds 100 MB with the full preset.
+MAX_DEFAULT_EVALUATOR_THREAD_COUNT = 8  # Each holds about 50 MB with the full preset.
 
 
 def build_address(host: str, first_port: int) -> NodeAddress:

@@ -6,14 +6,12 @@ The sum is only a cache. It can be rebuilt from the blobs, and the revision func
 import asyncio
 from collections.abc import Callable, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 from typing import Literal, TypeVar
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe
 from coframe.concurrency.tasks import Notifier, start_task
-from coframe.node.rounds.audit_processes import AuditProcesses
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import UnavailableError
@@ -52,12 +50,6 @@ class Accumulator:
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
         self._is_sealed = False
         self._is_released = False
-        self._evaluate_submission: Callable[..., Verdict] = context.evaluate_submission
-
-    async def use_audit_processes(self, processes: AuditProcesses) -> None:
-        with suppress(OSError):  # The threads then verify the audits.
-            await asyncio.to_thread(processes.start_round, self.context.base_weights)
-            self._evaluate_submission = partial(self.context.evaluate_submission, run_audit=processes.run_audit)
 
     @property
     def contributor_count(self) -> int:
@@ -109,7 +101,9 @@ class Accumulator:
                 self._contributions[commitment.participant] = commitment, verdict.measurements
                 reach_crash_point(CrashPoint.AFTER_DELTA_ACCUMULATED)
 
-        evaluate = partial(self._evaluate_submission, commitment, payload, answers, self.partial_sum, thread_count)
+        evaluate = partial(
+            self.context.evaluate_submission, commitment, payload, answers, self.partial_sum, thread_count
+        )
         return await self._run_in_thread(
             self._threads.evaluators, evaluate, record_contribution, commitment.participant
         )

@@ -15,7 +15,6 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, 
 from coframe.formats.budget import compute_round_budget
 from coframe.formats.loading import ContextLoader
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
-from coframe.node.rounds.audit_processes import AuditProcesses, count_audit_processes
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.evaluator import Evaluator
 from coframe.node.rounds.peers import NodeProgress, Peers
@@ -29,8 +28,6 @@ from coframe.node.state.round_view import RoundView
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord
-
-MIN_SITES_FOR_AUDIT_PROCESSES = 24  # With fewer, few audits overlap, and the processes would only cost memory.
 
 logger = structlog.get_logger()
 
@@ -64,7 +61,6 @@ class RoundFollower:
         self._thread_count = runtime.settings.evaluator_thread_count
         self._core_count = count_node_cores(runtime.settings, count_available_cores())
         self._threads = SumThreads(self._thread_count, self._core_count)
-        self._audit_processes = AuditProcesses(count_audit_processes(self._thread_count))
         self._loader = ContextLoader(runtime.blobs.get, asyncio.to_thread)
         self._initial_round_number = view.state.round_number
         self._spare_sum: PartialSum | None = None
@@ -157,6 +153,4 @@ class RoundFollower:
             self._notify,
         )
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads)
-        if self._thread_count > 1 and len(roster.public_keys) >= MIN_SITES_FOR_AUDIT_PROCESSES:
-            await accumulator.use_audit_processes(self._audit_processes)
         return ActiveRound(record, context.config, clock, timer, table, accumulator)
