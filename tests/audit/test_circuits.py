@@ -21,7 +21,7 @@ from tests.audit.runs import CONTEXT, MODEL, SECRET
 RELU_MODEL = ModelConfig(64, 16, 64, Architecture(activation="relu", loss_terms=get_args(LossTerm)))
 GROUPS = ["frame", "action", "hidden0", "latent"]
 HIDDEN_SHARES = np.arange(SHARE_COUNT)  # One unit for each.
-KEY = ShareKey(CONTEXT, uses_aes=True)
+KEY = ShareKey(CONTEXT, version=3)
 TREES = SeedTrees.from_roots(CONTEXT, derive_tree_roots(SECRET, np.arange(SHARE_COUNT)))
 
 Columns = dict[str, np.ndarray]
@@ -67,7 +67,7 @@ def list_refused_units(
     ]  # Long carries.
     proof = circuit_proof.CircuitProof(circuit, KEY, masks, TREES.seeds, TREES.digests, salts, cells, masks)
     expected = proof.compute_commitments(proof.wire_digests)
-    public = circuit, KEY, circuit_proof.derive_parity_matrix(CONTEXT, circuit, proof.wire_digests)
+    public = circuit, KEY, circuit_proof.derive_parity_matrix(KEY, circuit, proof.wire_digests)
     for other_masks, is_valid in ((masks, True), (masks ^ 1, False), (masks ^ 1 << 31, False)):
         digests = circuit_proof.compute_setup_digests(*public, TREES.seeds, TREES.digests, other_masks)
         assert ((digests == expected[:, circuit_proof.SETUP_DIGEST]).all(axis=1) == is_valid).all()
@@ -117,7 +117,7 @@ def test_every_field_of_a_view_is_bound(field_index: int) -> None:
 
 @pytest.mark.parametrize("group", GROUPS)
 @pytest.mark.parametrize("count", [0, 5, 19])
-@pytest.mark.parametrize("key", [KEY, ShareKey(CONTEXT, uses_aes=False)], ids=["aes", "blake3"])
+@pytest.mark.parametrize("key", [KEY, ShareKey(CONTEXT, version=2)], ids=["version 3", "version 2"])
 def test_the_kernels_match_the_reference(simd_level: int, key: ShareKey, group: str, count: int) -> None:
     circuit = compile_circuits(MODEL, dict.fromkeys(build_step_table(MODEL).matmuls, 28))[group]
     generator, tensors = np.random.default_rng(count), build_trace_layout(MODEL).describe_group_masks(group)
@@ -125,7 +125,7 @@ def test_the_kernels_match_the_reference(simd_level: int, key: ShareKey, group: 
         generator.integers(1 << 32, size=(count, *shape), dtype=np.uint32)
         for shape in [(SHARE_COUNT, 4), circuit.addends.shape, (2 * len(circuit.secret_wires),), (3,)]
     )
-    public = circuit, key, circuit_proof.derive_parity_matrix(CONTEXT, circuit, TREES.digests), seeds
+    public = circuit, key, circuit_proof.derive_parity_matrix(key, circuit, TREES.digests), seeds
     view = generator.integers(SHARE_COUNT, size=count), cells, wires.view(np.uint64), corrections
     actual = *circuit_proof.compute_setups(*public, tensors), circuit_proof.compute_messages(*public, *view)
     assert [len(part) for part in actual] == [count] * 3

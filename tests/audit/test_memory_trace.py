@@ -94,7 +94,7 @@ def test_invalid_arguments_raise_value_error() -> None:
             memoryview(key), np.array([[0, 8, 8]]), strip, zero, strip, np.zeros((1, 2), int)
         ),
         lambda: _native.reserve_trees(one[None, None], zero[None], zero.copy(), zero.copy()),
-        lambda: _native.open_columns((key, True), *trees, rows[0], np.array([[0, 1, 0, 0]]), 128, rows, rows, digests),
+        lambda: _native.open_columns((key, 3), *trees, rows[0], np.array([[0, 1, 0, 0]]), 128, rows, rows, digests),
         lambda: _native.hash_paths(key, zero, 2, digests, digests),
     ]
     for call in calls:

@@ -22,11 +22,11 @@ def test_hash_rows_matches_blake3(simd_level: int, word_count: int, row_count: i
     assert actual == [blake3(row.tobytes(), key=KEY).digest(4 * output_count) for row in rows]
 
 
-@pytest.mark.parametrize("uses_aes", [False, True])
+@pytest.mark.parametrize("version", [2, 3])
 @pytest.mark.parametrize(("tree_count", "word_count"), [(1, 1), (16, 66), (19, 130), (17, 144)])
-def test_sums_of_shares_match_the_reference(simd_level: int, uses_aes: bool, tree_count: int, word_count: int) -> None:
+def test_sums_of_shares_match_the_reference(simd_level: int, version: int, tree_count: int, word_count: int) -> None:
     seeds = np.random.default_rng(word_count).integers(1 << 32, size=(tree_count, SHARE_COUNT, 4), dtype=np.uint32)
-    key, label = ShareKey(KEY, uses_aes), Label.FIRST_PRODUCT + 5
+    key, label = ShareKey(KEY, version), Label.FIRST_PRODUCT + 5
     shares, (masks, offsets) = expand_shares(key, seeds, label, word_count), sum_shares(key, seeds, label, word_count)
     assert np.array_equal(masks, shares.sum(axis=1, dtype=np.uint32))
     assert np.array_equal(-offsets, np.arange(SHARE_COUNT, dtype=np.uint32) @ shares)

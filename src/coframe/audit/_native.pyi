@@ -69,7 +69,7 @@ def unpack_rows(data: memoryview, rows: _Array, /) -> int:
 def multiply_strips(operand: _Array, strips: _Array, columns: _Array, /) -> None:
     """Set `columns` to `strips @ operand.T`. For a few strips this is faster than packing them for a matmul."""
 
-def sum_shares(key: tuple[bytes, bool], seeds: _Array, labels: _Array, sums: _Array, weighted_sums: _Array, /) -> None:
+def sum_shares(key: tuple[bytes, int], seeds: _Array, labels: _Array, sums: _Array, weighted_sums: _Array, /) -> None:
     """Sum share k, and k times share k, of each mask. The outputs are [mask // 16, word, mask % 16]."""
 
 def advance_momenta(gradients: _Array, momenta: _Array, /) -> None:
@@ -120,6 +120,9 @@ def evaluate_polynomials(coefficients: _Array, roots: _Array, values: _Array, /)
     `roots` are the powers of a root of unity of order 64 or more.
     """
 
+def combine_rows(rows: _Array, factors: _Array, sums: _Array, /) -> None:
+    """Set the elements `sums` to the sum of the int64 `rows`, each times its element of `factors`."""
+
 def multiply_field_rows(left: _Array, right: _Array, products: _Array, /) -> None:
     """Compute the dot product of each row of `left` with the same row of `right`, or with its only row."""
 
@@ -136,8 +139,11 @@ def weigh_cells(cells: _Array, bounds: _Array, weights: _Array, sums: _Array, /)
     `sums` is int64 [draw, point, (low part, part in units of 2**32), cell of a row].
     """
 
+def compute_pads(key: tuple[bytes, int], seeds: _Array, pads: _Array, /) -> None:
+    """Set `pads` [tree, wire] to the XOR of each tree's tapes, in format version 3."""
+
 def compute_messages(
-    key: tuple[bytes, bool],
+    key: tuple[bytes, int],
     circuit: tuple[_Array, ...],
     matrix: _Array,
     seeds: _Array,
@@ -150,7 +156,7 @@ def compute_messages(
     """For each view, write the messages of the 4 halves without the hidden party, and the hash of the public part."""
 
 def compute_setups(
-    key: tuple[bytes, bool],
+    key: tuple[bytes, int],
     circuit: tuple[_Array, ...],
     matrix: _Array,
     seeds: _Array,
@@ -162,7 +168,7 @@ def compute_setups(
     """Write each seed tree's padded mask wires and correction. A row of `tensors` is (label, row count)."""
 
 def open_columns(
-    key: tuple[bytes, bool],
+    key: tuple[bytes, int],
     seeds: _Array,
     salts: _Array,
     tree_digests: _Array,

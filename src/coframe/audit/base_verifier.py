@@ -140,7 +140,7 @@ class BaseVerifier(ABC, Generic[Plan]):
     def _recompute_commitments(self, reader: AnswerReader, group: str, circuit: Circuit) -> Words:
         """A draw that is not opened gives only its setup digest."""
         columns, context, key = self.choice.columns, self.context, self.layout.get_share_key(self.context)
-        matrix = circuit_proof.derive_parity_matrix(context, circuit, self.commitments[:, circuit_proof.WIRES_DIGEST])
+        matrix = circuit_proof.derive_parity_matrix(key, circuit, self.commitments[:, circuit_proof.WIRES_DIGEST])
         is_opened = self.choice.is_draw_opened[self.plan.unit_checks[group].draws]
         commitments = np.zeros((len(is_opened), *circuit_proof.COMMITMENT_SHAPE), np.uint32)
         checks = self.plan.unit_checks[group].select_checks(is_opened)

@@ -25,13 +25,15 @@ from coframe.model.formats import Int64Array
 from coframe.protocol.encoding import derive_bytes
 
 PARITY_WORDS = 3  # A prover needs 2**96 commitments to find one whose linear map hides a false constraint.
+PARITY_KEY_LENGTH = 3  # In uint64.
 WIRES_DIGEST, SETUP_DIGEST, MESSAGES_DIGEST = range(3)
 COMMITMENT_SHAPE = (3, DIGEST_WORDS)
 
 
-def derive_parity_matrix(context: bytes, circuit: Circuit, wire_digests: Words) -> Wires:
-    shape = (32 * PARITY_WORDS, circuit.constraints.shape[1])
-    parts = context, circuit.bit_counts.tobytes(), wire_digests.tobytes()
+def derive_parity_matrix(key: ShareKey, circuit: Circuit, wire_digests: Words) -> Wires:
+    """Return [parity bit, constraint] or, since format version 3, the keys of `circuit_reference.expand_parity_keys`."""
+    shape = (32 * PARITY_WORDS if key.version < 3 else PARITY_KEY_LENGTH, circuit.constraints.shape[1])
+    parts = key.context, circuit.bit_counts.tobytes(), wire_digests.tobytes()
     return np.frombuffer(derive_bytes("audit parities", *parts, length=8 * shape[0] * shape[1]), np.uint64).reshape(
         shape
     )
@@ -95,6 +97,15 @@ def compute_messages(
     return messages.reshape(len(seeds), SHARE_BITS * PARITY_WORDS)
 
 
+def _compute_pads(key: ShareKey, seeds: Words, wire_count: int) -> Wires:
+    pads = np.empty((len(seeds), wire_count), np.uint64)
+    if key.version < 3:
+        np.bitwise_xor.reduce(expand_shares(key, seeds, Label.TAPE, 2 * wire_count).view(np.uint64), axis=1, out=pads)
+    else:
+        _native.compute_pads(key, seeds, pads)
+    return pads
+
+
 class CircuitProof:
     """The prover's side for several units. `cells` and `masks` have the rows of the group's `tensors`."""
 
@@ -114,8 +125,9 @@ class CircuitProof:
         wires[:, circuit.get_section(MASK)] = slice_bits(masks)
         wires[:, circuit.get_section(VALUE)] = slice_bits(cells + circuit.addends)
         propagate_wires(circuit, wires, 0, has_constants=True, is_evaluating=True)
-        tapes = expand_shares(key, seeds, Label.TAPE, 2 * len(circuit.secret_wires)).view(np.uint64)
-        self.padded_wires = wires.take(circuit.secret_wires, axis=1) ^ np.bitwise_xor.reduce(tapes, axis=1)
+        self.padded_wires = wires.take(circuit.secret_wires, axis=1) ^ _compute_pads(
+            key, seeds, len(circuit.secret_wires)
+        )
         self.wire_digests = hash_rows(key.context, salts, self.padded_wires)
         self._circuit, self._key, self._tensors = circuit, key, tensors
         self._seeds, self._tree_digests, self._salts = seeds, tree_digests, salts
@@ -126,7 +138,7 @@ class CircuitProof:
         arguments = (
             self._circuit,
             self._key,
-            derive_parity_matrix(context, self._circuit, all_wire_digests),
+            derive_parity_matrix(self._key, self._circuit, all_wire_digests),
             self._seeds,
         )
         padded_masks, self.corrections = compute_setups(*arguments, self._tensors)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from coframe.audit.circuit_proof import PARITY_WORDS, build_public_wires, propagate_wires
+from coframe.audit.circuit_proof import PARITY_KEY_LENGTH, PARITY_WORDS, build_public_wires, propagate_wires
 from coframe.audit.circuits import MASK, Circuit
 from coframe.audit.gate_builder import Wires, slice_bits
 from coframe.audit.hashing import Words
@@ -12,7 +12,18 @@ from coframe.model.formats import Int64Array
 _MESSAGE_PAD_WIRES = 2
 
 
+def expand_parity_keys(keys: Wires) -> Wires:
+    """Return the Toeplitz matrix whose row j gives coefficient 64 + j of a wire times its key, over GF(2).
+
+    For a wire other than 0, the 96 coefficients are uniformly random, as with a random matrix.
+    """
+    bits = np.unpackbits(keys.T.copy().view(np.uint8), axis=1, bitorder="little")
+    windows = bits[:, 64 + np.arange(32 * PARITY_WORDS)[:, None] - np.arange(64)]
+    return np.packbits(windows.copy(), axis=2, bitorder="little").view(np.uint64)[:, :, 0].T
+
+
 def _hash_constraints(matrix: Wires, values: Wires) -> Words:
+    matrix = expand_parity_keys(matrix) if len(matrix) == PARITY_KEY_LENGTH else matrix
     sums = np.bitwise_xor.reduce(values[:, None] & matrix, axis=2)
     parities = np.unpackbits(sums[:, :, None].view(np.uint8), axis=2).sum(axis=2) % 2 == 1
     return np.packbits(parities, axis=1, bitorder="little").view(np.uint32)

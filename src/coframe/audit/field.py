@@ -56,6 +56,13 @@ def multiply_rows(left: Elements, right: Elements) -> Elements:
     return products
 
 
+def combine_rows(rows: Int64Array, factors: Elements) -> Elements:
+    """Return the sum of the integer `rows`, each times its factor."""
+    sums = np.empty(rows.shape[1], np.uint64)
+    _native.combine_rows(rows, factors, sums)
+    return sums
+
+
 def evaluate_polynomials(coefficients: Int64Array, roots: Elements) -> Elements:
     """Return [root, polynomial] from [coefficient, polynomial] within int32, for whole batches of polynomials."""
     values = np.empty((len(roots), coefficients.shape[1]), np.uint64)

@@ -130,10 +130,10 @@ class TraceLayout:
     mixture_length: int
     tree_positions: Int32Array  # The position of each leaf in the tree.
     position_count: int
-    has_aes_shares: bool
+    version: int
 
     def get_share_key(self, context: bytes) -> ShareKey:
-        return ShareKey(context, self.has_aes_shares)
+        return ShareKey(context, self.version)
 
     def locate_leaves(self, keys: Int64Array) -> Int64Array:
         """Replace the leaf in each key by its position in the tree."""
@@ -249,5 +249,5 @@ def build_trace_layout(model: ModelConfig, version: int = 3) -> TraceLayout:
         mixture_length,
         positions,
         int(positions.max()) + 1,
-        has_aes_shares=version >= 3,
+        version,
     )

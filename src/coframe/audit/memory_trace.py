@@ -26,7 +26,7 @@ from coframe.model.trainer import Trainer
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 MAX_CHECKPOINT_COUNT = 3  # A checkpoint takes 8 bytes a parameter, and is optional.
-MIN_CHECKPOINT_INTERVAL = 20  # Steps.
+MIN_CHECKPOINT_INTERVAL = 14  # Steps.
 _EXPECTED_BITS_PER_CELL = 10  # Of 16. `full` needs 9.4, and `small` 11.4.
 _LINE_SIZE = 4 * LANE_COUNT
 _PADDING_LINE_COUNT = 64  # The bindings require room for a group of the largest size at every offset.

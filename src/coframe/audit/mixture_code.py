@@ -17,6 +17,7 @@ from coframe.audit.field import (
     PRIME,
     Elements,
     add_elements,
+    combine_rows,
     convert_integers,
     derive_elements,
     evaluate_polynomials,
@@ -61,8 +62,8 @@ class MixtureCode:
         self.roots = list_roots(self.point_count)
 
     def _pad_mixture(self, mixture: Words) -> Int64Array:
-        values = np.zeros(self.padded_length, np.int64)
-        values[: len(mixture)] = mixture.view(np.int32)
+        values = np.empty(self.padded_length, np.int64)
+        values[: len(mixture)], values[len(mixture) :] = mixture.view(np.int32), 0
         return values
 
     def _build_rows(self, mixture: Words) -> Int64Array:
@@ -105,8 +106,8 @@ class MixtureCode:
         for product, entry in zip(products[matmul_count:], queries.entries[index].tolist(), strict=True):
             if entry >= 0:
                 product[length - 1 - entry % length :][:length] = rows[entry // length]
-        combination = multiply_rows(convert_integers(rows.T.copy()), self.derive_row_factors(seed)[None])
-        product = multiply_rows(convert_integers(products.T), self.derive_claim_factors(seed, claims)[None])
+        combination = combine_rows(rows, self.derive_row_factors(seed))
+        product = combine_rows(products, self.derive_claim_factors(seed, claims))
         return np.concatenate([claims.view(np.uint64), combination, product])
 
     def verify_proofs(self, queries: Queries, proofs: Elements, points: Int64Array, columns: Elements) -> BoolArray:

@@ -35,10 +35,10 @@ def expand_seeds(context: bytes, seeds: Words, label: int, word_count: int) -> W
 
 
 class ShareKey(NamedTuple):
-    """Selects the function that expands a seed to its shares and its tape."""
+    """The format version selects how seeds expand to shares and tapes, and how constraints are hashed."""
 
     context: bytes
-    uses_aes: bool  # Format version 2 uses BLAKE3.
+    version: int
 
 
 def expand_shares(key: ShareKey, seeds: Words, label: int, word_count: int) -> Words:
@@ -46,7 +46,7 @@ def expand_shares(key: ShareKey, seeds: Words, label: int, word_count: int) -> W
 
     With a public key, AES(x) ^ x is a correlation-robust hash (Guo, Katz, Wang and Yu, 2020).
     """
-    if not key.uses_aes:
+    if key.version < 3:
         return expand_seeds(key.context, seeds, label, word_count)
     tweaks = np.zeros((-(-word_count // SEED_WORDS), SEED_WORDS), np.uint32)
     tweaks[:, 0], tweaks[:, 2] = np.arange(len(tweaks)), label

@@ -30,8 +30,8 @@ __attribute__((constructor)) static void build_tables(void) {
 
 static inline uint32_t substitute_byte(uint32_t word, int row) { return (uint32_t)substitution[word >> 8 * row & 255] << 8 * row; }
 
-share_key_t create_share_key(const uint32_t *context, bool uses_aes) {
-    share_key_t key = {context, uses_aes};
+share_key_t create_share_key(const uint32_t *context, int version) {
+    share_key_t key = {context, version};
     memcpy(key.round_keys, context, 16);
     for (uint32_t index = 4, constant = 1; index < 4 * (AES_ROUND_COUNT + 1); index++) {
         uint32_t word = key.round_keys[index - 1];

@@ -58,8 +58,8 @@ static inline Py_buffer *acquire_buffer(call_t *call, PyObject *object, const ch
 #define WRITE(name, ...) \
     Py_buffer *name = acquire_buffer(&call, name##_object, #name, PyBUF_WRITABLE, __VA_ARGS__); REQUIRE(name)
 #define READ_KEY(name) READ(name, 1, 4 * KEY_WORDS, 1)
-/* A ShareKey is parsed with the format "(Op)". */
-#define READ_SHARE_KEY() READ_KEY(context) share_key_t key = create_share_key(context->buf, uses_aes);
+/* A ShareKey is parsed with the format "(Oi)". */
+#define READ_SHARE_KEY() READ_KEY(context) share_key_t key = create_share_key(context->buf, version);
 #define READ_TABLE(name, type) READ(name, 4, ANY, sizeof(type) / 4)
 
 /* Acquire a tuple of matrices. Return their count, or -1 with an exception set. */

@@ -67,6 +67,16 @@ static void multiply_field_elements(const uint64_t *left, const uint64_t *right,
         *(uint64s_t *)(products + index) = multiply_elements(*(const uint64s_t *)(left + index), *(const uint64s_t *)(right + index));
 }
 
+static void combine_rows(const int64_t *rows, const uint64_t *factors, size_t row_count, size_t width, uint64_t *restrict sums) {
+    memset(sums, 0, width * sizeof(uint64_t));
+    for (size_t row = 0; row < row_count; row++)
+        for (size_t index = 0; index < width; index += ELEMENT_COUNT) {
+            int64s_t values = *(const int64s_t *)(rows + row * width + index);
+            uint64s_t elements = (uint64s_t)values + ((uint64s_t)(values < 0) & FIELD_PRIME), *sum = (uint64s_t *)(sums + index);
+            *sum = add_elements(*sum, multiply_elements(elements, (uint64s_t){0} + factors[row]));
+        }
+}
+
 /* Each weight is split into two signed words, so a row adds at most 2^46 to a sum. */
 static void weigh_cells(const int16_t *cells, size_t width, const int64_t *bounds, size_t segment_count,
                         const uint64_t *weights, int64_t *restrict sums) {

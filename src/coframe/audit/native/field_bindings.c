@@ -66,6 +66,15 @@ static PyObject *bind_multiply_field_elements(PyObject *module, PyObject *argume
     return finish_call(&call, Py_NewRef(Py_None));
 }
 
+static PyObject *bind_combine_rows(PyObject *module, PyObject *arguments) {
+    PyObject *rows_object, *factors_object, *sums_object;
+    BEGIN_CALL("OOO", &rows_object, &factors_object, &sums_object)
+    READ(factors, 8, ANY, 1) WRITE(sums, 8, ANY, 1) READ(rows, 8, factors->shape[0], sums->shape[0])
+    REQUIRE(sums->shape[0] % FIELD_BATCH_SIZE == 0)
+    get_vector_kernels()->combine_rows(rows->buf, factors->buf, factors->shape[0], sums->shape[0], sums->buf);
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
 static PyObject *bind_weigh_cells(PyObject *module, PyObject *arguments) {
     PyObject *cells_object, *bounds_object, *weights_object, *sums_object;
     BEGIN_CALL("OOOO", &cells_object, &bounds_object, &weights_object, &sums_object)
@@ -89,5 +98,5 @@ static PyObject *bind_weigh_cells(PyObject *module, PyObject *arguments) {
 
 PyMethodDef field_methods[] = {
     METHOD(evaluate_polynomials), METHOD(multiply_field_rows), METHOD(correlate_cells), METHOD(multiply_field_elements),
-    METHOD(weigh_cells),          {NULL},
+    METHOD(weigh_cells),          METHOD(combine_rows),        {NULL},
 };

@@ -27,6 +27,7 @@ enum {
     OPENING_WORDS = SHARE_BITS * SEED_WORDS + DIGEST_WORDS,
     HISTORY_SHIFT = 9,
     PARITY_WORDS = 3,
+    PARITY_KEY_LENGTH = 3, /* In uint64. */
     PROGRESS_BITS = 8,
     AES_ROUND_COUNT = 10,
     FREE_TREE = -1,
@@ -40,7 +41,7 @@ typedef uint32_t lanes_t __attribute__((vector_size(4 * LANE_COUNT), aligned(4),
 
 enum { SIMD_PORTABLE, SIMD_AVX2, SIMD_AVX512 };
 enum { AES_PORTABLE, AES_NI, AES_VAES };
-extern int audit_simd_level, audit_aes_level;
+extern int audit_simd_level, audit_aes_level; /* From AES_NI on, the processor also has PCLMULQDQ. */
 
 #define ALWAYS_INLINE static inline __attribute__((always_inline))
 #define ALIGNED __attribute__((aligned(sizeof(lanes_t))))
@@ -73,7 +74,7 @@ ALWAYS_INLINE void fill_lanes(lanes_t *lanes, uint32_t word) {
 /* The ShareKey of seed_trees.py. */
 typedef struct {
     const uint32_t *context;
-    bool uses_aes;
+    int version;
     uint32_t round_keys[4 * (AES_ROUND_COUNT + 1)];
 } share_key_t;
 
@@ -125,7 +126,8 @@ typedef struct {
     const gate_t *gates;
     const int32_t *constraints; /* [(left, right, result), constraint] */
     const int64_t *secret_inputs;
-    const uint32_t *addends, *bit_counts, *matrix;
+    const uint32_t *addends, *bit_counts;
+    const uint64_t *matrix; /* From derive_parity_matrix. */
     size_t gate_count, constraint_count, secret_input_count, cell_count;
     size_t secret_count; /* The secret inputs and the AND gates. */
 } circuit_t;
@@ -189,7 +191,7 @@ void gather_strips(const tensor_t *matrix, bool are_columns, const int64_t *unit
                    bool is_quantized);
 
 /* aes.c. `seeds` are those of one tree. Each output has room for word_count rounded up to a multiple of 8. */
-share_key_t create_share_key(const uint32_t *context, bool uses_aes);
+share_key_t create_share_key(const uint32_t *context, int version);
 void sum_aes_shares(const share_key_t *key, const uint32_t *seeds, uint32_t label, size_t word_count, uint32_t *sums,
                     uint32_t *weighted_sums);
 /* Row 0 of `sums` is the XOR of all tapes, and row 1 + b that over the parties with bit b set. */
@@ -220,8 +222,14 @@ void count_proof_nodes(int64_t *keys, size_t key_count, size_t level_count, int6
 size_t hash_paths(const uint32_t *context, int64_t *keys, uint32_t *digests, size_t key_count, size_t level_count,
                   const uint32_t *nodes, uint32_t *children);
 
+/* parity_keys.c. `add_key_products` equals `add_parities` with the expanded matrix, in the first lane_count lanes. */
+void expand_parity_keys(const uint64_t *keys, size_t count, uint64_t *matrix);
+void add_key_products(const uint64_t *keys, const lanes_t *values, size_t count, size_t lane_count, lanes_t *parities);
+
 /* views.c. `scratch` holds get_view_scratch_count lanes. */
 size_t get_view_scratch_count(const circuit_t *circuit);
+/* Set each of `count` rows of `pads` to the XOR of a tree's tapes, in format version 3. */
+void compute_pads(const share_key_t *key, const uint32_t *seeds, size_t count, size_t word_count, uint32_t *pads);
 void compute_messages(const share_key_t *key, const circuit_t *circuit, const view_batch_t *views, uint32_t *messages,
                       lanes_t *scratch);
 void compute_setups(const share_key_t *key, const circuit_t *circuit, const setup_batch_t *setups, lanes_t *scratch);

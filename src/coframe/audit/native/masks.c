@@ -22,7 +22,7 @@ ALWAYS_INLINE void sum_shares_body(const share_key_t *key, const uint32_t *seeds
         memset(sum, 0, word_count * sizeof(lanes_t));
         memset(weighted_sum, 0, word_count * sizeof(lanes_t));
         size_t lane_count = mask_count - first < LANE_COUNT ? mask_count - first : LANE_COUNT;
-        if (key->uses_aes) {
+        if (key->version >= 3) {
             sum_aes_lanes(key, seeds + first * SHARE_COUNT * SEED_WORDS, labels + first, lane_count, word_count, sums, weighted_sums);
             continue;
         }

@@ -9,7 +9,7 @@ static int supported_simd_level;
 static void set_simd_level(int level) {
     audit_simd_level = Py_MAX(SIMD_PORTABLE, Py_MIN(level, supported_simd_level)), audit_aes_level = AES_PORTABLE;
 #if defined(__x86_64__)
-    if (audit_simd_level >= SIMD_AVX2 && __builtin_cpu_supports("aes"))
+    if (audit_simd_level >= SIMD_AVX2 && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul"))
         audit_aes_level = audit_simd_level == supported_simd_level && __builtin_cpu_supports("vaes") ? AES_VAES : AES_NI;
 #endif
 }
@@ -259,9 +259,9 @@ static PyObject *bind_multiply_strips(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *bind_sum_shares(PyObject *module, PyObject *arguments) {
-    int uses_aes;
+    int version;
     PyObject *context_object, *seeds_object, *labels_object, *sums_object, *weighted_sums_object;
-    BEGIN_CALL("(Op)OOOO", &context_object, &uses_aes, &seeds_object, &labels_object, &sums_object, &weighted_sums_object)
+    BEGIN_CALL("(Oi)OOOO", &context_object, &version, &seeds_object, &labels_object, &sums_object, &weighted_sums_object)
     READ_SHARE_KEY() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(labels, 4, seeds->shape[0], 1)
     WRITE(sums, 4, (seeds->shape[0] + LANE_COUNT - 1) / LANE_COUNT, ANY)
     REQUIRE(sums->ndim == 3 && sums->shape[1] <= MAX_MASK_WORDS && sums->shape[2] == LANE_COUNT)

@@ -2,15 +2,27 @@
 #include "binding.h"
 
 #define READ_CIRCUIT_WITH_MATRIX()                                                    \
-    READ_CIRCUIT() READ(matrix, 8, 32 * PARITY_WORDS, circuit.constraint_count)       \
+    READ_CIRCUIT() READ(matrix, 8, version < 3 ? 32 * PARITY_WORDS : PARITY_KEY_LENGTH, circuit.constraint_count) \
     circuit.matrix = matrix->buf;                                                     \
     ALLOCATE_SCRATCH(get_view_scratch_count(&circuit) * sizeof(lanes_t))
 
+static PyObject *bind_compute_pads(PyObject *module, PyObject *arguments) {
+    int version;
+    PyObject *context_object, *seeds_object, *pads_object;
+    BEGIN_CALL("(Oi)OO", &context_object, &version, &seeds_object, &pads_object)
+    READ_SHARE_KEY() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) WRITE(pads, 8, seeds->shape[0], ANY)
+    REQUIRE(version >= 3 && pads->ndim == 2)
+    Py_BEGIN_ALLOW_THREADS
+    compute_pads(&key, seeds->buf, seeds->shape[0], 2 * pads->shape[1], pads->buf);
+    Py_END_ALLOW_THREADS
+    return finish_call(&call, Py_NewRef(Py_None));
+}
+
 static PyObject *bind_compute_messages(PyObject *module, PyObject *arguments) {
-    int uses_aes;
+    int version;
     PyObject *context_object, CIRCUIT_OBJECTS(*), *matrix_object, *seeds_object, *hidden_shares_object, *masked_cells_object;
     PyObject *padded_wires_object, *messages_object;
-    BEGIN_CALL("(Op)(OOOOO)OOOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &matrix_object, &seeds_object, &hidden_shares_object,
+    BEGIN_CALL("(Oi)(OOOOO)OOOOOO", &context_object, &version, CIRCUIT_OBJECTS(&), &matrix_object, &seeds_object, &hidden_shares_object,
                &masked_cells_object, &padded_wires_object, &messages_object)
     READ_SHARE_KEY() READ_CIRCUIT_WITH_MATRIX() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS)
     Py_ssize_t count = seeds->shape[0];
@@ -24,9 +36,9 @@ static PyObject *bind_compute_messages(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *bind_compute_setups(PyObject *module, PyObject *arguments) {
-    int uses_aes;
+    int version;
     PyObject *context_object, CIRCUIT_OBJECTS(*), *matrix_object, *seeds_object, *tensors_object, *padded_masks_object, *corrections_object;
-    BEGIN_CALL("(Op)(OOOOO)OOOOO", &context_object, &uses_aes, CIRCUIT_OBJECTS(&), &matrix_object, &seeds_object, &tensors_object, &padded_masks_object,
+    BEGIN_CALL("(Oi)(OOOOO)OOOOO", &context_object, &version, CIRCUIT_OBJECTS(&), &matrix_object, &seeds_object, &tensors_object, &padded_masks_object,
                &corrections_object)
     READ_SHARE_KEY() READ_CIRCUIT_WITH_MATRIX() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(tensors, 8, ANY, 2)
     WRITE(padded_masks, 8, seeds->shape[0], ANY) WRITE(corrections, 4, seeds->shape[0], PARITY_WORDS)
@@ -45,11 +57,11 @@ static PyObject *bind_compute_setups(PyObject *module, PyObject *arguments) {
 }
 
 static PyObject *bind_open_columns(PyObject *module, PyObject *arguments) {
-    int uses_aes;
+    int version;
     PyObject *context_object, *seeds_object, *salts_object, *tree_digests_object, *hidden_shares_object, *words_object;
     PyObject *jobs_object, *masked_object, *tags_object, *digests_object;
     Py_ssize_t row_count;
-    BEGIN_CALL("(Op)OOOOOOnOOO", &context_object, &uses_aes, &seeds_object, &salts_object, &tree_digests_object, &hidden_shares_object,
+    BEGIN_CALL("(Oi)OOOOOOnOOO", &context_object, &version, &seeds_object, &salts_object, &tree_digests_object, &hidden_shares_object,
                &words_object, &jobs_object, &row_count, &masked_object, &tags_object, &digests_object)
     READ_SHARE_KEY() READ(seeds, 4, ANY, SHARE_COUNT * SEED_WORDS) READ(salts, 4, seeds->shape[0], SEED_WORDS)
     READ(tree_digests, 4, seeds->shape[0], DIGEST_WORDS) READ(hidden_shares, 8, seeds->shape[0], 1)
@@ -167,5 +179,5 @@ static PyObject *bind_hash_paths(PyObject *module, PyObject *arguments) {
 PyMethodDef opening_methods[] = {
     METHOD(compute_messages), METHOD(compute_setups), METHOD(open_columns), METHOD(gather_ranges),
     METHOD(restore_strips),   METHOD(reserve_trees),  METHOD(hash_paths),   METHOD(count_proof_nodes),
-    {NULL},
+    METHOD(compute_pads),     {NULL},
 };

@@ -69,6 +69,7 @@ typedef struct {
     void (*correlate_cells)(const int16_t *cells, const int64_t *values, size_t width, size_t start, size_t end,
                             int64_t *restrict sums, lanes_t *scratch);
     void (*multiply_field_elements)(const uint64_t *left, const uint64_t *right, size_t count, uint64_t *products);
+    void (*combine_rows)(const int64_t *rows, const uint64_t *factors, size_t row_count, size_t width, uint64_t *restrict sums);
     /* Multiply the cells between each two `bounds` by their weight, and sum the rows of `width` cells. Column j of the
      * result is sums[j] + 2^32 * sums[width + j]. */
     void (*weigh_cells)(const int16_t *cells, size_t width, const int64_t *bounds, size_t segment_count,
@@ -84,7 +85,7 @@ const vector_kernels_t *get_vector_kernels(void);
 #define DEFINE_VECTOR_KERNELS(name)                                                                                  \
     const vector_kernels_t name = {pack_groups,          gather_columns,      multiply_packed_columns, mix_groups,   \
                                    replay_strips,        evaluate_polynomials, multiply_field_rows, correlate_cells, \
-                                   multiply_field_elements, weigh_cells, add_parities};
+                                   multiply_field_elements, combine_rows, weigh_cells, add_parities};
 
 #ifdef VECTOR_SIZE
 enum { PART_COUNT = sizeof(lanes_t) / VECTOR_SIZE };

@@ -413,7 +413,7 @@ static void read_circuit_views(verifier_t *verifier, transcript_t *transcript) {
         bytes_t inputs[] = {{(const uint8_t *)verifier->statement.context, 4 * KEY_WORDS},
                             {(const uint8_t *)circuit->bit_counts, 4 * circuit->cell_count},
                             {(const uint8_t *)wire_digests, draw_count * DIGEST_SIZE}};
-        circuit->matrix = derive_bytes(verifier, "audit parities", inputs, 3, 8 * 32 * PARITY_WORDS * circuit->constraint_count);
+        circuit->matrix = derive_bytes(verifier, "audit parities", inputs, 3, 8 * PARITY_KEY_LENGTH * circuit->constraint_count);
         lanes_t *scratch = ALLOCATE(lanes_t, get_view_scratch_count(circuit));
         read_opened_views(verifier, transcript, group, scratch, parts + group * DIGEST_WORDS);
         read_closed_views(verifier, transcript, group, scratch, parts + group * DIGEST_WORDS);
@@ -685,7 +685,7 @@ static void check_products(verifier_t *verifier, transcript_t *transcript) {
 
 __attribute__((noinline)) static void check_transcript(verifier_t *verifier) {
     if (setjmp(verifier->exit)) return;
-    transcript_t transcript = {create_share_key(verifier->statement.context, true)};
+    transcript_t transcript = {create_share_key(verifier->statement.context, 3)};
     FOR(exchange, EXCHANGE_COUNT) {
         const uint8_t header[HEADER_SIZE] = {'C', 'F', 'A', 'U', 'D', 'T', 3, exchange};
         transcript.answers[exchange] = verifier->statement.answers[exchange];

@@ -3,7 +3,7 @@
 
 #include "vector_kernels.h"
 
-enum { MESSAGE_PAD_WORDS = 4, TAPE_LABEL = (1 << 30) + 2 };
+enum { MESSAGE_PAD_WORDS = 4, TAPE_LABEL = (1 << 30) + 2, PART_WORDS = 64 };
 enum { MASKED, BORROW, MASK, VALUE }; /* The sections of the input wires. */
 
 /* One bit of 64 rows, in each instance. */
@@ -18,6 +18,7 @@ typedef struct {
     wire_t *padded, *pads;  /* Each has every wire of the circuit. */
     wire_t *values;         /* One for each constraint. */
     lanes_t *total, *halves, *tape, *cells;
+    const uint64_t *matrix; /* NULL if add_key_products hashes the constraints. */
 } workspace_t;
 
 static size_t count_wires(const circuit_t *circuit) { return 2 + 2 * circuit->cell_count + circuit->gate_count; }
@@ -26,24 +27,33 @@ static size_t count_tape_words(const circuit_t *circuit) {
     return (2 * circuit->secret_count + MESSAGE_PAD_WORDS + 15) / 16 * 16;
 }
 
-size_t get_view_scratch_count(const circuit_t *circuit) {
+static size_t count_workspace_lanes(const circuit_t *circuit) {
     size_t wire_count = 2 * count_wires(circuit) + circuit->constraint_count;
     return 2 * wire_count + (SHARE_BITS + 2) * count_tape_words(circuit) + circuit->cell_count;
 }
 
-static workspace_t divide_scratch(const circuit_t *circuit, lanes_t *scratch) {
+size_t get_view_scratch_count(const circuit_t *circuit) {
+    return count_workspace_lanes(circuit) + 32 * PARITY_WORDS * sizeof(uint64_t) / sizeof(lanes_t) * circuit->constraint_count;
+}
+
+static workspace_t divide_scratch(const share_key_t *key, const circuit_t *circuit, lanes_t *scratch) {
     workspace_t space = {count_tape_words(circuit), (wire_t *)scratch};
     space.pads = space.padded + count_wires(circuit), space.values = space.pads + count_wires(circuit);
     space.total = (lanes_t *)(space.values + circuit->constraint_count), space.halves = space.total + space.tape_length;
     space.tape = space.halves + SHARE_BITS * space.tape_length, space.cells = space.tape + space.tape_length;
-    memset(scratch, 0, get_view_scratch_count(circuit) * sizeof(lanes_t));
+    memset(scratch, 0, count_workspace_lanes(circuit) * sizeof(lanes_t));
+    if (key->version < 3) space.matrix = circuit->matrix;
+    else if (audit_aes_level == AES_PORTABLE) {
+        uint64_t *matrix = (uint64_t *)(scratch + count_workspace_lanes(circuit));
+        expand_parity_keys(circuit->matrix, circuit->constraint_count, matrix);
+        space.matrix = matrix;
+    }
     memset(space.padded + 1, 0xFF, sizeof(wire_t));
     return space;
 }
 
 static void expand_aes_tapes(const share_key_t *key, const uint32_t *seeds, size_t count, size_t half_count,
                              const workspace_t *space) {
-    enum { PART_WORDS = 64 };
     uint32_t rows[SHARE_BITS + 1][LANE_COUNT * PART_WORDS] ALIGNED;
     for (size_t first = 0; first < space->tape_length; first += PART_WORDS) {
         size_t length = space->tape_length - first < PART_WORDS ? space->tape_length - first : PART_WORDS;
@@ -55,10 +65,20 @@ static void expand_aes_tapes(const share_key_t *key, const uint32_t *seeds, size
     }
 }
 
+void compute_pads(const share_key_t *key, const uint32_t *seeds, size_t count, size_t word_count, uint32_t *pads) {
+    uint32_t rows[SHARE_BITS + 1][PART_WORDS] ALIGNED;
+    for (size_t index = 0; index < count; index++)
+        for (size_t first = 0; first < word_count; first += PART_WORDS) {
+            size_t length = word_count - first < PART_WORDS ? word_count - first : PART_WORDS;
+            xor_aes_tapes(key, seeds + index * SHARE_COUNT * SEED_WORDS, TAPE_LABEL, first, length, rows[0], PART_WORDS);
+            memcpy(pads + index * word_count + first, rows[0], 4 * length);
+        }
+}
+
 /* Set `total` to the XOR of all tapes, and each of half_count `halves` to that over the parties with one bit set. */
 ALWAYS_INLINE void expand_tapes(const share_key_t *key, const uint32_t *seeds, size_t count, size_t half_count,
                                 const workspace_t *space) {
-    if (key->uses_aes) {
+    if (key->version >= 3) {
         expand_aes_tapes(key, seeds, count, half_count, space);
         return;
     }
@@ -124,11 +144,15 @@ ALWAYS_INLINE void evaluate_constraints(const circuit_t *circuit, const wire_t *
 }
 
 /* Hash the constraints' values to PARITY_WORDS words, and add the message pads of `tape` unless it is NULL. */
-ALWAYS_INLINE void hash_constraints(const circuit_t *circuit, const workspace_t *space, const lanes_t *tape,
+ALWAYS_INLINE void hash_constraints(const circuit_t *circuit, const workspace_t *space, size_t count, const lanes_t *tape,
                                     lanes_t *parities) {
     memset(parities, 0, PARITY_WORDS * sizeof(lanes_t));
     if (tape) memcpy(parities, tape + 2 * circuit->secret_count, PARITY_WORDS * sizeof(lanes_t));
-    get_vector_kernels()->add_parities(circuit->matrix, (const lanes_t *)space->values, 2 * circuit->constraint_count, parities);
+    const lanes_t *values = (const lanes_t *)space->values;
+    if (space->matrix) get_vector_kernels()->add_parities((const uint32_t *)space->matrix, values, 2 * circuit->constraint_count, parities);
+#if defined(__x86_64__)
+    else add_key_products(circuit->matrix, values, circuit->constraint_count, count, parities);
+#endif
 }
 
 static size_t count_lanes(size_t count, size_t first) { return count - first < LANE_COUNT ? count - first : LANE_COUNT; }
@@ -136,7 +160,7 @@ static size_t count_lanes(size_t count, size_t first) { return count - first < L
 ALWAYS_INLINE void compute_messages_body(const share_key_t *key, const circuit_t *circuit, const view_batch_t *views,
                                          uint32_t *messages, lanes_t *scratch) {
     enum { OUTPUT_WORDS = (SHARE_BITS + 1) * PARITY_WORDS };
-    workspace_t space = divide_scratch(circuit, scratch);
+    workspace_t space = divide_scratch(key, circuit, scratch);
     size_t cell_count = circuit->cell_count, section = cell_count / 2, secret_words = 2 * circuit->secret_count;
     for (size_t first = 0; first < views->count; first += LANE_COUNT) {
         size_t count = count_lanes(views->count, first);
@@ -160,7 +184,7 @@ ALWAYS_INLINE void compute_messages_body(const share_key_t *key, const circuit_t
         load_lanes(views->padded_wires + first * secret_words, count, secret_words, space.tape);
         propagate_secrets(circuit, space.tape, space.padded);
         evaluate_constraints(circuit, space.padded, space.padded, false, space.values);
-        hash_constraints(circuit, &space, NULL, output + SHARE_BITS * PARITY_WORDS);
+        hash_constraints(circuit, &space, count, NULL, output + SHARE_BITS * PARITY_WORDS);
         for (size_t bit = 0; bit < SHARE_BITS; bit++) {
             uint32_t *restrict half = (uint32_t *)(space.halves + bit * space.tape_length), is_hidden[LANE_COUNT] = {0};
             const uint32_t *restrict total = (const uint32_t *)space.total;
@@ -169,7 +193,7 @@ ALWAYS_INLINE void compute_messages_body(const share_key_t *key, const circuit_t
                 FOR_EACH_LANE half[word + lane] ^= total[word + lane] & is_hidden[lane];
             propagate_secrets(circuit, (const lanes_t *)half, space.pads);
             evaluate_constraints(circuit, space.padded, space.pads, true, space.values);
-            hash_constraints(circuit, &space, (const lanes_t *)half, output + bit * PARITY_WORDS);
+            hash_constraints(circuit, &space, count, (const lanes_t *)half, output + bit * PARITY_WORDS);
         }
         store_lanes(output, count, OUTPUT_WORDS, messages + first * OUTPUT_WORDS);
     }
@@ -181,7 +205,7 @@ DEFINE_KERNEL(compute_messages,
 
 ALWAYS_INLINE void compute_setups_body(const share_key_t *key, const circuit_t *circuit, const setup_batch_t *setups,
                                        lanes_t *scratch) {
-    workspace_t space = divide_scratch(circuit, scratch);
+    workspace_t space = divide_scratch(key, circuit, scratch);
     size_t section = circuit->cell_count / 2, mask_words = 2 * setups->mask_count;
     for (size_t first = 0; first < setups->count; first += LANE_COUNT) {
         size_t count = count_lanes(setups->count, first);
@@ -202,7 +226,7 @@ ALWAYS_INLINE void compute_setups_body(const share_key_t *key, const circuit_t *
         store_lanes(space.tape, count, mask_words, setups->padded_masks + first * mask_words);
         propagate_secrets(circuit, space.total, space.pads);
         evaluate_constraints(circuit, space.pads, space.pads, false, space.values);
-        hash_constraints(circuit, &space, space.total, corrections);
+        hash_constraints(circuit, &space, count, space.total, corrections);
         store_lanes(corrections, count, PARITY_WORDS, setups->corrections + first * PARITY_WORDS);
     }
 }
