@@ -31,7 +31,7 @@ COMMITMENT_SHAPE = (3, DIGEST_WORDS)
 
 
 def derive_parity_matrix(key: ShareKey, circuit: Circuit, wire_digests: Words) -> Wires:
-    """Return [parity bit, constraint] or, since format version 3, the keys of `circuit_reference.expand_parity_keys`."""
+    """Return [parity bit, constraint] or, in format version 3, the keys of `circuit_reference.expand_parity_keys`."""
     shape = (32 * PARITY_WORDS if key.version < 3 else PARITY_KEY_LENGTH, circuit.constraints.shape[1])
     parts = key.context, circuit.bit_counts.tobytes(), wire_digests.tobytes()
     return np.frombuffer(derive_bytes("audit parities", *parts, length=8 * shape[0] * shape[1]), np.uint64).reshape(
