@@ -8,7 +8,7 @@ from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.arrival_rates import ArrivalRates
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.blobs.upload_scheduler import MAX_PERMIT_BYTES, Permit, Priority, UploadScheduler
+from coframe.storage.blobs.upload_scheduler import PAYLOAD_CAPACITY_BYTES, Permit, Priority, UploadScheduler
 from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes, wait_until
 
 BLOB, DATA = create_blob(2 * STRIPE_SIZE + 999)
@@ -200,7 +200,7 @@ async def test_slow_sender_passes_its_permit_on_and_waits_for_it_again(start_clu
 
     upload = asyncio.create_task(store.receive_upload("upload", blob, 0, PartReader(stream_with_stall()), permit))
     await wait_until(lambda: store.working_copies.get_upload_offset("upload") == 1000 and not permit.is_held)
-    others = [Permit(scheduler, Priority.NEW_PAYLOAD, MAX_PERMIT_BYTES) for _ in range(2)]
+    others = [Permit(scheduler, Priority.NEW_PAYLOAD, size) for _ in range(PAYLOAD_CAPACITY_BYTES // permit.byte_count)]
     await asyncio.gather(*(other.acquire() for other in others))
     may_continue.set()
     await wait_until(lambda: scheduler.waiter_count == 1)
