@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, check_shape
 from coframe.model.program import Instruction, Opcode, Program
+from coframe.protocol.buffers import allocate_buffer
 
 PANEL_WIDTH = 64
 MAXIMUM_BATCH_SIZE = 640  # Of one APPLY_LAYER instruction.
@@ -25,6 +26,14 @@ def allocate_aligned(shape: tuple[int, ...], dtype: type[_Scalar]) -> NDArray[_S
     return buffer[start : start + size].view(dtype).reshape(shape)
 
 
+def allocate_recycled(shape: tuple[int, ...]) -> Int16Array:
+    """Return arbitrary values that start on a cache line. Their memory is reused once the array is dropped."""
+    size = 2 * math.prod(shape)
+    buffer = np.frombuffer(allocate_buffer(size + _CACHE_LINE_SIZE), np.uint8)
+    start = -buffer.ctypes.data % _CACHE_LINE_SIZE
+    return buffer[start : start + size].view(np.int16).reshape(shape)
+
+
 def allocate_left_operand(row_count: int, width: int, has_bias: bool) -> Int16Array:
     """Return a buffer of `width` columns, then BIAS_INPUT if `has_bias`, then zeros up to an even width."""
     operand = allocate_aligned((row_count, (width + has_bias + 1) // 2 * 2), np.int16)
@@ -34,7 +43,12 @@ def allocate_left_operand(row_count: int, width: int, has_bias: bool) -> Int16Ar
 
 def allocate_layer_scratch(input_count: int) -> Int16Array:
     """Return the scratch operand of APPLY_LAYER, for any layer with up to `input_count` inputs."""
-    return allocate_aligned((-(-input_count // _BLOCK_LENGTH), MAXIMUM_BATCH_SIZE * (2 * _BLOCK_LENGTH + 1)), np.int16)
+    return allocate_recycled((-(-input_count // _BLOCK_LENGTH), MAXIMUM_BATCH_SIZE * (2 * _BLOCK_LENGTH + 1)))
+
+
+def allocate_packed_output(row_count: int, column_count: int) -> Int16Array:
+    """Return the operand to which APPLY_LAYER writes the packed weights of a layer."""
+    return allocate_recycled((-(-column_count // PANEL_WIDTH), (row_count + 1) // 2 * PANEL_WIDTH * 2))
 
 
 class PackedMatrix:

@@ -8,9 +8,9 @@ from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int16Array, Int32Arra
 from coframe.model.kernels import (
     MAXIMUM_BATCH_SIZE,
     PANEL_WIDTH,
-    PackedMatrix,
     allocate_layer_scratch,
     allocate_left_operand,
+    allocate_packed_output,
 )
 from coframe.model.layout import LATENT_WIDTH, Layer, Part, get_layer_shapes, list_layers, split_layers
 from coframe.model.program import Instruction, Opcode, Program
@@ -34,13 +34,11 @@ class Network:
     def __init__(self, model: ModelConfig, weights: Weights | None = None, thread_count: int = 1) -> None:
         self.model, self.thread_count = model, thread_count
         self._shapes = get_layer_shapes(model)
-        self._packed_layers = {
-            layer.index: PackedMatrix(*layer.shape).panels for layer in list_layers(model, "predictor")
-        }
+        self._packed_layers: dict[int, Int16Array] = {}
         # One buffer for each width is enough, because a layer copies its inputs before it writes any output.
         widths = {layer.input_width for layer in list_layers(model)}
         self._inputs = {width: allocate_left_operand(MAXIMUM_BATCH_SIZE, width, True) for width in widths}
-        self._scratch = allocate_layer_scratch(max(widths) + 1)
+        self._scratch: Int16Array | None = None
         self._sources: list[tuple[Int32Array | None, DeltaLayer | None]] = []
         self._delta_scale = UNIT_SCALE
         self._code_products: dict[int, Int64Array] | None = None
@@ -57,6 +55,8 @@ class Network:
         deltas = [None] * len(self._shapes) if delta is None else self._split_delta(delta)
         self._sources = list(zip(self._split_weights(weights), deltas, strict=True))
         self._delta_scale, self._code_products = delta_scale, None
+        if self._scratch is None:
+            self._scratch = allocate_layer_scratch(max(self._inputs) + 1)
 
     def record_code_products(self) -> dict[int, Int64Array]:
         """Return a dictionary that gains an entry, until the next `load`, for each layer that runs with int8 codes.
@@ -68,8 +68,8 @@ class Network:
         return self._code_products
 
     def unload(self) -> None:
-        """Drop the references to the loaded arrays."""
-        self._sources = []
+        """Drop the references to the loaded arrays, and recycle the large buffers."""
+        self._sources, self._packed_layers, self._scratch = [], {}, None
 
     def encode(self, features: Int16Array) -> Int16Array:
         """Map frame features [..., feature] to latents [..., 64]."""
@@ -113,6 +113,8 @@ class Network:
         if not self._sources:
             raise CoframeError("the network has no weights, expected a call of load")
         layers, rows = list_layers(self.model, part), inputs.reshape(-1, inputs.shape[-1])
+        if part == "predictor" and not self._packed_layers:
+            self._packed_layers = {layer.index: allocate_packed_output(*layer.shape) for layer in layers}
         outputs = np.empty((len(rows), layers[-1].output_width), np.int16)
         for start in range(0, len(rows), MAXIMUM_BATCH_SIZE):
             self._run_batch(layers, *(array[start : start + MAXIMUM_BATCH_SIZE] for array in (rows, outputs)))
