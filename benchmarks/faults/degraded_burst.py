@@ -53,6 +53,7 @@ def main(
     conditions: Annotated[list[str], typer.Argument(help=CONDITION_HELP)],
     output_directory: Annotated[Path, typer.Option("--output-directory", "-o")],
     preset: str = "small",
+    delta_encoding: Annotated[str | None, typer.Option(help="Default: that of a new pool.")] = None,
     site_count: int = 200,
     node_count: int = 5,
     arrival_span_s: Annotated[float, typer.Option(help="Spreads the uploads, to stay below saturation.")] = 0,
@@ -64,12 +65,14 @@ def main(
     options = SimulationOptions(output_directory, process_count=4, replay="live" if replay else "none")
     for index, condition in enumerate(conditions):
         node = {"api_worker_count": 1, "evaluator_thread_count": 2}
-        tables = {
+        tables: dict[str, Any] = {
             "pool": {"preset": preset, "node_count": node_count, "local_steps": 8, "deadline_s": 1800, "node": node},
             "run": {"participant_count": site_count, "round_count": 3, "burst": True},
             "traffic": {"site_transition_count": 1024, "arrival_s": {"distribution": "uniform", "max": arrival_span_s}},
             "fault": [parse_fault(text, duration_s, failure_fraction) for text in condition.split("+")],
         }
+        if delta_encoding is not None:
+            tables["pool"] |= {"delta_encoding": delta_encoding}
         run_options = dataclasses.replace(options, output_directory=output_directory / str(index))
         figures = measure_condition(msgspec.convert(tables, Workload), run_options)
         typer.echo(f"| `{condition}` | {' | '.join(f'{figure:.2f}' for figure in figures)} |")

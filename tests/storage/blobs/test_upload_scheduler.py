@@ -71,4 +71,7 @@ async def test_only_the_last_sites_that_have_not_begun_are_shed(scheduler, paylo
     assert refusal.value.reason == Reason.NODE_BUSY
     for permit in payloads:
         permit.release()
-    assert (first.is_held, started.is_held, last.is_held) == (True, True, False)
+    for permit in (started, first):
+        assert permit.is_held
+        permit.release()
+    assert not last.is_held
