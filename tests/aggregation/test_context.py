@@ -74,6 +74,23 @@ def test_threads_do_not_change_a_verdict(context, submissions, accepted, monkeyp
     assert partial_sum.export_stripe(stripe) == context.create_partial_sum().export_stripe(stripe)
 
 
+def test_gates_before_the_audit_give_the_same_verdict_and_sum(context, submissions):
+    commitment, payload, answers = submissions[2]
+    forged = bytearray(payload)
+    get_probe_embeddings(forged)[:, 0] += 1
+    (stripe,), reasons = context.split_stripes(1), []
+    for data, transcript in [(payload, answers), (payload[:-1], answers), (forged, answers), (payload, answers[::-1])]:
+        whole_sum, early_sum = context.create_partial_sum(), context.create_partial_sum()
+        expected = context.evaluate_submission(commitment, data, transcript, whole_sum)
+        gate_verdict = context.evaluate_gates(commitment, data, early_sum)
+        assert context.evaluate_submission(commitment, data, transcript, early_sum, 1, gate_verdict) == expected
+        if expected.refusal and not gate_verdict.refusal:
+            context.add_delta(commitment, data, gate_verdict.measurements, early_sum, sign=-1)
+        assert early_sum.export_stripe(stripe) == whole_sum.export_stripe(stripe)
+        reasons.append(expected.refusal and expected.refusal.reason)
+    assert reasons == [None, Reason.MALFORMED_REQUEST, Reason.PROBE_MISMATCH, Reason.AUDIT_FAILED]
+
+
 def test_revision_is_independent_of_order_placement_and_stripes(context, submissions, accepted):
     update, finished = combine_sums(context, [sum_submissions(context, submissions)], accepted)
     partial_sums = [sum_submissions(context, part) for part in (submissions[:1], submissions[:0:-1], [])]

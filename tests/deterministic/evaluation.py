@@ -57,17 +57,32 @@ class SimulatedContext:
         self._world = world
 
     def evaluate_submission(
-        self, commitment: Commitment, payload: bytes, answers: Sequence[bytes], partial_sum: SimulatedSum, *_, **__
+        self,
+        commitment: Commitment,
+        payload: bytes,
+        answers: Sequence[bytes],
+        partial_sum: SimulatedSum,
+        _thread_count: int,
+        gate_verdict: Verdict | None,
     ) -> Verdict:
-        world = self._world
-        world.record_event("delta_evaluated", round=commitment.round_number, site=commitment.participant)
-        probability = world.nodes[PROCESS.get().host].evaluation_error_probability
-        if payload[0] == UNREADABLE_TAG or world.random.random() < probability:
-            raise ZeroDivisionError("an injected error")
+        self._world.record_event("delta_evaluated", round=commitment.round_number, site=commitment.participant)
+        self._inject_error(payload)
         blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers]
         for index, answer in enumerate(answers):
             if answer != compute_answer(payload, derive_challenge_seed(self.secret, commitment, blobs[:index])):
                 return Verdict(Refusal(Reason.AUDIT_FAILED, f"answer {index} is wrong"))
+        return gate_verdict or self._run_gates(commitment, payload, partial_sum)
+
+    def evaluate_gates(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum, _: int) -> Verdict:
+        self._inject_error(payload)
+        return self._run_gates(commitment, payload, partial_sum)
+
+    def _inject_error(self, payload: bytes) -> None:
+        probability = self._world.nodes[PROCESS.get().host].evaluation_error_probability
+        if payload[0] == UNREADABLE_TAG or self._world.random.random() < probability:
+            raise ZeroDivisionError("an injected error")
+
+    def _run_gates(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum) -> Verdict:
         if payload[0] == MISALIGNED_TAG:
             return Verdict(Refusal(Reason.RESIDUAL_LIMIT, "the residual exceeds the limit"))
         measurements = Measurements(0, 0, 0, 0, weight=1, checksum=int(decode_delta(payload).sum()))

@@ -38,11 +38,11 @@ class Mutation(NamedTuple):
 
 REVERTED_FIXES = {
     "overwritten_verdict": Mutation(
-        "write-once verdict", 1_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
+        "write-once verdict", 2_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
     ),
     "recycled_sum": Mutation(
         "partial sum",
-        1_000_000_117,
+        3_000_000_117,
         [Edit(Accumulator, "release_sum", {"_is_released = True": "_is_released = False"})],
     ),
     "charged_timeout": Mutation(
@@ -68,13 +68,15 @@ REVERTED_FIXES = {
         "crash", 1_000_002_200, [Edit(CoreWorker, "load", {"except UnavailableError": "except ()"})]
     ),
     "silent_api_worker": Mutation(
-        "honest penalty", 3_000_001_921, [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})]
+        "honest penalty",
+        13_000_001_921,
+        [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})],
     ),
     "restart_after_outage": Mutation(
-        "honest penalty", 70_000_000_576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
+        "honest penalty", 92_000_000_576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
     ),
     "jump_after_restart": Mutation(
-        "honest penalty", 59_880, [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})]
+        "honest penalty", 3_000_059_880, [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})]
     ),
 }
 PLANTED_DEFECTS = {
@@ -82,7 +84,7 @@ PLANTED_DEFECTS = {
         "promise 1", 5_000_000_043, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]
     ),
     "revision_on_one_node": Mutation(
-        "promise 1", 12, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
+        "promise 1", 1_000_000_012, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
         "promise 2", 4_000_000_035, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]

@@ -18,7 +18,8 @@ from tests.deterministic.world import Event, World, poll_until
 
 NODE_COUNT = 7
 FAILED_NODES = (0, 1, 2)
-JOB_DURATIONS_S = {"evaluate_submission": 0.15, "add_delta": 0.1}  # Assumed, for the full preset.
+# Assumed, for the full preset.
+JOB_DURATIONS_S = {"evaluate_submission": 0.15, "evaluate_gates": 0.15, "add_delta": 0.1}
 MAX_READ_S = 0.06
 DELTAS_PER_S = 150
 

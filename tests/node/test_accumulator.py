@@ -1,15 +1,16 @@
-"""A partial sum that the next round reuses receives nothing from its previous round."""
+"""A partial sum holds no delta of a previous round, and none that only passed the gates."""
 
 import asyncio
 from threading import Event
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.aggregation.partial_sum import Stripe
 from coframe.node.rounds.accumulator import Accumulator, SumThreads
-from coframe.protocol.errors import UnavailableError
+from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.gate_config import Measurements
-from coframe.protocol.rounds import Submission, Verdict
+from coframe.protocol.rounds import Refusal, Submission, Verdict
 from tests.node.test_ledger import build_slot
 
 SHARE = [Submission(build_slot("site").commitment, (), Verdict(None, Measurements(0, 0, 0, 0)), 0)]
@@ -21,13 +22,25 @@ class Stages:
     def __init__(self):
         self.may_read, self.may_add = asyncio.Event(), Event()
         self.is_reading, self.is_adding, self.added_count = asyncio.Event(), Event(), 0
-        self.evaluate_submission = None
+        self.is_payload_lost = False
         self.accumulator = Accumulator(self, self, self, SumThreads(1, 1))
 
     async def get(self, _blob):
         self.is_reading.set()
         await self.may_read.wait()
+        if self.is_payload_lost:
+            raise UnavailableError("the payload is lost")
         return b""
+
+    def evaluate_gates(self, *_):
+        self.added_count += 1
+        return SHARE[0].verdict
+
+    def evaluate_submission(self, *arguments):
+        return arguments[-1] or self.evaluate_gates()
+
+    def clear(self):
+        self.added_count = 0
 
     def add_delta(self, *_, sign):
         self.is_adding.set()
@@ -58,3 +71,37 @@ async def test_a_sum_that_a_thread_uses_is_not_released():
     assert stages.accumulator.release_sum() is None
     stages.may_add.set()
     await adjustment
+
+
+async def create_gated_stages():
+    stages = Stages()
+    stages.may_read.set()
+    stages.may_add.set()
+    await stages.accumulator.evaluate_gates(build_slot("site"), lambda: True, 1)
+    assert (stages.added_count, stages.accumulator.contributor_count) == (1, 0)
+    return stages
+
+
+async def test_a_gated_delta_is_not_added_again_after_its_audit():
+    stages = await create_gated_stages()
+    assert await stages.accumulator.evaluate_slot(build_slot("site"), lambda: True, 1) == SHARE[0].verdict
+    await stages.accumulator.export_stripe(SHARE, Stripe(0, 1))
+    assert (stages.added_count, stages.accumulator.contributor_count) == (1, 1)
+
+
+@pytest.mark.parametrize(
+    ("verdict", "expected_count"), [(None, 1), (SHARE[0].verdict, 1), (Verdict(Refusal(Reason.AUDIT_FAILED, "")), 0)]
+)
+async def test_a_gated_delta_is_removed_once_it_is_refused(verdict, expected_count):
+    stages = await create_gated_stages()
+    await stages.accumulator.remove_refused_deltas({"site": replace(build_slot("site"), verdict=verdict)})
+    assert stages.added_count == expected_count
+
+
+async def test_a_refused_delta_whose_payload_is_lost_fails_only_one_export():
+    stages = await create_gated_stages()
+    stages.is_payload_lost = True
+    with pytest.raises(UnavailableError, match="is lost"):
+        await stages.accumulator.export_stripe([], Stripe(0, 1))
+    await stages.accumulator.export_stripe([], Stripe(0, 1))
+    assert stages.added_count == 0

@@ -118,11 +118,13 @@ class RoundContext:
         answers: Sequence[Bytes],
         partial_sum: PartialSum | None,
         thread_count: int = 1,
+        gate_verdict: Verdict | None = None,
     ) -> Verdict:
         """Audit, align and gate a delta, and add it to ``partial_sum`` if it is accepted.
 
         The caller has checked the commitment's record and payload hashes. No ``payload`` or ``answers`` raises.
         The verdict does not depend on ``thread_count``. Above 1, the audit runs on one more thread, beside the gates.
+        With ``gate_verdict``, the result of ``evaluate_gates``, only the audit runs, and ``partial_sum`` is unchanged.
         """
 
         def audit_delta() -> None:
@@ -135,6 +137,9 @@ class RoundContext:
         try:
             parsed = self._parse_payload(payload)
             start_layers = self._gates.compute_start_layers(parsed)
+            if gate_verdict is not None:
+                audit_delta()
+                return gate_verdict
             steps: list[Callable[[], object]] = [
                 audit_delta,
                 partial(self._gates.check_delta, parsed, start_layers, delta_id, commitment.participant, thread_count),
@@ -146,18 +151,32 @@ class RoundContext:
             return Verdict(Refusal(error.reason, error.message))
         return self._add_gated_delta(cast(GatedDelta, gated), partial_sum, thread_count)
 
-    def evaluate_without_audit(
-        self, payload: Bytes, partial_sum: PartialSum | None = None, delta_id: bytes = b"", participant: str = ""
+    def evaluate_gates(
+        self, commitment: Commitment, payload: Bytes, partial_sum: PartialSum, thread_count: int = 1
     ) -> Verdict:
-        """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
-        parsed = self._parse_payload(payload)
-        start_layers = self._gates.compute_start_layers(parsed)
+        """Return the verdict that a passed audit would give. If the audit fails, the caller must remove the delta."""
+        delta_id = bytes.fromhex(hash_message(commitment))
         try:
-            return self._add_gated_delta(
-                self._gates.check_delta(parsed, start_layers, delta_id, participant), partial_sum
-            )
+            return self.evaluate_without_audit(payload, partial_sum, delta_id, commitment.participant, thread_count)
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
+
+    def evaluate_without_audit(
+        self,
+        payload: Bytes,
+        partial_sum: PartialSum | None = None,
+        delta_id: bytes = b"",
+        participant: str = "",
+        thread_count: int = 1,
+    ) -> Verdict:
+        """Run only the gates, for a delta that the caller trained. ``delta_id`` replaces the commitment's hash."""
+        parsed, thread_count = self._parse_payload(payload), self._limit_thread_count(thread_count)
+        start_layers = self._gates.compute_start_layers(parsed)
+        try:
+            gated = self._gates.check_delta(parsed, start_layers, delta_id, participant, thread_count)
+        except RefusalError as error:
+            return Verdict(Refusal(error.reason, error.message))
+        return self._add_gated_delta(gated, partial_sum, thread_count)
 
     def add_delta(
         self,

@@ -1,10 +1,11 @@
 """A node's partial sum for one round, and the record of which deltas it holds.
 
 The sum is only a cache. It can be rebuilt from the blobs, and the revision function checks it against the verdicts.
+So it may take a delta that has passed the gates while its site still answers the audit, and lose it if that fails.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Literal, TypeVar
@@ -14,7 +15,7 @@ from coframe.aggregation.partial_sum import PartialSum, Stripe
 from coframe.concurrency.tasks import Notifier, start_task
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.errors import UnavailableError
+from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Commitment, Submission, Verdict
 from coframe.storage.blobs import BlobStore
@@ -45,6 +46,7 @@ class Accumulator:
         self._blobs = blobs
         self._threads = threads
         self._contributions: dict[str, tuple[Commitment, Measurements]] = {}
+        self._gate_verdicts: dict[str, Verdict] = {}  # Of deltas that are not known to have passed their audits.
         self._running: list[str | None] = []  # The participant of each job that a thread has or awaits.
         self._changes = Notifier()
         self._lock = asyncio.Lock()  # Orders adjustments and exports.
@@ -53,7 +55,7 @@ class Accumulator:
 
     @property
     def contributor_count(self) -> int:
-        return len(self._contributions)
+        return len(self._contributions.keys() - self._gate_verdicts.keys())
 
     @property
     def is_idle(self) -> bool:
@@ -89,24 +91,51 @@ class Accumulator:
         self._running.append(participant)
         return await asyncio.shield(start_task(run_function()))
 
+    async def evaluate_gates(self, slot: Slot, is_needed: Callable[[], bool], thread_count: int) -> None:
+        """Do the part of ``evaluate_slot`` that needs no answer."""
+        commitment = slot.commitment.message
+        payload = await self._blobs.get(commitment.payload)
+        if self._is_sealed or not is_needed():
+            return
+
+        def record_gate_verdict(verdict: Verdict) -> None:
+            self._gate_verdicts[commitment.participant] = verdict
+            self._record_contribution(commitment, verdict)
+
+        evaluate = partial(self.context.evaluate_gates, commitment, payload, self.partial_sum, thread_count)
+        await self._run_in_thread(self._threads.evaluators, evaluate, record_gate_verdict, commitment.participant)
+
     async def evaluate_slot(self, slot: Slot, is_needed: Callable[[], bool], thread_count: int) -> Verdict | None:
         """Audit, align and gate the delta, and add it if it is accepted. Returns None if ``is_needed`` turns false."""
         commitment = slot.commitment.message
         payload, *answers = await asyncio.gather(*map(self._blobs.get, (commitment.payload, *slot.answers)))
         if self._is_sealed or not is_needed():
             return None
+        gate_verdict = self._gate_verdicts.get(commitment.participant)
 
-        def record_contribution(verdict: Verdict) -> None:
-            if verdict.refusal is None and verdict.measurements is not None:
-                self._contributions[commitment.participant] = commitment, verdict.measurements
-                reach_crash_point(CrashPoint.AFTER_DELTA_ACCUMULATED)
+        def record_verdict(verdict: Verdict) -> None:
+            if gate_verdict is None:
+                self._record_contribution(commitment, verdict)
+            elif verdict.refusal is None:
+                self._gate_verdicts.pop(commitment.participant, None)
 
         evaluate = partial(
-            self.context.evaluate_submission, commitment, payload, answers, self.partial_sum, thread_count
+            self.context.evaluate_submission, commitment, payload, answers, self.partial_sum, thread_count, gate_verdict
         )
-        return await self._run_in_thread(
-            self._threads.evaluators, evaluate, record_contribution, commitment.participant
-        )
+        return await self._run_in_thread(self._threads.evaluators, evaluate, record_verdict, commitment.participant)
+
+    def _record_contribution(self, commitment: Commitment, verdict: Verdict) -> None:
+        if verdict.refusal is None and verdict.measurements is not None:
+            self._contributions[commitment.participant] = commitment, verdict.measurements
+            reach_crash_point(CrashPoint.AFTER_DELTA_ACCUMULATED)
+
+    async def remove_refused_deltas(self, slots: Mapping[str, Slot]) -> None:
+        """Remove the deltas that ``evaluate_gates`` added and ``slots`` refuse, so that publication need not."""
+        decided = [name for name in self._gate_verdicts if slots[name].verdict is not None]
+        if refused := {name for name in decided if not slots[name].is_accepted}:
+            await self.adjust_sum((), refused)
+        for name in decided:
+            self._gate_verdicts.pop(name, None)
 
     async def list_contributors(self) -> list[str]:
         async with self._lock:
@@ -122,15 +151,22 @@ class Accumulator:
         self._is_sealed = True
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
-            await self._adjust_sum(share, set(self._contributions))
+            try:
+                await self._adjust_sum(share, set(self._contributions))
+            except CoframeError:
+                # A delta to remove may have been refused for a lost payload. The next attempt will not read it.
+                if self._contributions.keys() - {submission.participant for submission in share}:
+                    await self._clear_sum()
+                raise
             return await self._run_in_thread(self._threads.adders, partial(self.partial_sum.export_stripe, stripe))
 
     async def clear_sum(self) -> None:
         async with self._lock:
-            await self._changes.wait_until(lambda: self.is_idle)
-            await self._run_in_thread(
-                self._threads.adders, self.partial_sum.clear, lambda _: self._contributions.clear()
-            )
+            await self._clear_sum()
+
+    async def _clear_sum(self) -> None:
+        await self._changes.wait_until(lambda: self.is_idle)
+        await self._run_in_thread(self._threads.adders, self.partial_sum.clear, lambda _: self._contributions.clear())
 
     async def _adjust_sum(self, share: Sequence[Submission], scope: Set[str]) -> None:
         await self._changes.wait_until(lambda: scope.isdisjoint(self._running))

@@ -1,4 +1,7 @@
-"""Gives each fully answered delta its verdict, on the node that received it or on one that adopts it."""
+"""Gives each fully answered delta its verdict, on the node that received it or on one that adopts it.
+
+A thread without such a delta runs the gates on one that its site is still answering for, which leaves only the audit.
+"""
 
 import asyncio
 import math
@@ -76,6 +79,7 @@ class Evaluator:
     async def run(self, concurrency: int) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._refuse_failed_slots())
+            tasks.create_task(self._remove_refused_deltas())
             for _ in range(concurrency):
                 tasks.create_task(self._evaluate_slots(tasks, concurrency, only_orphans=False))
                 # An orphan's blobs come from other nodes, and no thread should idle meanwhile.
@@ -129,8 +133,13 @@ class Evaluator:
         changes = self._peers.changes if only_orphans else self._table.changes
         while True:
             if (participant := self._select_participant(concurrency, only_orphans)) is None:
+                if not only_orphans and self._has_unanswered_delta():
+                    await self._evaluate_gates(concurrency)
+                    continue
                 await changes.wait_for_change(HEARTBEAT_INTERVAL_S)
-                await self._table.changes.wait_until(lambda: any(self._table.queues.values()))
+                await self._table.changes.wait_until(
+                    lambda: any(self._table.queues.values()) or (not only_orphans and self._has_unanswered_delta())
+                )
                 continue
             self._claimed.add(participant)
             slot, started_at = self._table.slots[participant], time.monotonic()
@@ -144,6 +153,29 @@ class Evaluator:
                 duration_s = time.monotonic() - started_at
                 self._duration_s = (3 * self._duration_s + duration_s) / 4 if self._duration_s else duration_s
                 tasks.create_task(self._finish_slot(slot, verdict))
+
+    def _has_unanswered_delta(self) -> bool:
+        node_index = self._peers.node_index
+        return bool(self._table.unanswered[node_index]) and node_index in self._peers.get_working_nodes()
+
+    async def _evaluate_gates(self, concurrency: int) -> None:
+        participant, _ = self._table.unanswered[self._peers.node_index].popitem(last=False)
+        slot, is_needed = self._table.slots[participant], partial(self._table.pending.__contains__, participant)
+        self._claimed.add(participant)
+        try:
+            await self._accumulator.evaluate_gates(slot, is_needed, self._choose_thread_count(concurrency))
+        except Exception as error:  # The whole evaluation follows, and counts its own failures.
+            logger.info("gates_postponed", participant=participant, error=repr(error))
+        self._claimed.discard(participant)
+
+    async def _remove_refused_deltas(self) -> None:
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            try:
+                await self._accumulator.remove_refused_deltas(self._table.slots)
+            except (CoframeError, OSError, MemoryError) as error:
+                logger.warning("removal_postponed", error=str(error))
+                await asyncio.sleep(FAILURE_TIMEOUT_S)
 
     def _record_failure(self, participant: str, error: Exception) -> None:
         # A blob that cannot be read, or a lack of memory, may pass. It counts only once the round has no time left.

@@ -34,6 +34,8 @@ class SlotTable:
         self.pending: set[str] = set()  # Saved, with no verdict.
         # By the node that received the payload: when each delta with no verdict was fully answered, oldest first.
         self.queues: defaultdict[int, OrderedDict[str, float]] = defaultdict(OrderedDict)
+        # By the same node: the deltas that are still being answered, oldest first, until the evaluator takes them.
+        self.unanswered: defaultdict[int, OrderedDict[str, None]] = defaultdict(OrderedDict)
         self.advanced_at: dict[int, float] = {}  # When a delta of each queue last got its verdict.
         self.decided_count = 0
         self.accepted_count = 0
@@ -62,6 +64,12 @@ class SlotTable:
             self._on_advance(slot)
             if slot.node_index is None:
                 continue
+            if slot.verdict is None and len(slot.answers) < EXCHANGE_COUNT:
+                if participant not in self.pending:
+                    self.unanswered[slot.node_index][participant] = None
+                    self.changes.notify()
+            else:
+                self.unanswered[slot.node_index].pop(participant, None)
             if slot.verdict is not None:
                 self.decided_count += 1
                 self.accepted_count += slot.is_accepted
