@@ -15,7 +15,7 @@ intact shards on two nodes of three. A host with an empty label ended every supe
 
 The shards outrank the name: after 0.2.0 has run on the wrong disk, the member has the wrong node's name, and the operator must be able to swap back. Our first version looked for the
 pool's key only in reports, and its test failed, because only a majority stores each. The genesis is now the fallback, although pools with the same seed share it.
-So a disk of an earlier release is accepted if it has no record of any round, or predates a restore of the same pool.
+A database without a round is told by the first administrator's key. An earlier release stored nothing that tells a disk from before its own restore of the same pool.
 
 ## Other faults of this kind
 
@@ -28,7 +28,20 @@ So a disk of an earlier release is accepted if it has no record of any round, or
 | Zeros in a closed log segment | Read as a torn tail, so the node was chosen as the founder and failed for ever. | Segments must continue each other's CRC, as in etcd's `ReadAll`. Its `isTornEntry` also holds only for the last file. |
 
 We did not require all nodes to have equal `[[nodes]]` lists. It would name more typing errors, but needs a field that 0.2.0 refuses, and the sweep shows that the other ports cost only that node's work.
-Damage inside etcd's database file is still not detected before etcd reads it.
+
+## Damage inside etcd's database
+
+etcd checksums its log, but not the values in its database. A changed byte was served as it stood, and a recovery could copy it to every node.
+
+| Option | Outcome |
+|---|---|
+| A checksum in each value | The only way to catch every read. Release 0.2.0 could not share such a store during an upgrade. |
+| `--experimental-corrupt-check-time` | By etcd's documentation it raises a cluster-wide alarm, and handles neither slow followers nor frequent compactions. Ours compacts every 10 s. |
+| **Compare pages of records at one revision** | Chosen. Every five minutes a member reads its records, and compares each page with another member. If a majority agrees on another page, it rejoins. |
+| **Check the records before a recovery** | Chosen. The chain's links, the results' heads and the members' keys must agree, or the node does not found a cluster. |
+
+A value can still be read between its damage and the next pass, and the check before a recovery does not cover every field. A single node has no replica to compare with.
+A file system with checksums closes these gaps.
 
 ## Evidence
 

@@ -126,6 +126,32 @@ def test_every_frame_of_hevc_video_with_open_gops_is_found(tmp_path, keyframe_in
     np.testing.assert_array_equal(frames, expected_frames)
 
 
+def write_video_file(path):
+    with av.open(str(path), "w") as container:
+        stream = container.add_stream("libx264", 30, CODECS["h264"][1] | {"threads": "1"})
+        stream.codec_context.width = stream.codec_context.height = 64
+        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in create_moving_frames(10)), None):
+            container.mux(stream.encode(frame))
+
+
+def test_frames_after_a_concealed_error_in_a_video_file_are_refused(tmp_path):
+    write_video_file(path := tmp_path / "video.mp4")
+    with av.open(str(path)) as container:
+        keyframe = next(container.demux(video=0))
+    with path.open("r+b") as file:
+        file.seek(keyframe.pos + keyframe.size * 3 // 4)
+        file.write(b"\x01" * (keyframe.size // 4))
+    with pytest.raises(LogError, match=r"the video is damaged at 0\.000 s"):
+        _decode_video(path, np.array([[0.1]]), 0.49 / 30, lambda _: None)
+
+
+def test_playlist_under_the_name_of_a_video_opens_no_other_file(tmp_path):
+    write_video_file(tmp_path / "other.mp4")
+    (path := tmp_path / "video.mp4").write_text("ffconcat version 1.0\nfile other.mp4\nduration 1\n")
+    with pytest.raises(LogError, match="Invalid argument"):
+        _decode_video(path, np.zeros((1, 1)), 0.49 / 30, lambda _: None)
+
+
 @pytest.mark.parametrize("write_logs", [writers.write_lerobot_v2, writers.write_lerobot_v3])
 def test_default_camera_is_one_that_has_files(tmp_path, write_logs):
     write_logs(tmp_path)

@@ -106,6 +106,19 @@ def test_unsafe_graph_is_refused(node, message, is_in_subgraph):
         embed_frames(build_model(*wrap_in_branch(node)) if is_in_subgraph else build_model(node))
 
 
+def test_dropout_in_training_mode_is_not_random():
+    def build_constant(name, data_type, value):
+        return helper.make_node("Constant", [], [name], value=helper.make_tensor(name, data_type, [], [value]))
+
+    constants = (
+        build_constant("ratio", onnx.TensorProto.FLOAT, 0.5),
+        build_constant("is_training", onnx.TensorProto.BOOL, True),
+    )
+    model = build_model(*constants, helper.make_node("Dropout", ["maps", "ratio", "is_training"], ["inner"]))
+    expected = embed_frames(build_model(helper.make_node("Identity", ["maps"], ["inner"])))
+    np.testing.assert_array_equal(embed_frames(model), expected)
+
+
 @pytest.mark.parametrize(
     ("model", "message"),
     [

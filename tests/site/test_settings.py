@@ -77,6 +77,7 @@ def test_proxy_comes_from_the_file_or_the_environment(monkeypatch, configured, n
     ("proxy", "expected"),
     [
         ("socks5://proxy:1080", "scheme 'socks5'"),
+        ("https://user:secret@proxy:3128", "scheme 'https', expected 'http'"),
         ("http://[::1:3128", "invalid host or port"),
         ("user:secret@proxy:31z8", "invalid host or port"),
         ("http://user:secret/@proxy", "invalid host or port"),
@@ -85,7 +86,7 @@ def test_proxy_comes_from_the_file_or_the_environment(monkeypatch, configured, n
 )
 def test_invalid_proxy_is_refused_without_showing_its_password(proxy, expected):
     with pytest.raises(ConfigError, match=expected) as raised:
-        build_client_options(NetworkSettings(proxy), IDENTITY, None)
+        build_client_options(NetworkSettings(proxy), PoolIdentity(IDENTITY.public_key, IDENTITY.node_urls, "CA"), None)
     assert "secret" not in str(raised.value)
 
 

@@ -64,6 +64,8 @@ def _sanitize_model(content: bytes) -> bytes:
                 raise EncoderError(f"the encoder has the custom operator {name!r}, expected only standard operators")
             if message.op_type.startswith(_REFUSED_OPERATORS):
                 raise EncoderError(f"the encoder has the operator {message.op_type}, expected no loop or random value")
+            if message.op_type == "Dropout":
+                del message.input[2:]  # With its input `training_mode`, it would be random.
     return bytes(model.SerializeToString())
 
 

@@ -22,6 +22,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, read
 OWNER_FILE_NAME = "owner.json"
 RECORD_SAMPLE_COUNT = 8
 POOL_KEY_PATTERN = rb'"pool":"([0-9a-f]{64})"'  # In every round record, and so in every report.
+MEMBER_KEY_PATTERN = rb"member_keys/(%s)"
 MEMBER_NAME_PATTERN = rb'\{"id":%d,[^{}]*"name":"node-([0-9])"'  # In the bucket `members` of etcd's database.
 
 
@@ -72,6 +73,13 @@ def _check_content(directory: NodeDirectory, path: Path, expected: DiskOwner) ->
     pool_keys = _search_files(_list_files_with_pool_key(directory, path), POOL_KEY_PATTERN)
     if pool_keys and expected.pool not in pool_keys:
         raise ForeignDiskError(path, f"pool {min(pool_keys)}", f"pool {expected.pool}")
+    if not pool_keys and path != directory.blobs_directory:
+        # Before the first round, only the first administrator's key tells the pool. Its index entry is never deleted.
+        administrator_key = directory.load_pool_record().administrator.public_key or ""
+        paths = list(_list_files_with_pool_key(directory, path))
+        keys = _search_files(paths, MEMBER_KEY_PATTERN % b"[0-9a-f]{64}")
+        if keys and not _search_files(paths, MEMBER_KEY_PATTERN % administrator_key.encode()):
+            raise ForeignDiskError(path, f"the pool of member key {min(keys)}", f"pool {expected.pool}")
     if path == directory.blobs_directory:
         # Only a majority stores each report. Pools with the same seed share a genesis, so it is the weaker evidence.
         digests = {item.name[:64] for item in (path / PIECES_DIRECTORY_NAME / BlobKind.REVISION).glob("0/*.k1")}

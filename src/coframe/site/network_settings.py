@@ -48,6 +48,9 @@ def _select_proxy(configured: str | None, identity: PoolIdentity) -> str | None:
         return None
     proxy = proxy if "://" in proxy else f"http://{proxy}"
     _check_proxy_url(proxy)
+    if identity.ca_certificate is not None and urlsplit(proxy).scheme == "https":
+        # aiohttp would verify the proxy's certificate against the pool's CA.
+        raise ConfigError("the proxy URL has scheme 'https', expected 'http'; the tunnel to the nodes has its own TLS")
     return proxy
 
 

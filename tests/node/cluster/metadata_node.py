@@ -1,10 +1,12 @@
 """Runs a node's supervisor and etcd member without workers."""
 
 import asyncio
+import os
 import sys
 from contextlib import AsyncExitStack
 from pathlib import Path
 
+from coframe.node.etcd import scrubbing
 from coframe.node.etcd.member import EtcdMember
 from coframe.node.etcd.process import EtcdProcess
 from coframe.node.node_directory import NodeDirectory
@@ -26,4 +28,5 @@ if __name__ == "__main__":
     configure_process(settings.log_level)
     if "--without-guard" in sys.argv:
         start_member_with_guard, EtcdMember._start_member = EtcdMember._start_member, resume_local_log
+    scrubbing.SCRUB_INTERVAL_S = float(os.environ.get("SCRUB_INTERVAL_S", scrubbing.SCRUB_INTERVAL_S))
     asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, [], "--trust-disk" in sys.argv)))

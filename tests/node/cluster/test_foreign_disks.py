@@ -13,7 +13,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import OWNER_FILE_NAME, ForeignDiskError, claim_data_directory
 from coframe.protocol.encoding import encode_message
 from coframe.replay.verification import replay_pool
-from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
 from tests.node.cluster.training_pool import TrainingPool
 from tests.release.stored_pool import extract_archive
 from tests.release.vectors import read_vector
@@ -84,6 +84,24 @@ def test_the_disk_of_an_earlier_release_opens_only_in_its_own_pool(tmp_path, nam
     check_refusal(foreign, 0, stored, "data/blobs", "blobs belongs to pool")
     check_refusal(foreign, 0, stored, "data", "data belongs to pool")
     claim_data_directory(NodeDirectory(stored), 0)
+
+
+@pytest.mark.parametrize(("node_count", "volume"), [(1, "data"), (3, "data/etcd")])
+async def test_an_unowned_disk_from_before_the_first_round_opens_only_in_its_own_pool(pool_path, node_count, volume):
+    create_pool(foreign := pool_path.parent / "foreign", build_untrained_definition(), node_count)
+    create_pool(pool_path, build_untrained_definition(), node_count)
+    async with LocalCluster(pool_path) as cluster:
+
+        async def has_members() -> bool:
+            paths = (path for path in (pool_path / "node-0" / volume).rglob("*") if path.suffix != ".wal")
+            return any(path.is_file() and b"member_keys/" in path.read_bytes() for path in paths)
+
+        await wait_until(has_members)
+        await cluster.stop()
+    delete_owner_files(pool_path.parent)
+    (foreign / "node-0" / volume).mkdir(parents=True, exist_ok=True)
+    check_refusal(foreign / "node-0", 0, pool_path / "node-0", volume, "belongs to the pool of member key")
+    claim_data_directory(NodeDirectory(pool_path / "node-0"), 0)
 
 
 def test_a_restored_node_refuses_a_disk_from_before_the_restore(pool_path):

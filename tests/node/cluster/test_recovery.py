@@ -22,11 +22,11 @@ async def read_everywhere(cluster: MetadataCluster, key: str) -> set[bytes | Non
 
 async def commit_then_roll_back(cluster: MetadataCluster) -> None:
     """A and B commit revision 7 while C is cut off. Then A dies, B's disk rolls back and C returns."""
-    await cluster.create_record(C, "revisions/6", b"common")
-    await cluster.read_record(B, "revisions/6")
+    await cluster.create_record(C, "chain/6", b"common")
+    await cluster.read_record(B, "chain/6")
     cluster.save_disk(B)
     cluster.kill_node(C)
-    assert await cluster.create_record(A, "revisions/7", b"first") == b"first"
+    assert await cluster.create_record(A, "chain/7", b"first") == b"first"
     cluster.kill_node(A)
     cluster.restore_disk(B)
 
@@ -36,7 +36,7 @@ async def test_rollback_forks_without_the_guard(pool_path):
         await commit_then_roll_back(cluster)
         cluster.start_node(B, arguments=["--without-guard"])
         cluster.start_node(C, arguments=["--without-guard"])
-        assert await cluster.create_record(B, "revisions/7", b"second") == b"second"
+        assert await cluster.create_record(B, "chain/7", b"second") == b"second"
 
 
 @pytest.mark.parametrize("is_member_running", [False, True], ids=["stale_node_restarts", "stale_node_still_runs"])
@@ -47,11 +47,11 @@ async def test_rollback_cannot_fork(pool_path, is_member_running):
         cluster.start_node(C, arguments=["--without-guard"] if is_member_running else [])
         await wait_for_log(cluster, B, "nodes [0] may have the only current log")
         async with cluster.open_store(B) as store_b, cluster.open_store(C) as store_c:
-            writes = [store.transact({"revisions/7": None}, {"revisions/7": b"second"}) for store in (store_b, store_c)]
+            writes = [store.transact({"chain/7": None}, {"chain/7": b"second"}) for store in (store_b, store_c)]
             outcomes = await asyncio.gather(*writes, return_exceptions=True)
         assert all(isinstance(outcome, UnavailableError) for outcome in outcomes)
         cluster.start_node(A)
-        assert await read_everywhere(cluster, "revisions/7") == {b"first"}
+        assert await read_everywhere(cluster, "chain/7") == {b"first"}
 
 
 async def test_successive_disk_losses_and_a_rollback_lose_nothing(pool_path):

@@ -30,10 +30,12 @@ from coframe.node.etcd.membership import plan_rejoin
 from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etcd
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls, list_members
+from coframe.node.etcd.scrubbing import scrub_periodically
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.node.state.record_checks import check_records
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -52,6 +54,10 @@ log = structlog.get_logger()
 async def read_successor_records(state: SupervisorState, logs: LogStore, best_log: StoredLog) -> dict[str, bytes]:
     """Return the records of the next epoch. Their node set, and this node's, is then the newer of the two."""
     records = await logs.read_records(best_log)
+    try:
+        await asyncio.to_thread(check_records, records)
+    except IntegrityError as error:
+        raise IntegrityError(f"{best_log.path} is damaged; delete it if it has a replica: {error}") from error
     reach_crash_point(FoundingStep.AFTER_RECORDS_EXTRACTED)
     state.adopt_node_set(decode_node_set(records))
     return records | build_node_set_records(state.node_set)
@@ -147,7 +153,9 @@ class EtcdMember:
             self._state.member = MemberStatus("running", self._state.member.run_id, last_epoch=self._epoch or UNSET)
             self._trust_disk = False
             defragmentation = defragment_periodically(self._gateway, self._settings.node_index)
-            await process.run_while_alive(self._monitor_member(), defragmentation)
+            await process.run_while_alive(
+                self._monitor_member(), defragmentation, scrub_periodically(self._state, self._gateway)
+            )
 
     async def _prepare_founding(self, statuses: Statuses) -> Founding:
         records = {}

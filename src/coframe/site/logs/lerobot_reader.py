@@ -19,6 +19,7 @@ from coframe.site.logs.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
 _IMAGES_PER_BATCH = 16
+_NO_PROTOCOLS = {"protocol_whitelist": "none"}  # FFmpeg would follow a playlist under any file name.
 _INITIAL_SEEK_DISTANCE_S = 0.1
 
 
@@ -121,11 +122,17 @@ def _seek_frames(container: av.container.InputContainer, time_s: float) -> Itera
 
 def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float, on_frame: FrameHandler) -> None:
     """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
-    with attribute_errors(path), path.open("rb") as file, av.open(file, "r") as container:
+    with (
+        attribute_errors(path),
+        path.open("rb") as file,
+        av.open(file, "r", container_options=_NO_PROTOCOLS) as container,
+    ):
         container.streams.video[0].codec_context.thread_count = 1
         for times in time_ranges:
             index = 0
             for frame in _seek_frames(container, times[0] + tolerance_s):
+                if frame.is_corrupt:  # The decoder has concealed an error, which later frames inherit without the flag.
+                    raise LogError(f"{path}: the video is damaged at {frame.time:.3f} s")
                 while index < len(times) and abs(frame.time - times[index]) <= tolerance_s:
                     on_frame(np.asarray(frame.to_ndarray(format="rgb24"), np.uint8))
                     index += 1
