@@ -20,7 +20,7 @@ NODE_SET_FILE_NAME = "nodes.json"
 LOOPBACK_HOST = "127.0.0.1"
 ALL_INTERFACES = "::"  # As a listen host: both IPv4 and IPv6.
 PORTS_PER_NODE = 5
-MAX_DEFAULT_API_WORKER_COUNT = 3  # Each holds up to 300 MB.
+MAX_DEFAULT_API_WORKER_COUNT = 3  # Each holds about 150 MB.
 MAX_DEFAULT_EVALUATOR_THREAD_COUNT = 8  # Each holds about 50 MB with the full preset.
 
 

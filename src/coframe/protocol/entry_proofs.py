@@ -9,9 +9,9 @@ from functools import cached_property
 
 from coframe.protocol.encoding import Count, Digest, Message, hash_message
 from coframe.protocol.errors import IntegrityError
-from coframe.protocol.hash_tree import HashTree, InclusionProof, is_included
+from coframe.protocol.hash_tree import HashTree, InclusionProof
 from coframe.protocol.members import Standing
-from coframe.protocol.report_proofs import AcceptedIndex, require_adjacent_leaves
+from coframe.protocol.report_proofs import AcceptedIndex, require_adjacent_leaves, require_inclusion
 from coframe.protocol.rounds import Receipt, ReportSummary, RoundReport, Submission
 
 
@@ -45,9 +45,7 @@ class EntryProof(Message, frozen=True):
         Raises ``IntegrityError`` if the proof establishes neither.
         """
         for proven in self.leaves:
-            leaf_hash, root = hash_message(proven.leaf), summary.submissions_root
-            if not is_included(leaf_hash, proven.inclusion, summary.submission_count, root):
-                raise IntegrityError(f"leaf {proven.inclusion.leaf_index} of the proof does not hash to root {root}")
+            require_inclusion(proven.leaf, proven.inclusion, summary)
             if proven.leaf.commitment_hash == receipt.commitment_hash:
                 if self.entry is None or _build_leaf(self.entry) != proven.leaf:
                     raise IntegrityError(f"the proof's entry does not hash to {proven.leaf.entry_hash}")

@@ -28,14 +28,18 @@ class ReportProof(Message, frozen=True):
         Raises ``IntegrityError`` if the proof establishes neither.
         """
         for entry in self.entries:
-            leaf, root = hash_message(entry.submission), summary.submissions_root
-            if not is_included(leaf, entry.inclusion, summary.submission_count, root):
-                raise IntegrityError(f"entry {entry.inclusion.leaf_index} of the proof does not hash to root {root}")
+            require_inclusion(entry.submission, entry.inclusion, summary)
             if entry.submission.participant == receipt.participant:
                 return entry.submission if entry.submission.matches_receipt(receipt) else None
         indices = {entry.submission.participant: entry.inclusion.leaf_index for entry in self.entries}
         require_adjacent_leaves(indices, receipt.participant, summary.submission_count)
         return None
+
+
+def require_inclusion(leaf: Message, inclusion: InclusionProof, summary: ReportSummary) -> None:
+    """Raise ``IntegrityError`` unless ``leaf`` is in the tree of the report's submissions."""
+    if not is_included(hash_message(leaf), inclusion, summary.submission_count, root := summary.submissions_root):
+        raise IntegrityError(f"entry {inclusion.leaf_index} of the proof does not hash to root {root}")
 
 
 def require_adjacent_leaves(indices: Mapping[str, int], absent_key: str, leaf_count: int) -> None:

@@ -1,5 +1,7 @@
 """The sites' error reports: one small record for each site, which no round reads."""
 
+from collections.abc import Iterable
+
 from coframe.node.api.calls import SITE_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.protocol.encoding import decode_message, encode_message
@@ -32,9 +34,14 @@ async def put_error_report(call: Call, member: Member) -> None:
             return
 
 
-async def read_error_reports(context: ApiContext) -> list[Signed[ErrorReport]]:
-    values = await context.runtime.metadata.get_prefix(ERROR_REPORT_PREFIX)
-    return [decode_message(value, Signed[ErrorReport]) for value in values.values()]
+async def read_error_reports(context: ApiContext, site: str | None = None) -> list[Signed[ErrorReport]]:
+    """Return the report of ``site``, or with None those of all sites."""
+    metadata = context.runtime.metadata
+    if site is None:
+        values: Iterable[bytes | None] = (await metadata.get_prefix(ERROR_REPORT_PREFIX)).values()
+    else:
+        values = [await metadata.get(ERROR_REPORT_PREFIX + site)]
+    return [decode_message(value, Signed[ErrorReport]) for value in values if value is not None]
 
 
 async def list_error_reports(call: Call, _: Member) -> list[Signed[ErrorReport]]:

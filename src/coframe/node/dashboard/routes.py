@@ -46,6 +46,7 @@ CAPACITY_CACHE_S = 5.0
 METADATA_TIMEOUT_S = 3.0
 CLIENT_CLOSED_STATUS = 499
 CHALLENGE = 'Basic realm="Coframe: any user name, and a token from coframe pool token as the password"'
+PENDING_ATTEMPTS = web.RequestKey("pending_attempts", list)  # Read once for each page.
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 logger = structlog.get_logger()
@@ -185,7 +186,8 @@ class Dashboard:
             self._context.view.require_contact()
             await self._context.view.refresh()
             await self._index_rounds(ROUNDS_INDEXED_PER_PAGE, 0)
-            if attempts := await self._context.ledger.list_attempts():
+            request[PENDING_ATTEMPTS] = attempts = await self._context.ledger.list_attempts()
+            if attempts:
                 listing_round = self._context.view.state.ended_round_number + 1
                 await asyncio.to_thread(self._index.add_attempts, attempts, listing_round)
             return self._build_page(await render(request))
@@ -230,7 +232,7 @@ class Dashboard:
     async def _render_sites(self, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")
         members, errors = await read_members(self._context), await read_site_errors(self._context)
-        open_round = await self._read_open_round()
+        open_round = await self._read_open_round(request)
         return await asyncio.to_thread(self._pages.render_sites, members, open_round, search, order, errors)
 
     async def _render_site(self, request: web.Request) -> str:
@@ -238,12 +240,12 @@ class Dashboard:
         if (member := await self._context.ledger.get_member(name)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name[:200]!r}")
         status = describe_member(member, await self._context.records.get_standings(state), state)
-        errors = [error for error in await read_site_errors(self._context) if error.site == name]
-        return await asyncio.to_thread(self._pages.render_site, status, await self._read_open_round(), errors)
+        open_round, errors = await self._read_open_round(request, name), await read_site_errors(self._context, name)
+        return await asyncio.to_thread(self._pages.render_site, status, open_round, errors)
 
-    async def _read_open_round(self) -> OpenRound:
-        number, attempts = self._context.view.state.ended_round_number + 1, await self._context.ledger.list_attempts()
-        return OpenRound(number, await read_live_contributions(self._context, number, attempts))
+    async def _read_open_round(self, request: web.Request, site: str | None = None) -> OpenRound:
+        number, attempts = self._context.view.state.ended_round_number + 1, request[PENDING_ATTEMPTS]
+        return OpenRound(number, await read_live_contributions(self._context, number, attempts, site))
 
     async def _read_report(self, round_number: int) -> RoundReport | None:
         if not 1 <= round_number <= self._context.view.state.ended_round_number:

@@ -132,8 +132,8 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     )
 
 
-async def read_site_errors(context: ApiContext) -> list[SiteError]:
-    reports = [signed.message for signed in await read_error_reports(context)]
+async def read_site_errors(context: ApiContext, site: str | None = None) -> list[SiteError]:
+    reports = [signed.message for signed in await read_error_reports(context, site)]
     return assess_reports(reports, context.view.state.head.number)
 
 
@@ -215,11 +215,16 @@ async def _read_live_round(
 
 
 async def read_live_contributions(
-    context: ApiContext, round_number: int, attempts: Sequence[RefusedAttempt]
+    context: ApiContext, round_number: int, attempts: Sequence[RefusedAttempt], site: str | None = None
 ) -> list[Contribution]:
-    """Return one row for each site that a round in progress has heard from."""
+    """Return one row for each site that a round in progress has heard from, or at most that of ``site``."""
+    if site is None:
+        slots = await context.ledger.list_slots(round_number)
+    else:
+        slots = list(filter(None, [await context.ledger.get_slot(round_number, site)]))
+        attempts = [attempt for attempt in attempts if attempt.participant == site]
     rows = {item.site: item for number, item in assign_attempts(attempts, round_number) if number == round_number}
-    for slot in await context.ledger.list_slots(round_number):
+    for slot in slots:
         if slot.verdict is not None:
             rows[slot.participant] = convert_verdict(slot.participant, slot.verdict)
         elif slot.is_saved or slot.participant not in rows:
