@@ -88,6 +88,20 @@ def test_layer_quantizes_int8_codes_and_returns_their_dot_product(kernel, input_
     np.testing.assert_array_equal(products[0], (weights.astype(np.int64) * codes).reshape(-1, 2, 64).sum(axis=(0, 2)))
 
 
+@pytest.mark.parametrize("batch_size", [8, 11, 130])
+@pytest.mark.parametrize("largest_input", [100, 32767 - 255, 32767 - 254, -32768])
+def test_layer_is_exact_where_an_input_plus_a_weight_overflows(kernel, batch_size, largest_input):
+    """Winograd's method adds them in 16 bits. Only the second block of 128 inputs is near that limit."""
+    generator = np.random.default_rng(batch_size)
+    inputs = generator.integers(-100, 100, (batch_size, 400), np.int16)
+    weights = generator.integers(-255, 256, (400, 128), np.int32)
+    inputs[-4, 200], weights[202, :2] = largest_input, (255, -255)
+    outputs = np.zeros((batch_size, 128), np.int16)
+    operands = outputs, inputs, allocate_layer_scratch(400), weights << 12
+    Program([Instruction(Opcode.APPLY_LAYER, operands, (-32767,))]).run()
+    np.testing.assert_array_equal(outputs, shift_right(inputs.astype(np.int64) @ weights, 12))
+
+
 def test_layer_with_full_and_empty_rows_in_threads(kernel):
     densities = np.resize([1, 0, 0.5, 0.99, 0], (MAXIMUM_BATCH_SIZE, 1))
     check_layer(MAXIMUM_BATCH_SIZE, 513, 320, densities, thread_count=3)

@@ -6,7 +6,8 @@
  *   LANE_COUNT       the int32 values of the vector type lanes
  *   load_codes       (const int8_t *) returns lanes
  *   pack_pairs       (even, odd) returns lanes of int16 pairs, each value clamped to INT16_LIMIT in magnitude
- *   SKIPS_ZEROS      optionally, if it defines the functions of sparse_avx2.h */
+ *   SKIPS_ZEROS      optionally, if it defines the functions of sparse_avx2.h
+ *   HAS_WINOGRAD     optionally, if it defines those of winograd_avx2.h */
 #include <string.h>
 
 #include "arithmetic.h"

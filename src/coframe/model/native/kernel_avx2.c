@@ -5,8 +5,10 @@
 #define TARGET __attribute__((target("avx2")))
 #define EXECUTE execute_avx2
 #define SKIPS_ZEROS
+#define HAS_WINOGRAD
 #include "sparse_avx2.h"
 #include "transpose_avx2.h"
+#include "winograd_avx2.h"
 
 /* This many pair rows of a panel stay in the L1 cache while the four column groups read them. */
 #define CHUNK_PAIR_COUNT 48

@@ -21,6 +21,9 @@ TARGET static void copy_input_block(const struct matrix *output, ptrdiff_t block
 #ifdef SKIPS_ZEROS
     if (output->column_count > PANEL_WIDTH) compress_inputs(target, inputs->row_count); /* One panel does not repay it. */
 #endif
+#ifdef HAS_WINOGRAD
+    if (target.pair_counts[0] < 0) compute_row_terms(target, inputs->row_count);
+#endif
 }
 
 static inline const int8_t *get_delta_address(const struct matrix *delta, ptrdiff_t row, ptrdiff_t panel) {
@@ -134,9 +137,10 @@ static inline __attribute__((always_inline)) void advance_stream(struct prefetch
 }
 
 /* Sets the streams to the block after the one from row start on, which may be in the next panel. */
-static void select_next_block(struct prefetch_stream *streams, const struct matrix *output, ptrdiff_t start, ptrdiff_t panel) {
+static void select_next_block(struct prefetch_stream *streams, const struct matrix *output, ptrdiff_t start, ptrdiff_t panel,
+                              ptrdiff_t tile_count) {
     const struct matrix *weights = output + 3, *delta = output + 4, *packed = output + 5;
-    ptrdiff_t input_count = output[1].column_count, tile_count = divide_up(output->row_count, TILE_ROW_COUNT);
+    ptrdiff_t input_count = output[1].column_count;
     memset(streams, 0, STREAM_COUNT * sizeof *streams);
     /* A block with only the bias row is too short for a fetch, so its predecessor makes that fetch. */
     if (start + 1 == input_count) return;
@@ -159,7 +163,7 @@ TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct 
                                       ptrdiff_t start, ptrdiff_t length, ptrdiff_t panel) {
     ptrdiff_t batch_size = output->row_count;
     struct prefetch_stream streams[STREAM_COUNT];
-    select_next_block(streams, output, start, panel);
+    select_next_block(streams, output, start, panel, divide_up(batch_size, TILE_ROW_COUNT));
     struct input_block inputs = get_input_block(output + 2, start / BLOCK_LENGTH, batch_size);
     struct tile tile = {NULL, BLOCK_LENGTH / 2, 1, divide_up(length, 2), weights, NULL, NULL, 1};
 #ifdef SKIPS_ZEROS
@@ -186,18 +190,48 @@ TARGET static void add_block_products(int32_t sums[][PANEL_WIDTH], const struct 
     }
 }
 
+#ifdef HAS_WINOGRAD
+/* As add_block_products, for a block of BLOCK_LENGTH inputs. Returns 0, and adds nothing, if it cannot be exact. */
+TARGET static int add_winograd_products(int32_t sums[][PANEL_WIDTH], struct winograd_terms *terms, const struct matrix *output,
+                                        const int16_t *weights, ptrdiff_t start, ptrdiff_t panel) {
+    ptrdiff_t batch_size = output->row_count, row = 0;
+    struct input_block inputs = get_input_block(output + 2, start / BLOCK_LENGTH, batch_size);
+    if (batch_size < 2 * WINOGRAD_ROW_COUNT || inputs.pair_counts[0] >= 0 || !add_winograd_terms(terms, inputs, batch_size, weights)) return 0;
+    struct prefetch_stream streams[STREAM_COUNT];
+    select_next_block(streams, output, start, panel, batch_size / WINOGRAD_ROW_COUNT);
+    for (; row + WINOGRAD_ROW_COUNT <= batch_size; row += WINOGRAD_ROW_COUNT) {
+        for (int index = 0; index < STREAM_COUNT; index++) advance_stream(streams + index);
+        add_winograd_rows(sums[row], inputs.values + row * BLOCK_LENGTH, weights);
+    }
+    while (row < batch_size) {
+        struct tile tile = {(const pair *)(inputs.values + row * BLOCK_LENGTH), BLOCK_LENGTH / 2, 1, BLOCK_LENGTH / 2, weights, NULL, sums[row], 1};
+        row += multiply_rows(&tile, batch_size - row);
+    }
+    return 1;
+}
+#endif
+
 TARGET static void apply_layer_panel(const struct instruction *instruction, ptrdiff_t panel) {
     const struct matrix *output = instruction->operands, *weights = output + 3, *packed = output + 5, *products = output + 6;
     int32_t sums[MAXIMUM_BATCH_SIZE][PANEL_WIDTH] ALIGNED;
     int16_t buffer[BLOCK_LENGTH * PANEL_WIDTH] ALIGNED;
     int64_t code_product = 0; /* A row adds at most 2^44. */
     memset(sums, 0, output->row_count * sizeof sums[0]);
+#ifdef HAS_WINOGRAD
+    struct winograd_terms terms = {{0}, {0}};
+#endif
     for (ptrdiff_t start = 0; start < output[1].column_count; start += BLOCK_LENGTH) {
         ptrdiff_t length = get_minimum(BLOCK_LENGTH, output[1].column_count - start);
         int16_t *block = packed->data ? get_row16(packed, panel) + start * PANEL_WIDTH : buffer;
         if (weights->data) code_product += quantize_pairs(block, instruction, start, length, panel);
+#ifdef HAS_WINOGRAD
+        if (length == BLOCK_LENGTH && add_winograd_products(sums, &terms, output, block, start, panel)) continue;
+#endif
         add_block_products(sums, output, block, start, length, panel);
     }
+#ifdef HAS_WINOGRAD
+    subtract_winograd_terms(sums, &terms, output->row_count);
+#endif
     if (products->data) memcpy(get_row32(products, 0) + 2 * panel, &code_product, sizeof code_product);
     int32_t minimum = instruction->parameters[0], leak_shift = instruction->parameters[2];
     for (ptrdiff_t row = 0; row < output->row_count; row++) {
