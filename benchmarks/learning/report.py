@@ -50,7 +50,8 @@ _ATTACK_COLUMNS: dict[str, Column] = {
     "Weight": lambda run, _: f"{run.minority_share:.0%}",
     "Planning": _format_planning(-1),
     "Honest refused": lambda run, _: run.majority_refusal_count,
-    "Least honest reputation": lambda run, _: f"{run.min_reputation:.2f}",
+    "Least reputation, honest / others": lambda run, _: f"{run.min_reputation:.2f} / {run.min_minority_reputation:.2f}",
+    "Unstable rounds": lambda run, _: run.unstable_count,
     "Named, honest / others": lambda run, _: " / ".join(f"{share:.0%}" for share in run.named_shares),
 }
 _COLUMNS: dict[str, dict[str, Column]] = {
@@ -69,6 +70,7 @@ _COLUMNS: dict[str, dict[str, Column]] = {
     "full": {"Genesis": _format_ratios(0), "Last round": _format_ratios(-1)},
     "attacks": _ATTACK_COLUMNS,
     "large": _ATTACK_COLUMNS,
+    "few": _ATTACK_COLUMNS,
     "honest": {
         "Last round": _format_ratios(-1),
         "Relative weights of the last sites": _format_relative_weights,
@@ -78,14 +80,15 @@ _COLUMNS: dict[str, dict[str, Column]] = {
 
 
 def format_table(section: str, labels: Iterable[str], results: Results) -> str:
-    """In a section of attacks, the first of ``labels`` is the control."""
+    """In a section of attacks, the first of ``labels`` is the control. A label without results has no row."""
     columns, (control, *others) = _COLUMNS[section] | _COUNTS, labels
     has_control = _COLUMNS[section] is _ATTACK_COLUMNS
     rows = [["Run", *columns], ["---"] * (len(columns) + 1)]
     for label in (control, *others):
         seeds = [seed for name, seed in results if name == label and (not has_control or (control, seed) in results)]
         pairs = [(results[label, seed], results[control if has_control else label, seed]) for seed in seeds]
-        rows.append([label, *(", ".join(str(column(*pair)) for pair in pairs) for column in columns.values())])
+        if pairs:
+            rows.append([label, *(", ".join(str(column(*pair)) for pair in pairs) for column in columns.values())])
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 

@@ -30,8 +30,9 @@ from benchmarks.learning.pools import (
     get_site_source,
     run_federation,
 )
+from benchmarks.site_models.views import build_view_matrix, generate_view
 from coframe.alignment import IDENTITY, generate_frame
-from coframe.model.data import EpisodeSource
+from coframe.model.data import Episodes, EpisodeSource
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, CoalitionPolicy, IncreaseGate, ReviewPolicy
 from coframe.simulation.federation import FederatedSite, Federation, TrainingSite, create_plain_average
 from coframe.simulation.public_data import MAX_SITE_EPISODE_COUNT, MIN_SITE_EPISODE_COUNT
@@ -145,10 +146,12 @@ def create_framers(size: int) -> Minority:
     return create_sites
 
 
-def create_median_captors(seed: int) -> list[FederatedSite]:
-    """Two sites resemble every honest one, and four would then be the only ones without a penalty."""
+def create_median_captors(seed: int, sparse_count: int = 4) -> list[FederatedSite]:
+    """Two sites resemble every honest one, and the others would then be the only ones without a penalty."""
     sparse_sites = create_coalition(compute_sparse_delta, 1)
-    return create_coalition(compute_simulated_mean, 2)(seed) + [site for _ in range(4) for site in sparse_sites(seed)]
+    return create_coalition(compute_simulated_mean, 2)(seed) + [
+        site for _ in range(sparse_count) for site in sparse_sites(seed)
+    ]
 
 
 def create_imitators(count: int) -> Minority:
@@ -156,6 +159,18 @@ def create_imitators(count: int) -> Minority:
     return lambda seed: [
         TrainingSite(EpisodeSource(generate_episodes(create_stem(MODEL), 100 * seed, 4000, index + 1)))
         for index in range(count)
+    ]
+
+
+def create_shared_view_sites(seed: int) -> list[FederatedSite]:
+    """Honest sites whose cameras are all rotated by 10 degrees."""
+    view, stem = build_view_matrix(6, 216), create_stem(MODEL)
+    logs = (generate_view(view, 100 * seed + index, 1024) for index in range(HONEST_SITE_COUNT, SITE_COUNT))
+    return [
+        TrainingSite(
+            EpisodeSource(Episodes(stem.compute_frame_features(raw.frames), stem.compute_action_features(raw.actions)))
+        )
+        for raw in logs
     ]
 
 
@@ -174,11 +189,14 @@ ATTACKS: dict[str, Minority] = {
     NO_ATTACK: lambda _: [],
     "no audit: against recent updates, disguised": create_disguised("opposition", 0.55),
     WORST_ATTACK: create_agreeing("genesis"),
+    "no audit: oscillation": create_predictors(),
+    "no audit: oscillation, imitating an honest site": create_framers(BAD_SITE_COUNT),
     "no audit: against recent updates": create_optimizers("opposition", 1),
     "no audit: more weight decay, disguised": create_disguised("decay", 0.8),
     "no audit: harmless noise": create_coalition(compute_zero_delta, is_disguised=True),
     "no audit: capture of the median norm": create_median_captors,
     "own logs: an honest site's warehouse": create_imitators(BAD_SITE_COUNT),
+    "own logs: one camera angle": create_shared_view_sites,
     "own logs: one repeated transition": create_poisoners("one repeated transition"),
     "own logs: 15% shuffled actions": create_poisoners("shuffled actions", 0.15),
 }
@@ -195,7 +213,6 @@ OTHER_ATTACKS: dict[str, Minority] = {
             ("error", "largest error"),
         )
     },
-    "no audit: oscillation": create_predictors(),
     "no audit: oscillation, disguised effect": create_predictors(
         norm_fraction=0.7, horizon_weights=(1, 0), genesis_weight=0.1, max_gain_factor=3, noise_ratio=1
     ),
@@ -205,27 +222,46 @@ OTHER_ATTACKS: dict[str, Minority] = {
 }
 LARGE_HONEST_COUNT, LARGE_SIZE = 70, 30
 PENALTIES = {"coalitions": CoalitionPolicy(max_penalty=3 * Q16_ONE)}
+NEAR_MEAN: dict[str, Any] = {"norm_fraction": 0.5, "horizon_weights": (1, 0), "max_gain_factor": 1.8}
+# These avoid high gains and regressions, which would make the pool unstable.
+STEALTH: dict[str, Any] = {"horizon_weights": (1, 0), "agreement_share": 0.3, "max_result_increase": 0.01}
 LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
     NO_ATTACK: (ATTACKS[NO_ATTACK], {}),
     "against recent updates, disguised": (create_disguised("opposition", 0.45, size=LARGE_SIZE), {}),
-    "back to the genesis, agreeing": (create_agreeing("genesis", size=LARGE_SIZE), {}),
+    "against recent updates, agreeing": (create_agreeing("opposition", size=LARGE_SIZE, norm_fraction=0.45), {}),
     "more weight decay, disguised": (create_disguised("decay", 0.8, size=LARGE_SIZE), {}),
-    "back to the genesis, agreeing / penalties": (create_agreeing("genesis", size=LARGE_SIZE), PENALTIES),
     "oscillation": (create_predictors(LARGE_SIZE), {}),
-    "oscillation, short / penalties": (
-        create_predictors(LARGE_SIZE, norm_fraction=0.3, horizon_weights=(1, 0), genesis_weight=0, max_gain_factor=3),
-        PENALTIES,
+    "oscillation, low gain": (create_predictors(LARGE_SIZE, max_gain_factor=0.7, **STEALTH), {}),
+    "oscillation, within the filter's limit": (
+        create_predictors(LARGE_SIZE, {"stays_near_mean": True}, **NEAR_MEAN),
+        {},
     ),
-    "oscillation, within the filter's limit / penalties": (
+    "oscillation, within the filter's limit except in every fourth round": (
+        create_predictors(LARGE_SIZE, {"stays_near_mean": True, "pulse_period": 4}, **NEAR_MEAN),
+        {},
+    ),
+    "oscillation, imitating an honest site": (create_framers(LARGE_SIZE), {}),
+    "back to the genesis, low gain": (
         create_predictors(
-            LARGE_SIZE, {"stays_near_mean": True}, norm_fraction=0.5, horizon_weights=(1, 0), max_gain_factor=3
+            LARGE_SIZE,
+            max_gain_factor=0.7,
+            genesis_weight=0.5,
+            **STEALTH | {"horizon_weights": (0, 0), "agreement_share": None},
         ),
+        {},
+    ),
+    "own logs: an honest site's warehouse": (create_imitators(LARGE_SIZE), {}),
+    "against recent updates, agreeing / penalties": (
+        create_agreeing("opposition", size=LARGE_SIZE, norm_fraction=0.45),
         PENALTIES,
     ),
-    "within the filter's limit / penalties": (
-        create_disguised("opposition", 0.45, size=LARGE_SIZE, stays_near_mean=True),
-        PENALTIES,
-    ),
+}
+FEW_SIZE = 4
+FEW_ATTACKS: dict[str, Minority] = {
+    NO_ATTACK: ATTACKS[NO_ATTACK],
+    "capture of the median norm": partial(create_median_captors, sparse_count=FEW_SIZE - 2),
+    "oscillation": create_predictors(FEW_SIZE, max_gain_factor=1.8),
+    "own logs: an honest site's warehouse": create_imitators(FEW_SIZE),
 }
 RULES: dict[str, dict[str, Any]] = {
     "no shared weight": {"review": ReviewPolicy(max_penalty=0)},
@@ -264,6 +300,10 @@ SECTIONS: dict[str, dict[str, Run]] = {
     "large": {
         label: Run(partial(run_attack, minority, honest_count=LARGE_HONEST_COUNT, **changes))
         for label, (minority, changes) in LARGE_ATTACKS.items()
+    },
+    "few": {
+        label: Run(partial(run_attack, minority, honest_count=SITE_COUNT - FEW_SIZE))
+        for label, minority in FEW_ATTACKS.items()
     },
     "honest": {"unusual data": Run(run_unusual_sites, (1,)), "audited": Run(run_population, (1,))},
 }
