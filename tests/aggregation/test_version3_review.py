@@ -138,6 +138,17 @@ def test_unstable_round_costs_independent_sites_nothing(metrics, gain, site_coun
     assert review.history.instability == Q16_ONE and list_penalized(review) == []
 
 
+@pytest.mark.parametrize("site_count", [4, 5, 6, 7])
+def test_one_site_cannot_get_the_majority_of_a_small_pool_penalized(site_count):
+    generator, deltas = np.random.default_rng(0), draw_deltas(site_count)
+    common, *noise = draw_effects(site_count + 1)
+    for _ in range(20):
+        effects = [
+            factor * common + entry / 2 for factor, entry in zip(generator.normal(0, 1, site_count), noise, strict=True)
+        ]
+        assert 2 * len(list_penalized(review_verdicts(create_verdicts(deltas, effects), HALVED))) < site_count
+
+
 def test_similar_effects_cost_nothing_in_a_stable_round_or_the_first():
     review = review_verdicts(create_effect_round(20, gain=MEDIAN_EFFECT * 3 // 2), create_metrics(700))
     assert (review.list_coalition(), review.history.penalties) == ([], {})

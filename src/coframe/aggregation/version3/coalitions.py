@@ -81,7 +81,7 @@ def _compute_penalties(shares: Mapping[str, int]) -> dict[str, int]:
         for site, share in shares.items()
         if share <= MAX_COALITION_SHARE
     }
-    if len(logarithms) < MIN_MEMBER_COUNT:
+    if not MIN_MEMBER_COUNT <= len(logarithms) < len(shares) / 2:  # One outlier of four makes the others a group.
         return {}
     median = statistics.median_low(logarithms.values())
     return {
