@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 from yarl import URL
@@ -12,7 +13,7 @@ from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundRecord
 from coframe.site.credentials import Credentials
-from coframe.site.http_session import socket_observer
+from coframe.site.http_session import transport_observer
 from coframe.site.transport import ClientOptions, PoolClient
 from tests.deterministic.checker import Checker
 from tests.deterministic.evaluation import (
@@ -43,7 +44,7 @@ class SiteSession:
 
     def request(self, method: str, url: URL, data: bytes | None, headers: dict[str, str], **_) -> Exchange:
         exchange = self._create_exchange(method, url, data or b"", headers)
-        socket_observer.get()(exchange)
+        transport_observer.get()(SimpleNamespace(get_extra_info=lambda _: exchange))
         return exchange
 
     def get(self, url: str, **_) -> Exchange:

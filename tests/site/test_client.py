@@ -43,6 +43,15 @@ async def follow_round(site):
     await site.apply_outcome(await site.wait_for_outcome(current.record.round_number))
 
 
+async def test_site_returns_to_its_first_node_for_the_outcome(pool, create_site):
+    async with create_site(rank=0) as site:
+        pool.open_round()
+        pool.end_round()
+        site.pool.connection.leave_node(0)
+        await site.wait_for_outcome(1)
+        assert site.pool.connection.node_index == 0
+
+
 def count_model_downloads(pool, nodes):
     return sum(node.count_downloads({revision.weights.digest for revision in pool.revisions}) for node in nodes)
 

@@ -66,6 +66,9 @@ async def test_busy_node_names_the_next_node(nodes, client, commitment, exchange
     nodes[0].on_point = lambda name, _: refuse_request() if name == "commitment" else asyncio.sleep(0)
     await client.submit_payload(commitment, DATA)
     assert list_upload_nodes(exchanges) == [preferred_index]
+    client.connection.leave_node(preferred_index)
+    client.connection.return_to_first_node()
+    assert client.connection.node_index == preferred_index
 
 
 async def test_no_payload_is_sent_to_a_node_that_reports_itself_as_slow(nodes, client, commitment, exchanges):

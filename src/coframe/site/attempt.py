@@ -1,5 +1,6 @@
 """Signed HTTP requests to one node."""
 
+import asyncio
 import re
 import socket
 import time
@@ -18,11 +19,12 @@ from coframe.protocol.releases import RELEASE_HEADER, parse_release
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.routing import PREFERRED_NODE_HEADER, build_interim_headers, parse_node_indices
 from coframe.site.credentials import Credentials
-from coframe.site.http_session import NETWORK_ERRORS, create_session, socket_observer
+from coframe.site.http_session import NETWORK_ERRORS, create_session, transport_observer
 from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES
 from coframe.site.node_monitor import NodeMonitor
 from coframe.site.replies import decode_reply
 from coframe.site.requests import ClientOptions, Exchange, Request, UploadHook
+from coframe.storage.congestion import reset_connection
 
 # A request to a ready node is sent again on a new connection after this long without a byte. Each retry doubles it.
 MAX_IDLE_S = 10.0
@@ -83,6 +85,7 @@ class Attempt:
         self.upload_duration_s = 0.0  # What a failover would have to repeat.
         self.expected_wait_s = 0.0
         self.tcp_socket: socket.socket | None = None  # Of the current request.
+        self._transport: asyncio.Transport | None = None
         self.preferred_nodes: list[int] = []  # As the latest reply names them.
         self._hook_error: Exception | None = None
 
@@ -93,7 +96,8 @@ class Attempt:
     async def send_request(self, request: Request) -> Any:
         """Return the decoded reply, or None if it is empty. Raises ``RefusalError`` for an error reply."""
         exchange = Exchange(self.node_index, request.method, request.target, request.message, time.monotonic())
-        self.tcp_socket, token = None, socket_observer.set(self._record_socket)
+        self.tcp_socket = self._transport = None
+        token = transport_observer.set(self._record_transport)
         try:
             await self._run_exchange(request, exchange)
         except NETWORK_ERRORS as error:
@@ -105,14 +109,18 @@ class Attempt:
             exchange.error = str(error) or type(error).__name__
             raise
         finally:
-            socket_observer.reset(token)
+            transport_observer.reset(token)
             exchange.ended_at = time.monotonic()
             if self._client.options.observer is not None:
                 self._client.options.observer(exchange)
         return exchange.reply
 
-    def _record_socket(self, connection: socket.socket) -> None:
-        self.tcp_socket = connection
+    def drop_unsent_bytes(self) -> None:
+        if self._transport is not None and self.upload_duration_s:
+            reset_connection(self._transport)
+
+    def _record_transport(self, transport: asyncio.Transport) -> None:
+        self._transport, self.tcp_socket = transport, transport.get_extra_info("socket")
 
     async def _run_exchange(self, request: Request, exchange: Exchange) -> None:
         credentials = self._client.credentials

@@ -62,6 +62,10 @@ class Connection(ClientState):
         cycle, first = divmod(rank, node_count)
         others = [(first + 1 + (cycle + step) % (node_count - 1)) % node_count for step in range(node_count - 1)]
         self._node_order = [first, *others]
+        self.return_to_first_node()
+
+    def return_to_first_node(self) -> None:
+        """After a short outage, most sites would otherwise stay on the node that was ready first."""
         self.node_index = self._find_usable_node(self._node_order)
 
     def leave_node(self, node_index: int, preferred_nodes: Sequence[int] = ()) -> None:
@@ -70,6 +74,8 @@ class Connection(ClientState):
             start = self._node_order.index(node_index) + 1
             candidates = (self._node_order[start:] + self._node_order[: start - 1]) or [node_index]
             self.node_index = self._find_usable_node(sorted(candidates, key=lambda index: index not in preferred_nodes))
+            if self.node_index in preferred_nodes:  # The pool has divided the sites by the nodes' speeds.
+                self._node_order.sort(key=lambda index: index != self.node_index)
 
     def _find_usable_node(self, candidates: list[int]) -> int:
         return min(candidates, key=lambda index: (self.monitor.is_suspected(index), self.monitor.is_avoided(index)))

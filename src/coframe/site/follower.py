@@ -137,6 +137,7 @@ class PoolFollower:
         return number > self._last_round and (known is None or number >= known.message.round_number)
 
     async def wait_for_outcome(self, round_number: int) -> RoundOutcome:
+        self.pool.connection.return_to_first_node()
         while (outcome := await self.pool.get_outcome(round_number, MAX_WAIT_MS)) is None:
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
         if (actual := outcome.result.message.round_number) != round_number:

@@ -1,5 +1,6 @@
 """The aiohttp session that a client uses to reach the nodes of one pool."""
 
+import asyncio
 import math
 import socket
 import ssl
@@ -22,14 +23,14 @@ TCP_KEEPALIVE_INTERVAL_S = 5
 TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # A Python built with old Linux headers lacks the name.
 _LAST_DATA_RECEIVED_MS = struct.Struct("=52xI")  # tcpi_last_data_recv of Linux's struct tcp_info.
 
-socket_observer: ContextVar[Callable[[socket.socket], None]] = ContextVar("socket_observer")
-"""Gets the socket of each request that the current task sends."""
+transport_observer: ContextVar[Callable[[asyncio.Transport], None]] = ContextVar("transport_observer")
+"""Gets the transport of each request that the current task sends."""
 
 
 class _ObservedResponse(aiohttp.ClientResponse):
     async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        if (observe_socket := socket_observer.get(None)) is not None and connection.transport is not None:
-            observe_socket(connection.transport.get_extra_info("socket"))
+        if (observe_transport := transport_observer.get(None)) is not None and connection.transport is not None:
+            observe_transport(connection.transport)
         return await super().start(connection)
 
 

@@ -42,6 +42,7 @@ class Watchdog:
             await asyncio.wait([work, watchdog], return_when=asyncio.FIRST_COMPLETED)
             if work.done():
                 return work.result()
+            attempt.drop_unsent_bytes()
             raise watchdog.result()
         finally:
             watchdog.cancel()

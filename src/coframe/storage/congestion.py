@@ -1,12 +1,15 @@
 """The congestion control of the sockets that carry uploads, shards and downloads."""
 
+import asyncio
 import socket
+import struct
 from contextlib import suppress
 from typing import Protocol
 
 # An unprivileged process may select only what net.ipv4.tcp_allowed_congestion_control lists, which includes Reno.
 LOSS_BASED_ALGORITHMS = (b"cubic", b"reno")
 MAX_NAME_SIZE = 16
+_NO_LINGER = struct.pack("ii", 1, 0)
 
 
 class SocketOptions(Protocol):
@@ -26,3 +29,11 @@ def replace_bbr(connection: SocketOptions) -> None:
         with suppress(OSError):
             if connection.getsockopt(socket.IPPROTO_TCP, option, MAX_NAME_SIZE).startswith(b"bbr"):
                 connection.setsockopt(socket.IPPROTO_TCP, option, algorithm)
+
+
+def reset_connection(transport: asyncio.Transport) -> None:
+    """Close and drop the unsent bytes, which the kernel would otherwise still push through a slow link."""
+    if not transport.is_closing():
+        with suppress(OSError):
+            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+    transport.abort()

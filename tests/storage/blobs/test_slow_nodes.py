@@ -1,4 +1,5 @@
 import asyncio
+import socket
 import threading
 from contextlib import contextmanager
 
@@ -6,7 +7,7 @@ import pytest
 
 from coframe.protocol.blobs import BlobKind
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.blobs.messages import Ping
+from coframe.storage.blobs.messages import Ping, ProbeWrite
 from coframe.storage.blobs.probing import PROBE_SIZES, WRITE_PROBE_INDEX, PeerProber
 from coframe.storage.blobs.service import EMPTY_BODY
 from tests.storage.blobs.store_cluster import create_blob, stream_bytes, wait_until
@@ -189,3 +190,20 @@ async def test_stalled_write_returns_to_nodes_that_were_slow_earlier(start_clust
         async with asyncio.timeout(20):
             await cluster.stores[0].put(blob, data)
         assert cluster.get_holdings(blob) == {0: [1], 1: [1], 2: [1]}
+
+
+async def test_cancelled_chunk_is_not_sent_to_its_end(start_cluster):
+    cluster, loop = await start_cluster(3), asyncio.get_running_loop()
+    await cluster.stop_node(1)
+    with socket.create_server(cluster.addresses[1], reuse_port=True) as listener:
+        listener.setblocking(False)
+        body = memoryview(bytes(STRIPE_SIZE))
+        request = asyncio.create_task(cluster.stores[0].peers.send_request(1, ProbeWrite(), body))
+        with (await loop.sock_accept(listener))[0] as connection:
+            await loop.sock_recv(connection, 1)
+            request.cancel()
+            await asyncio.wait([request])
+            with pytest.raises(ConnectionResetError):
+                async with asyncio.timeout(10):
+                    while await loop.sock_recv(connection, 1 << 16):
+                        await asyncio.sleep(0.01)

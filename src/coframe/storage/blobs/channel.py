@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from coframe.storage.blobs.connection import Connection
+from coframe.storage.blobs.connection import STAGING_SIZE, Connection
 from coframe.storage.blobs.messages import Hello, Reply, Request
 from coframe.storage.blobs.options import PeerNetwork
 from coframe.storage.tls import connect_protocol
@@ -48,6 +48,11 @@ class Channel:
             else:
                 self._connection.write_frame(request_id, request, body)
             result = await self._replies[request_id]
+        except asyncio.CancelledError:
+            # On a slow link, chunks that nobody awaits would delay etcd and the heartbeats for many seconds.
+            if len(body) > STAGING_SIZE and self.pending_count == 1:
+                self.close(ConnectionAbortedError("every request was cancelled"))
+            raise
         finally:
             del self._replies[request_id]
             self._unsent_frames.pop(request_id, None)

@@ -12,7 +12,7 @@ import msgspec
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.storage.blobs.layout import STRIPE_SIZE
-from coframe.storage.congestion import replace_bbr
+from coframe.storage.congestion import replace_bbr, reset_connection
 
 MAX_HEADER_SIZE = 32 << 20  # A listing of 200,000 pieces.
 FRAME_TIMEOUT_S = 60.0
@@ -69,7 +69,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def close(self) -> None:
         if not self.is_closed:
-            self._transport.abort()
+            reset_connection(self._transport)
             self.connection_lost(None)
 
     def write_frame(self, request_id: int, header: object, body: Bytes = b"") -> None:
