@@ -3,7 +3,8 @@ PYTHON ?= python3
 VENV := $(CURDIR)/.venv
 BIN := $(VENV)/bin
 NATIVE_SOURCES := $(wildcard src/coframe/*/native/*.[ch])
-DECODER_TESTS := tests/audit/test_native.py tests/aggregation/test_passes.py tests/aggregation/test_huffman_update.py \
+DECODER_TESTS := tests/audit/test_native.py tests/audit/test_native_verifier.py \
+	tests/aggregation/test_passes.py tests/aggregation/test_huffman_update.py \
 	$(addprefix tests/aggregation/test_payload.py::test_,section_round_trip corrupted_sections_decode_as_specified) \
 	$(addprefix tests/audit/test_verifier.py::test_,malformed_answers_are_refused unaligned_answers_pass \
 		fuzzed_answers_raise_only_audit_errors)

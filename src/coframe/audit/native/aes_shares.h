@@ -12,7 +12,7 @@ VARIANT_TARGET ALWAYS_INLINE void VARIANT(expand_batch)(const share_key_t *key, 
     vector_t whitening = tweak ^ BROADCAST_BLOCK(key->round_keys);
 #pragma GCC unroll 8
     for (int index = 0; index < BATCH_SIZE; index++) shares[index] = BROADCAST_BLOCK(seeds + index * SEED_WORDS) ^ whitening;
-#pragma GCC unroll 1
+#pragma GCC unroll 9
     for (int round = 1; round < AES_ROUND_COUNT; round++) {
         vector_t round_key = BROADCAST_BLOCK(key->round_keys + 4 * round);
 #pragma GCC unroll 8
