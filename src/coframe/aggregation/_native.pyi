@@ -46,3 +46,14 @@ def apply_chunks(base: _Values, chunks: Bytes, limit: int, weights: _Values, /) 
 def encode_section(symbols: NDArray[np.uint8], /) -> bytes: ...
 def decode_section(section: Bytes, symbols: NDArray[np.uint8], /) -> bool:
     """Fill ``symbols``. Return whether ``section`` has a complete code, and each stream exactly the needed size."""
+
+def sum_products(left: _Values, right: _Values, /) -> int: ...
+def subtract_changes(
+    first_estimates: NDArray[np.int16],
+    last_estimates: NDArray[np.int16],
+    first_targets: NDArray[np.int16],
+    last_targets: NDArray[np.int16],
+    errors: _Values,
+    /,
+) -> int:
+    """Fill ``errors`` from the first rows of the others. Return the squared norm of the targets' change."""

@@ -3,6 +3,7 @@
 #include <Python.h>
 
 #include "coded_update.h"
+#include "errors.h"
 #include "huffman.h"
 #include "passes.h"
 
@@ -177,7 +178,37 @@ static PyObject *call_decode_section(PyObject *module, PyObject *arguments) {
     return PyBool_FromLong(is_valid);
 }
 
+static PyObject *call_sum_products(PyObject *module, PyObject *arguments) {
+    BUFFER(left);
+    BUFFER(right);
+    if (!PyArg_ParseTuple(arguments, "y*y*", &left, &right)) return NULL;
+    REQUIRE(left.itemsize == 4 && right.itemsize == 4 && left.len == right.len);
+    int64_t sum;
+    WITHOUT_GIL(sum = sum_products(left.buf, right.buf, left.len / 4));
+    return PyLong_FromLongLong(sum);
+}
+
+static PyObject *call_subtract_changes(PyObject *module, PyObject *arguments) {
+    BUFFER(first_estimates);
+    BUFFER(last_estimates);
+    BUFFER(first_targets);
+    BUFFER(last_targets);
+    BUFFER(errors);
+    if (!PyArg_ParseTuple(arguments, "y*y*y*y*w*", &first_estimates, &last_estimates, &first_targets, &last_targets, &errors)) return NULL;
+    const Py_buffer *buffers[] = {&first_estimates, &last_estimates, &first_targets, &last_targets};
+    const int16_t *blocks[4];
+    for (int index = 0; index < 4; index++) {
+        REQUIRE(buffers[index]->itemsize == 2 && errors.itemsize == 4 && 2 * buffers[index]->len >= errors.len);
+        blocks[index] = buffers[index]->buf;
+    }
+    int64_t sum;
+    WITHOUT_GIL(sum = subtract_changes(blocks, errors.len / 4, errors.buf));
+    return PyLong_FromLongLong(sum);
+}
+
 static PyMethodDef methods[] = {
+    {"sum_products", call_sum_products, METH_VARARGS, NULL},
+    {"subtract_changes", call_subtract_changes, METH_VARARGS, NULL},
     {"encode_chunks", call_encode_chunks, METH_VARARGS, NULL},
     {"apply_chunks", call_apply_chunks, METH_VARARGS, NULL},
     {"encode_section", call_encode_section, METH_VARARGS, NULL},

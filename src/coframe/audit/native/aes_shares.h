@@ -47,10 +47,9 @@ VARIANT_TARGET static void VARIANT(xor_aes_tapes)(const share_key_t *key, const 
         for (int first = 0; first < SHARE_COUNT; first += BATCH_SIZE) {
             VARIANT(expand_batch)(key, seeds + first * SEED_WORDS, label, first_word + word, tapes);
 #pragma GCC unroll 3
-            for (int bit = 2; bit >= 0; bit--)
+            for (int bit = 2, half = BATCH_SIZE / 2; bit >= 0; bit--, half /= 2)
 #pragma GCC unroll 4
-                for (int index = 0; index < 1 << bit; index++)
-                    results[1 + bit] ^= tapes[index + (1 << bit)], tapes[index] ^= tapes[index + (1 << bit)];
+                for (int index = 0; index < half; index++) results[1 + bit] ^= tapes[index + half], tapes[index] ^= tapes[index + half];
             results[0] ^= tapes[0], results[SHARE_BITS] = tapes[0];
         }
 #pragma GCC unroll 5
