@@ -1,6 +1,7 @@
 """Arithmetic modulo PRIME on arrays of elements, which are uint64 values below PRIME."""
 
 from functools import cache
+from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,7 +21,7 @@ Elements = NDArray[np.uint64]
 def list_roots(order: int) -> Elements:
     """Return the powers of a root of unity. `order` is a power of two."""
     root = pow(_GENERATOR, (PRIME - 1) // order, PRIME)
-    return np.array([pow(root, exponent, PRIME) for exponent in range(order)], np.uint64)
+    return np.array(list(accumulate(range(1, order), lambda power, _: power * root % PRIME, initial=1)), np.uint64)
 
 
 def derive_elements(domain: str, count: int, *parts: bytes) -> Elements:

@@ -25,7 +25,7 @@ from coframe.audit.field import (
     multiply_elements,
     multiply_rows,
 )
-from coframe.audit.hashing import BoolArray, Words, hash_rows
+from coframe.audit.hashing import BoolArray, Words, hash_rows, sort_distinct
 from coframe.audit.layout import build_trace_layout
 from coframe.audit.merkle import allocate_tree
 from coframe.model.formats import Int16Array, Int64Array
@@ -58,7 +58,7 @@ class MixtureCode:
         self._offsets = np.array([matmul.mixture_offset for matmul in matmuls])
         self._owners = self._offsets.searchsorted(np.arange(0, self.padded_length, BATCH_SIZE), side="right") - 1
         # A segment lies within one row and one matmul.
-        self.segment_bounds = np.union1d(self._offsets, np.arange(0, self.padded_length + 1, self.row_length))
+        self.segment_bounds = sort_distinct(np.append(self._offsets, np.arange(self.row_count + 1) * self.row_length))
         self.roots = list_roots(self.point_count)
 
     def _pad_mixture(self, mixture: Words) -> Int64Array:
