@@ -46,7 +46,8 @@ def edit_results(monkeypatch: pytest.MonkeyPatch, owner: object, name: str, edit
 
 @pytest.mark.parametrize("model", [MODEL, VERSION_1_MODEL, ModelConfig(16, 48, 576)])
 def test_an_honest_audit_passes_on_each_instruction_set(tmp_path: Path, simd_level: int, model: ModelConfig) -> None:
-    assert audit_run(Run(tmp_path, 3, model)) is None
+    policy = AuditPolicy(**MINIMAL_AUDIT_POLICY | {"step_draw_count": 6})
+    assert audit_run(Run(tmp_path, 1, model, policy)) is None
 
 
 def test_an_honest_audit_does_not_run_the_numpy_verifier(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -147,7 +147,7 @@ def _read_frame(stream: IO[bytes]) -> bytes:
 
 
 class _Evaluator:
-    """The child's state. It evaluates on one thread, because the audit verifier holds the GIL too long for more."""
+    """The child's state. It evaluates on one thread, because more would compete for the GIL."""
 
     def __init__(self, read_blob: BlobReader, replies: IO[bytes]) -> None:
         self._read_blob = read_blob
