@@ -93,3 +93,10 @@ def test_long_table_is_aligned(capsys):
     print_table(["Name", ">Count"], [("倉庫", 7), ("[b]north", None), *[("a",)] * MAX_RICH_ROW_COUNT])
     lines = capsys.readouterr().out.splitlines()
     assert lines[:4] == ["Name       Count", "倉庫           7", "[b]north       -", "a"]
+
+
+def test_configure_imports_no_log_reader_and_no_genesis() -> None:
+    arguments = [sys.executable, "-c", "import sys, coframe.cli.pool.configure; print(*sys.modules)"]
+    modules = set(subprocess.run(arguments, capture_output=True, text=True, check=True).stdout.split())
+    assert "coframe.cli.pool.configure" in modules
+    assert modules.isdisjoint({"coframe.site.logs", "coframe.simulation.genesis"})
