@@ -241,6 +241,11 @@ def test_gain_counts_only_if_its_median_stands_out_from_its_spread(offset, expec
     assert RULES.review_deltas(LIMITS, GateHistory(), verdicts).history.typical_gain == expected
 
 
+@pytest.mark.parametrize(("site_count", "expected"), [(4, 0), (7, 0), (8, 500)])
+def test_gain_sets_no_weight_in_a_small_pool(site_count, expected):
+    assert review_verdicts(create_verdicts(draw_deltas(site_count), gain=500)).history.typical_gain == expected
+
+
 @pytest.mark.parametrize(("gain", "expected"), [(25, []), (60, list(range(14, 20)))])
 def test_similar_deltas_with_an_unusual_gain_share_one_weight(gain, expected):
     view, *noise = draw_deltas(21)

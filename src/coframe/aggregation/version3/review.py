@@ -36,6 +36,8 @@ from coframe.protocol.rounds import Verdict
 
 # A Q16 range, over which a count rises from 0 to 1. journal/gates-version-3.md has the measured values.
 DUPLICATE_SIMILARITIES = Q16_ONE * 3 // 4, Q16_ONE * 7 // 8
+# With fewer deltas, one site that trains on the validation set could hold most of the weight.
+MIN_GAIN_WEIGHTED_COUNT = 8
 _ROWS_PER_BLOCK = 128  # Bounds the memory for the cosines.
 
 
@@ -89,7 +91,8 @@ def _update_medians(policy: ReviewPolicy, history: GateHistory, measurements: Se
     history = replace(review.update_medians(policy, history, measurements), medians=GateMedians(*medians))
     # A median that is small beside the spread would take the weight of half of the honest sites, in random rounds.
     spread = _compute_spread([measured.gain or 0 for measured in measurements], history.typical_gain)
-    return history if 2 * history.typical_gain >= spread else replace(history, typical_gain=0)
+    weights_by_gain = 2 * history.typical_gain >= spread and len(measurements) >= MIN_GAIN_WEIGHTED_COUNT
+    return history if weights_by_gain else replace(history, typical_gain=0)
 
 
 def _compute_spread(values: Sequence[int], center: int) -> int:
