@@ -155,6 +155,6 @@ class SimulatedPool:
         await run_until_first(
             view.run(runtime.blobs.peers.ping_majority),
             membership.run(),
-            transfers.run(view, lambda: admission.scheduler.payload_count),
+            transfers.run(view, admission.count_payloads),
             router.run(),
         )

@@ -1,12 +1,16 @@
 import asyncio
 import os
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
+from coframe.node.api.admission import Admission
+from coframe.node.state.ledger import Slot
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason
-from coframe.protocol.rounds import RoundReport, derive_challenge_seed, hash_round_secret
+from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport, derive_challenge_seed, hash_round_secret
 from coframe.protocol.signatures import SigningKey
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
@@ -15,6 +19,27 @@ PAYLOAD = os.urandom(PAYLOAD_SIZE)
 
 async def answer_challenges(site, round_number):
     return [await site.send_answer(round_number, index, b"answer %d" % index) for index in range(3)]
+
+
+async def test_sender_counts_toward_the_backlog_after_it_has_passed_its_permit_on():
+    counts = []
+
+    async def receive_upload(*arguments):
+        arguments[-1].release()
+        counts.append(admission.count_payloads())
+        raise ConnectionResetError
+
+    runtime = SimpleNamespace(
+        settings=SimpleNamespace(node_index=0), blobs=SimpleNamespace(receive_upload=receive_upload)
+    )
+    admission = Admission(runtime, None, SimpleNamespace(state=SimpleNamespace(round_number=1)), None)
+    commitment = Commitment(1, ZERO_DIGEST, 0, "site", ZERO_DIGEST, 1, ZERO_DIGEST)
+    admission._slots.get_slot_for_payload = AsyncMock(
+        return_value=(None, Slot(SigningKey.generate().sign_message(commitment)))
+    )
+    with pytest.raises(ConnectionResetError):
+        await admission.save_payload("site", 1, 0, 1, SimpleNamespace(read_into=None))
+    assert (counts, admission.count_payloads()) == ([1], 0)
 
 
 async def test_invalid_commitments_are_refused_and_change_nothing(tmp_path):

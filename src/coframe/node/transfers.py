@@ -18,7 +18,7 @@ class TransferReport(Message, frozen=True):
     node_index: Count
     worker_index: Count
     delays_ms: dict[str, Count]  # For each site that is sending or backing off: its delay so far in its round.
-    waiter_count: Count  # The payloads that wait for an upload permit or hold one.
+    waiter_count: Count  # The payloads that wait for an upload permit or arrive.
     has_failed: bool  # Since the previous report, the node could not store what a site sent.
     is_stalled: bool = False  # As in a heartbeat, which the node does not send while its core worker is down.
 

@@ -64,7 +64,7 @@ async def test_only_the_last_sites_that_have_not_begun_are_shed(scheduler, paylo
     first, last = [await queue_permit(scheduler, Priority.NEW_PAYLOAD) for _ in range(2)]
     started = await queue_permit(scheduler, Priority.STARTED_PAYLOAD)
     scheduler.shed_waiters(1, min_wait_s=3600)
-    assert (scheduler.waiter_count, scheduler.payload_count) == (3, 3 + len(payloads))
+    assert scheduler.waiter_count == 3
     scheduler.shed_waiters(1, min_wait_s=0)
     with pytest.raises(RefusalError) as refusal:
         await last.acquisition

@@ -212,7 +212,6 @@ async def test_slow_sender_passes_its_permit_on_and_waits_for_it_again(start_clu
 
 @pytest.mark.parametrize(("peer_bytes_per_s", "expected"), [(1e3, True), (1e9, False)])
 async def test_sender_keeps_its_permit_if_the_peers_are_as_slow(start_cluster, monkeypatch, peer_bytes_per_s, expected):
-    monkeypatch.setattr("coframe.storage.blobs.ingest.READ_INTERVAL_S", 3600 if expected else 0.5)
     monkeypatch.setattr(ArrivalRates, "estimate_connection_rate", lambda _: peer_bytes_per_s)
     store, (blob, data) = (await start_cluster(3)).stores[0], create_blob(1_000_000)
     permit, was_held = Permit(UploadScheduler(), Priority.NEW_PAYLOAD, blob.size), []

@@ -1,7 +1,9 @@
 """The flow of a site's submission: each body waits for its permit, is stored, and then advances the site's slot."""
 
 import asyncio
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -59,6 +61,11 @@ class Admission:
         self._records = records
         self._sites_round = 0
         self._sites: dict[str, _SiteState] = {}
+        self._upload_request_counts: Counter[str] = Counter()
+
+    def count_payloads(self) -> int:
+        """Return how many sites wait for a permit or send a payload. A slow sender counts too."""
+        return len(self._upload_request_counts)
 
     async def pin_commitment(self, signed: Signed[Commitment]) -> SubmissionStatus:
         """Return once the site may send its payload."""
@@ -67,7 +74,8 @@ class Admission:
             raise RefusalError(Reason.NODE_BUSY, message)
         state, slot, is_new = await self._slots.pin_commitment(signed)
         if not slot.is_saved:
-            await self._reserve_permit(signed.message, Priority.NEW_PAYLOAD if is_new else Priority.STARTED_PAYLOAD)
+            with self._track_upload(slot.participant):
+                await self._reserve_permit(signed.message, Priority.NEW_PAYLOAD if is_new else Priority.STARTED_PAYLOAD)
         if is_new:
             return SubmissionStatus(hash_message(signed.message), 0, None, None, None)
         return await self._build_status(state, slot)
@@ -85,9 +93,10 @@ class Admission:
             body.after_read = partial(self._check_upload, commitment)
             permit = self._take_reservation(commitment)
             try:
-                await self._runtime.blobs.receive_upload(
-                    hash_message(commitment), payload, offset, body.read_into, permit
-                )
+                with self._track_upload(participant):
+                    await self._runtime.blobs.receive_upload(
+                        hash_message(commitment), payload, offset, body.read_into, permit
+                    )
                 reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
                 # The permit is held until the receipt, so a node whose metadata store stalls takes few payloads.
                 state, slot = await self._slots.mark_saved(state, slot)
@@ -151,6 +160,16 @@ class Admission:
         if participant not in self._sites:
             self._sites[participant] = _SiteState()
         return self._sites[participant]
+
+    @contextmanager
+    def _track_upload(self, participant: str) -> Iterator[None]:
+        self._upload_request_counts[participant] += 1
+        try:
+            yield
+        finally:
+            self._upload_request_counts[participant] -= 1
+            if not self._upload_request_counts[participant]:
+                del self._upload_request_counts[participant]
 
     def _create_permit(self, participant: str, priority: Priority, body_size: int) -> Permit:
         site = self._get_site(participant)

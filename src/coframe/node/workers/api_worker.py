@@ -76,7 +76,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
-                transfers.run(view, lambda: admission.scheduler.payload_count),
+                transfers.run(view, admission.count_payloads),
                 router.run(),
                 guard.run(),
                 dashboard.run(),

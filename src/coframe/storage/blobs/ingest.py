@@ -26,6 +26,7 @@ BATCH_BUDGET_BYTES = 24 << 20  # Streams without a permit hold at most twice thi
 READ_INTERVAL_S = 0.5  # What a slow sender has sent by then is written, so that a new stream can resume after it.
 # A sender that is slower than these allow passes its permit on, and continues in batches.
 SENDER_GRACE_S = 0.25
+SENDER_GRACE_BYTES = 256 << 10  # A congested link loses packets, and so stalls even a fast sender.
 FAST_SENDER_BYTES_PER_S = 50e6
 FAST_SENDER_FRACTION = 0.25  # Of a peer connection's rate. It applies if the result is lower, as on a saturated node.
 INITIAL_SENDER_BYTES_PER_S = 1e6  # Until the first uploads of a burst are replicated, and so give the peers' rate.
@@ -94,8 +95,9 @@ class UploadReceiver:
         progress_at = started_at = loop.time()
         with suppress(EOFError, ConnectionError):  # The caller first stores these bytes. Its next read raises again.
             while size < len(buffer):
-                allowed_s = SENDER_GRACE_S + size / self._get_min_sender_rate()
-                if (timeout_s := min(started_at + allowed_s, progress_at + READ_INTERVAL_S) - loop.time()) <= 0:
+                min_rate = self._get_min_sender_rate()
+                deadline = min(started_at + SENDER_GRACE_S + size / min_rate, progress_at + READ_INTERVAL_S)
+                if (timeout_s := deadline + SENDER_GRACE_BYTES / min_rate - loop.time()) <= 0:
                     break
                 if byte_count := await read_body(buffer[size:], min(timeout_s, SENDER_GRACE_S)):
                     size, progress_at = size + byte_count, loop.time()

@@ -64,7 +64,7 @@ class Permit:
     def release(self) -> None:
         if self.is_held:
             self.is_held = False
-            self._scheduler.return_capacity(self)
+            self._scheduler.return_capacity(self.byte_count)
 
     def wake_waiters(self, refusal: str | None = None) -> None:
         waiters, self.waiters = self.waiters, []
@@ -83,17 +83,11 @@ class UploadScheduler:
     def __init__(self) -> None:
         self._queues: list[OrderedDict[Permit, None]] = [OrderedDict() for _ in Priority]
         self._used_bytes = 0
-        self._held_payloads: set[Permit] = set()
 
     @property
     def waiter_count(self) -> int:
         """The payloads that wait for a permit."""
         return len(self._queues[Priority.STARTED_PAYLOAD]) + len(self._queues[Priority.NEW_PAYLOAD])
-
-    @property
-    def payload_count(self) -> int:
-        """The payloads that wait for a permit or hold one."""
-        return self.waiter_count + len(self._held_payloads)
 
     def add_waiter(self, permit: Permit) -> None:
         self._queues[permit.priority][permit] = None
@@ -103,9 +97,8 @@ class UploadScheduler:
         del self._queues[permit.priority][permit]
         self._grant_permits()
 
-    def return_capacity(self, permit: Permit) -> None:
-        self._used_bytes -= permit.byte_count
-        self._held_payloads.discard(permit)
+    def return_capacity(self, byte_count: int) -> None:
+        self._used_bytes -= byte_count
         self._grant_permits()
 
     def shed_waiters(self, max_count: int, min_wait_s: float) -> None:
@@ -129,6 +122,4 @@ class UploadScheduler:
                 permit.is_held = True
                 if permit.priority is Priority.NEW_PAYLOAD:
                     permit.priority = Priority.STARTED_PAYLOAD
-                if permit.priority is Priority.STARTED_PAYLOAD:
-                    self._held_payloads.add(permit)
                 permit.wake_waiters()
