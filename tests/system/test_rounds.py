@@ -2,18 +2,15 @@
 
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from coframe.testbed.checker import read_final_state
-from coframe.testbed.workload import FORGING_BEHAVIORS, Behavior, Group, Traffic
+from coframe.testbed.workload import FORGING_BEHAVIORS, Behavior, Group
 from tests.system.workloads import build_workload, run_workload
 
 
 def test_rotated_sites_improve_the_model(tmp_path: Path) -> None:
     groups = (Group(behavior=Behavior.ROTATED_FRAME, count=2),)
     workload = build_workload(4, 3, groups, burst=False, node_count=1, local_steps=500)
-    # On the 2,048 transitions of the other tests, 500 steps overfit, and the gain is about the required one.
-    summary = run_workload(replace(workload, traffic=Traffic(site_transition_count=16_384)), tmp_path)
+    summary = run_workload(workload, tmp_path)
     assert [item.accepted_count for item in summary.rounds] == [4, 4, 4]
     assert summary.rounds[-1].held_out_ratio < summary.genesis_held_out_ratio - 0.02
 
