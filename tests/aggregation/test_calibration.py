@@ -123,6 +123,8 @@ def test_public_data_is_split_without_overlap(public):
     )
     assert not pretraining & validation and not (pretraining | validation) & set().union(*sites)
     assert len(sites[0]) * 10 < len(sites[-1])
+    withheld = {episode.tobytes() for episode in split.withheld.frame_features}
+    assert withheld == {episode.tobytes() for episode in public.episodes.frame_features} - pretraining - validation
 
 
 def test_too_little_public_data_is_refused(public):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_withheld_episodes
 from coframe.aggregation.payload import build_payload, get_probe_embeddings
+from coframe.aggregation.result_check import AppliedRevision, References
 from coframe.aggregation.rules import VERSION_2_COMBINING, VERSION_3_COMBINING
 from coframe.aggregation.sketches import stack_sketches
 from coframe.aggregation.version3 import config as version3_config
@@ -171,6 +172,30 @@ def test_withheld_episodes_decide_the_result_and_no_verdict(definition, sites, c
     assert changed.metrics.ratios.one_step > 2 * default.metrics.ratios.one_step
     with pytest.raises(IntegrityError):
         decode_assets(definition.withheld_bytes)
+
+
+def test_noise_of_a_few_withheld_windows_is_no_regression(context):
+    config, validation, base = context.config, context.assets.validation, context.base_weights
+    first, second = (  # Two models of equal quality.
+        train(config.model, Recipe(100), base, EpisodeSource(validation).sample_transitions(6400, seed))
+        for seed in (b"first", b"second")
+    )
+    assets = dataclasses.replace(context.assets, stem=dataclasses.replace(context.assets.stem, frame_stride=4))
+
+    def measure_regression(rules, best_weights, weights, index):
+        episodes = validation.select(np.random.default_rng(index).choice(validation.episode_count, 16))
+        # Four consecutive windows of a recording are nearly equal.
+        repeated = Episodes(*(array.repeat(4, axis=0) for array in dataclasses.astuple(episodes)))
+        references = References(best_weights, best_weights, assets.genesis_embeddings, repeated)
+        check = rules.result_check_type(config, assets, context.record, b"", references)
+        return check.validate_revision(AppliedRevision(weights, 0), 1, 1).metrics.regression
+
+    version_2_count, version_3_count = (
+        sum(measure_regression(rules, first, second, index) > 0 for index in range(30))
+        for rules in (VERSION_2_COMBINING, VERSION_3_COMBINING)
+    )
+    assert version_2_count >= 8 and version_3_count <= 2
+    assert measure_regression(VERSION_3_COMBINING, first, first // 2, 0) > config.gates.regression_limit
 
 
 def test_context_for_verdicts_reads_nothing_that_a_site_may_not(definition, context):

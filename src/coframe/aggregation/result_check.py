@@ -70,6 +70,7 @@ class ResultCheck:
         factor = config.gates.result_sample_factor or 2
         counts = factor * config.gates.validation_count, factor * config.gates.rollout_count
         self._sample = draw_validation_sample(references.episodes, seed + b"result", *counts)
+        self._independent_count = self._count_independent_windows(references.episodes)
         self._best = measure_weights(self._model, self._sample, references.base_weights)
         self._base_ratios = self._best.ratios
         if record.best_weights.digest != record.base_weights.digest:
@@ -122,10 +123,14 @@ class ResultCheck:
                 finished = candidate._replace(metrics=replace(candidate.metrics, halving_count=halving_count))
         return update, finished
 
+    def _count_independent_windows(self, episodes: Episodes) -> int | None:
+        """None treats every row of the sample as independent."""
+        return None
+
     def _compute_increases(self, scores: Scores) -> list[int]:
         """Return the increases over the best revision. Latent errors of two models cannot be paired."""
         if self._model.has_decoder:
-            return compute_significant_increases(self._best, scores)
+            return compute_significant_increases(self._best, scores, self._independent_count)
         ratios, best = scores.ratios, self._best.ratios
         return [ratios.one_step - best.one_step, ratios.five_step - best.five_step]
 

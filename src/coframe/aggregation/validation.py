@@ -101,13 +101,19 @@ def compute_gain(base: Scores, changed: Scores) -> int:
     return min(max((3 * one_step + five_step) // 4, -MAX_RATIO), MAX_RATIO)
 
 
-def compute_significant_increases(reference: Scores, changed: Scores) -> list[int]:
-    """Return the Q16 increase of each ratio, less two standard errors of the paired differences."""
+def compute_significant_increases(
+    reference: Scores, changed: Scores, independent_count: int | None = None
+) -> list[int]:
+    """Return the Q16 increase of each ratio, less two standard errors of the paired differences.
+
+    The standard error is that of at most ``independent_count`` rows, however often the sample repeats them.
+    """
     increases = []
     for before, after, divisor in zip(reference.errors, changed.errors, reference.divisors, strict=True):
         differences = np.einsum("ij,ij->i", after - before, after + before, dtype=np.int64).tolist()
-        total = sum(differences)
-        standard_error = math.isqrt(sum(value * value for value in differences) - total * total // len(differences))
+        total, row_count = sum(differences), len(differences)
+        squared_deviation = sum(value * value for value in differences) - total * total // row_count
+        standard_error = math.isqrt(squared_deviation * row_count // min(row_count, independent_count or row_count))
         increases.append(min(max((total - 2 * standard_error) * Q16_ONE // max(divisor, 1), -MAX_RATIO), MAX_RATIO))
     return increases
 

@@ -93,10 +93,10 @@ def generate_public_split(model: ModelConfig, site_count: int) -> PublicSplit:
 
 
 def split_public_data(public: PublicData, site_count: int) -> PublicSplit:
-    """Pre-train on the first quarter, withhold the second, and validate on the last. Simulated sites share the middle.
+    """Pre-train on the first quarter, validate on the last, and withhold the rest, which simulated sites share.
 
-    A genesis that had seen the recordings next to the validation set would score better than any honest revision, and
-    a site that trains on the validation set would score well on withheld recordings next to it.
+    A genesis scores better than any honest revision on the rest of a recording that it has seen. With few recordings,
+    the second quarter alone would therefore revert honest results; see journal/small-pools.md.
     """
     episodes = public.episodes
     count, transition_count = episodes.action_features.shape[:2]
@@ -112,5 +112,5 @@ def split_public_data(public: PublicData, site_count: int) -> PublicSplit:
         episodes.select(slice(start)),
         episodes.select(validation_indices),
         split_sites(episodes.select(slice(start, end)), site_count),
-        thin_episodes(episodes.select(slice(start, 2 * start)), MAX_WITHHELD_EPISODE_COUNT),
+        thin_episodes(episodes.select(slice(start, end)), MAX_WITHHELD_EPISODE_COUNT),
     )

@@ -1,6 +1,8 @@
 """The check of a round's result in format version 3."""
 
 from coframe.aggregation.result_check import AppliedRevision, FinishedRevision, ResultCheck
+from coframe.aggregation.validation import HORIZON
+from coframe.model.data import Episodes
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.rounds import Refusal
@@ -22,6 +24,14 @@ class Version3ResultCheck(ResultCheck):
         return (
             finished._replace(skip=None, is_new_best=True) if is_best_released(self._record.get_history()) else finished
         )
+
+    def _count_independent_windows(self, episodes: Episodes) -> int:
+        """A model step spans ``frame_stride`` frames, so that many consecutive windows are nearly equal.
+
+        Without this bound, the noise of one short recording reverts honest results; see journal/small-pools.md.
+        """
+        window_count: int = episodes.episode_count * (episodes.action_features.shape[1] - HORIZON + 1)
+        return max(1, window_count // self._assets.stem.frame_stride)
 
     def _check_regression(self, increases: list[int]) -> Refusal | None:
         """Every site reads the message, so it gives no figure of the withheld episodes."""
