@@ -1,6 +1,6 @@
 """Combine the same deltas of many `full` sites with both rounding steps, in one round.
 
-The base is the genesis after three runs on mixed warehouses, because rounding noise matters more once a round gains less.
+The base is the genesis after three runs on mixed warehouses, because noise matters more once a round gains less.
 """
 
 import argparse
