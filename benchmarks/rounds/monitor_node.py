@@ -44,7 +44,7 @@ def read_counters(node: psutil.Process, interface: str | None) -> dict[str, floa
         "rss_bytes": 0,
     } | {f"{role}_s": 0.0 for role in ROLES}
     with suppress(psutil.Error):
-        for process in node.children(recursive=True):
+        for process in (node, *node.children(recursive=True)):
             counters["rss_bytes"] += process.memory_info().rss
             if role := next((role for role in ROLES if role in " ".join(process.cmdline()[:4])), None):
                 counters[f"{role}_s"] += sum(process.cpu_times()[:2])
