@@ -1,6 +1,5 @@
-"""A process-wide pool of networks, so that their buffers are touched once and reused in every round."""
+"""Short-lived networks for the gates."""
 
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
@@ -14,23 +13,15 @@ from coframe.protocol.model_config import ModelConfig
 Layers = Sequence[NDArray[np.int32]]
 DeltaLayers = Sequence[DeltaLayer]
 
-_idle_networks: defaultdict[ModelConfig, list[Network]] = defaultdict(list)
-
 
 @contextmanager
 def borrow_network(model: ModelConfig, thread_count: int = 1) -> Iterator[Network]:
-    """Lend a network without weights. The pool grows to the largest number of simultaneous borrowers."""
-    idle = _idle_networks[model]
-    try:
-        network = idle.pop()
-    except IndexError:
-        network = Network(model)
-    network.thread_count = thread_count
+    """Lend a network without weights. Its buffers are recycled at the end, even if the caller still refers to it."""
+    network = Network(model, None, thread_count)
     try:
         yield network
     finally:
         network.unload()
-        idle.append(network)
 
 
 def embed_probes(

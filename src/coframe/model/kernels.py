@@ -41,9 +41,17 @@ def allocate_left_operand(row_count: int, width: int, has_bias: bool) -> Int16Ar
     return operand
 
 
-def allocate_layer_scratch(input_count: int) -> Int16Array:
+def allocate_layer_inputs(row_count: int, width: int) -> Int16Array:
+    """Return the inputs operand of APPLY_LAYER: `width` columns for the caller to fill, and BIAS_INPUT."""
+    inputs = allocate_recycled((row_count, width + 2))[:, : width + 1]
+    inputs[:, width] = BIAS_INPUT
+    return inputs
+
+
+def allocate_layer_scratch(input_count: int, batch_size: int = MAXIMUM_BATCH_SIZE) -> Int16Array:
     """Return the scratch operand of APPLY_LAYER, for any layer with up to `input_count` inputs."""
-    return allocate_recycled((-(-input_count // _BLOCK_LENGTH), MAXIMUM_BATCH_SIZE * (2 * _BLOCK_LENGTH + 1)))
+    row_count = batch_size + -batch_size % (_CACHE_LINE_SIZE // 2)  # Each block then starts on a cache line.
+    return allocate_recycled((-(-input_count // _BLOCK_LENGTH), row_count * (2 * _BLOCK_LENGTH + 1)))
 
 
 def allocate_packed_output(row_count: int, column_count: int) -> Int16Array:

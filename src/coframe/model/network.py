@@ -8,8 +8,8 @@ from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int16Array, Int32Arra
 from coframe.model.kernels import (
     MAXIMUM_BATCH_SIZE,
     PANEL_WIDTH,
+    allocate_layer_inputs,
     allocate_layer_scratch,
-    allocate_left_operand,
     allocate_packed_output,
 )
 from coframe.model.layout import LATENT_WIDTH, Layer, Part, get_layer_shapes, list_layers, split_layers
@@ -25,7 +25,7 @@ Weights = Int32Array | Sequence[Int32Array]
 
 
 class Network:
-    """The encoder, predictor and decoder. Loading other weights reuses every buffer. Use one instance per thread.
+    """The encoder, predictor and decoder. Use one instance per thread.
 
     Each `encode` or `decode` call reads its weights again, so pass it all rows at once. A rollout needs a `predict`
     call for each step, so the first one keeps the predictor's packed weights.
@@ -35,10 +35,6 @@ class Network:
         self.model, self.thread_count = model, thread_count
         self._shapes = get_layer_shapes(model)
         self._packed_layers: dict[int, Int16Array] = {}
-        # One buffer for each width is enough, because a layer copies its inputs before it writes any output.
-        widths = {layer.input_width for layer in list_layers(model)}
-        self._inputs = {width: allocate_left_operand(MAXIMUM_BATCH_SIZE, width, True) for width in widths}
-        self._scratch: Int16Array | None = None
         self._sources: list[tuple[Int32Array | None, DeltaLayer | None]] = []
         self._delta_scale = UNIT_SCALE
         self._code_products: dict[int, Int64Array] | None = None
@@ -55,8 +51,6 @@ class Network:
         deltas = [None] * len(self._shapes) if delta is None else self._split_delta(delta)
         self._sources = list(zip(self._split_weights(weights), deltas, strict=True))
         self._delta_scale, self._code_products = delta_scale, None
-        if self._scratch is None:
-            self._scratch = allocate_layer_scratch(max(self._inputs) + 1)
 
     def record_code_products(self) -> dict[int, Int64Array]:
         """Return a dictionary that gains an entry, until the next `load`, for each layer that runs with int8 codes.
@@ -68,8 +62,8 @@ class Network:
         return self._code_products
 
     def unload(self) -> None:
-        """Drop the references to the loaded arrays, and recycle the large buffers."""
-        self._sources, self._packed_layers, self._scratch = [], {}, None
+        """Drop the references to the loaded arrays, and recycle the packed weights."""
+        self._sources, self._packed_layers = [], {}
 
     def encode(self, features: Int16Array) -> Int16Array:
         """Map frame features [..., feature] to latents [..., 64]."""
@@ -127,10 +121,13 @@ class Network:
         return products.view(np.int32)
 
     def _run_batch(self, layers: Sequence[Layer], inputs: Int16Array, outputs: Int16Array) -> None:
-        buffers, instructions = [self._inputs[layer.input_width][: len(inputs)] for layer in layers] + [outputs], []
+        # One buffer for each width is enough, because a layer copies its inputs before it writes any output.
+        by_width = {width: allocate_layer_inputs(len(inputs), width) for width in {item.input_width for item in layers}}
+        scratch = allocate_layer_scratch(max(by_width) + 1, len(inputs))
+        buffers, instructions = [by_width[layer.input_width] for layer in layers] + [outputs], []
         buffers[0][:, : inputs.shape[1]] = inputs
         for layer, source, target in zip(layers, buffers, buffers[1:], strict=False):
-            activations = target[:, : layer.output_width], source[:, : layer.input_width + 1], self._scratch
+            activations = target[:, : layer.output_width], source, scratch
             weights, delta = self._sources[layer.index]
             codes, step = delta or (None, 1)
             products = self._allocate_code_products(layer, codes)
