@@ -1,13 +1,14 @@
 """A partial sum holds no delta of a previous round, and none that only passed the gates."""
 
 import asyncio
+import os
 from threading import Event
 
 import pytest
 from msgspec.structs import replace
 
 from coframe.aggregation.partial_sum import Stripe
-from coframe.node.rounds.accumulator import Accumulator, SumThreads
+from coframe.node.rounds.accumulator import EVALUATOR_NICENESS, Accumulator, SumThreads
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Refusal, Submission, Verdict
@@ -105,3 +106,9 @@ async def test_a_refused_delta_whose_payload_is_lost_fails_only_one_export():
         await stages.accumulator.export_stripe([], Stripe(0, 1))
     await stages.accumulator.export_stripe([], Stripe(0, 1))
     assert stages.added_count == 0
+
+
+def test_only_evaluations_run_at_a_lower_priority():
+    threads, niceness = SumThreads(1, 1), os.nice(0)
+    assert threads.evaluators.submit(os.nice, 0).result() == min(niceness + EVALUATOR_NICENESS, 19)
+    assert threads.adders.submit(os.nice, 0).result() == os.nice(0) == niceness

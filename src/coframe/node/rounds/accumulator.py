@@ -5,8 +5,10 @@ So it may take a delta that has passed the gates while its site still answers th
 """
 
 import asyncio
+import os
 from collections.abc import Callable, Mapping, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import Literal, TypeVar
 
@@ -24,9 +26,18 @@ from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 PREFETCH_BYTES = 96 << 20  # Payloads that a rebuild fetches while its threads are busy.
 MAX_PREFETCH_COUNT = 16
+# Evaluations yield to uploads, with a quarter of their share of a busy core. With less, a preempted thread that holds
+# the GIL would stall the event loop for longer.
+EVALUATOR_NICENESS = 6
 
 Sign = Literal[1, -1]
 T = TypeVar("T")
+
+
+def _lower_thread_priority() -> None:
+    """On Linux this applies to the calling thread, and to those that it starts."""
+    with suppress(OSError):
+        os.nice(EVALUATOR_NICENESS)
 
 
 class SumThreads:
@@ -35,7 +46,7 @@ class SumThreads:
     def __init__(self, evaluator_count: int, core_count: int) -> None:
         # An evaluation can use several cores, but an addition uses one.
         self.adder_count = max(evaluator_count, min(2 * evaluator_count, core_count))
-        self.evaluators = ThreadPoolExecutor(evaluator_count, "evaluator")
+        self.evaluators = ThreadPoolExecutor(evaluator_count, "evaluator", _lower_thread_priority)
         self.adders = ThreadPoolExecutor(self.adder_count, "adder")
 
 
