@@ -85,6 +85,7 @@ steps (300), where each step gets several gradient checks.
 
 ## What stays unproved
 
+- The AES shares, the Toeplitz hash of the constraints and the verifier in C [came after this review](audit-verifier.md).
 - The proximity argument for three queries at rate 1/8 rests on correlated agreement up to the Johnson bound, in a field of 64 bits. It was tested with the forgers above, and not derived again.
 - A false field element can in theory fit 1.4 outputs, and choosing which entries to falsify can save a few more. No lattice search was run.
 - The circuit proof's soundness and zero knowledge were read, and not attacked beyond the existing tests. So were the native kernels of the prover.
