@@ -118,6 +118,13 @@ def test_the_trace_keeps_within_its_budget_and_every_store_gives_the_same_answer
         assert run.answer_all(SEEDS) == answers
 
 
+def test_the_further_checkpoints_of_narrow_layers_give_the_same_answers(tmp_path: Path) -> None:
+    run = Run(tmp_path / "memory", 16, replace(MODEL, hidden_width=1024), memory_budget=1 << 30)
+    steps = [step for layer, step in run.trained.memory_trace._checkpoints if layer in (1, 2)]
+    assert steps == [4, 8, 12, 14]
+    assert run.answer_all(SEEDS) == replace(run, directory=tmp_path / "disk", memory_budget=0).answer_all(SEEDS)
+
+
 def test_a_trace_in_memory_reads_neither_the_weights_nor_the_delta_from_its_directory(tmp_path: Path) -> None:
     run = Run(tmp_path, memory_budget=1 << 30)
     assert run.trained.memory_trace

@@ -19,7 +19,7 @@ from coframe.audit.summaries import StepSummaries
 from coframe.audit.tasks import TaskRunner
 from coframe.model.formats import BIAS_INPUT, Int16Array, Int32Array, Int64Array
 from coframe.model.kernels import allocate_aligned, multiply_matrices
-from coframe.model.layout import get_parameter_count, split_layers
+from coframe.model.layout import get_layer_shapes, split_layers
 from coframe.model.optimizer import get_step_sizes
 from coframe.model.rounding import Codes
 from coframe.model.trainer import Trainer
@@ -27,6 +27,8 @@ from coframe.protocol.model_config import ModelConfig, Recipe
 
 MAX_CHECKPOINT_COUNT = 3  # A checkpoint takes 8 bytes a parameter, and is optional.
 MIN_CHECKPOINT_INTERVAL = 14  # Steps.
+# A layer with this ratio of its sides has strips as long as a square one, in a fraction of the memory.
+_NARROW_LAYER_RATIO, _NARROW_INTERVAL_DIVISOR = 16, 4
 _EXPECTED_BITS_PER_CELL = 10  # Of 16. `full` needs 9.4, and `small` 11.4.
 _LINE_SIZE = 4 * LANE_COUNT
 _PADDING_LINE_COUNT = 64  # The bindings require room for a group of the largest size at every offset.
@@ -54,14 +56,20 @@ def estimate_memory_trace_size(model: ModelConfig, recipe: Recipe, bits_per_cell
     return recipe.local_steps * (_get_fixed_step_size(model) + tensor_size * bits_per_cell // 16) + tensor_size
 
 
-def _list_checkpoint_steps(recipe: Recipe) -> range:
+def _list_checkpoint_steps(model: ModelConfig, recipe: Recipe) -> list[range]:
+    """Return the steps of each layer."""
     interval = max(MIN_CHECKPOINT_INTERVAL, -(-recipe.local_steps // (MAX_CHECKPOINT_COUNT + 1)))
-    return range(interval, recipe.local_steps, interval)
+    intervals = [
+        -(-interval // _NARROW_INTERVAL_DIVISOR) if max(shape) >= _NARROW_LAYER_RATIO * min(shape) else interval
+        for shape in get_layer_shapes(model)
+    ]
+    return [range(item, recipe.local_steps, item) for item in intervals]
 
 
 def estimate_complete_memory_trace_size(model: ModelConfig, recipe: Recipe) -> int:
-    checkpoint_count = len(_list_checkpoint_steps(recipe))
-    return estimate_memory_trace_size(model, recipe, 12) + checkpoint_count * 8 * get_parameter_count(model)
+    layers = zip(get_layer_shapes(model), _list_checkpoint_steps(model, recipe), strict=True)
+    checkpoint_size = sum(8 * row_count * width * len(steps) for (row_count, width), steps in layers)
+    return estimate_memory_trace_size(model, recipe, 12) + checkpoint_size
 
 
 class MemoryTrace:
@@ -93,8 +101,9 @@ class MemoryTrace:
         self._leaves = np.empty((step_count, layout.position_count), DIGEST_TYPE)
         self._upper_nodes = np.empty((step_count, self._offsets[-1] + 1 - self._offsets[SUBTREE_LEVEL]), DIGEST_TYPE)
         self._blinding = np.empty((step_count, layout.column_count), np.uint32)
-        self._checkpoints: dict[int, tuple[Int32Array, Int32Array]] = {}  # The weights and the momenta before a step.
-        self._checkpoint_steps = _list_checkpoint_steps(recipe)
+        # The weights and the momenta before a step, by layer and step.
+        self._checkpoints: dict[tuple[int, int], tuple[Int32Array, Int32Array]] = {}
+        self._checkpoint_steps = _list_checkpoint_steps(model, recipe)
         # Mapping these two from the directory costs the last answer more in page faults than all of its other work.
         self.start_weights = start_weights
         self.delta: Codes | None = None
@@ -112,8 +121,10 @@ class MemoryTrace:
         self.is_complete &= self._used_line_count + self._step_line_count + _PADDING_LINE_COUNT <= len(self._lines)
         if not self.is_complete:
             return
-        if step in self._checkpoint_steps and self.size + 2 * trainer.weights.nbytes <= self._budget:
-            self._checkpoints[step] = trainer.weights.copy(), trainer.momentum.copy()
+        for layer in [layer for layer, steps in enumerate(self._checkpoint_steps) if step in steps]:
+            weights, momenta = (split_layers(self._model, flat)[layer] for flat in (trainer.weights, trainer.momentum))
+            if self.size + 2 * weights.nbytes <= self._budget:
+                self._checkpoints[layer, step] = weights.copy(), momenta.copy()
         while self._checkpoints and self.size + self._step_line_count * _LINE_SIZE > self._budget:
             self._checkpoints.popitem()
         tensors = tuple([trainer.tensors[name] for name in self._layout.activation_names])
@@ -217,12 +228,12 @@ class MemoryTrace:
         factors = self._columns[own_side.leaf_offset + units]
         strips = np.empty((len(steps), matmul.strip_length), np.int16)
         columns, start = np.empty((len(steps), matmul.row_count), np.int32), 0
-        for first_step in [*reversed(self._checkpoints), 0]:
+        for first_step in [*(step for index, step in reversed(self._checkpoints) if index == layer), 0]:
             part = slice(start, start := int(np.count_nonzero(steps >= first_step)))
             if part.start == part.stop:
                 continue
             if first_step:
-                matrices = (split_layers(self._model, flat)[layer] for flat in self._checkpoints[first_step])
+                matrices = self._checkpoints[layer, first_step]
                 weights, momenta = (matmul.select_strips(matrix, units[part], np.int32) for matrix in matrices)
             else:
                 weights = matmul.select_strips(self._start_layers[layer], units[part], np.int32)

@@ -222,8 +222,9 @@ static void replay_strips(const packed_trace_t *trace, const replay_job_t *job, 
             unpack_group(trace->lines, job->row_count, get_group(trace, step, job->operand_groups[index]), group);
             for (size_t strip = 0; strip < active_count; strip += TILE_SIZE) {
                 const int32_t *tile_factors = (const int32_t *)factors + strip * MAX_PAIR_COUNT;
-                update_tile(group, pair_count, tile_factors, TILE_SIZE, active_count - strip, job->step_sizes[step],
-                            group_state + 2 * strip);
+                size_t rest = active_count - strip;
+                if (2 * rest > TILE_SIZE) update_tile(group, pair_count, tile_factors, TILE_SIZE, rest, job->step_sizes[step], group_state + 2 * strip);
+                else update_tile(group, pair_count, tile_factors, TILE_SIZE / 2, rest, job->step_sizes[step], group_state + 2 * strip);
             }
             for (size_t strip = active_count; strip < count; strip++)
                 open_group(group, pair_count, group_state + 2 * strip, length - first < LANE_COUNT ? length - first : LANE_COUNT,
