@@ -18,6 +18,7 @@ from coframe.aggregation.partial_sum import (
 )
 from coframe.aggregation.threads import SEGMENT_LENGTH
 from coframe.aggregation.update import OuterStep
+from coframe.aggregation.validation import compute_errors
 from coframe.model.formats import MASTER_LIMIT
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import hash_bytes
@@ -173,3 +174,17 @@ def test_update_test_vector():
     sums, base = np.arange(-150, 150, dtype=np.int32), np.full(300, 3200, np.int32)
     update = CODEC.encode_part(sums, base, OuterStep(16 << 24, 1 << 19, 8))
     assert (len(update), update[:8].hex(), hash_bytes(update)[:16]) == (520, "1400000002080f15", "5288a17418c06080")
+
+
+@pytest.mark.parametrize("row_count", [1, 37])
+def test_validation_errors_match_numpy_at_the_extremes(row_count: int) -> None:
+    values = np.random.default_rng(row_count).choice(np.int16([-32768, -1, 0, 32767]), (4, 40, 19))
+    blocks = values[0], values[1, :row_count], values[2], values[3, :row_count]
+    first_estimates, last_estimates, first_targets, last_targets = values[:, :row_count].astype(np.int64)
+    errors, divisor = compute_errors(blocks[:2], blocks[2:])
+    expected = last_estimates - first_estimates - (last_targets - first_targets)
+    assert np.array_equal(errors, expected)
+    assert divisor == np.square(last_targets - first_targets).sum()
+    assert _native.sum_products(errors, -errors) == -np.square(expected).sum()
+    with pytest.raises(ValueError, match="requires"):
+        compute_errors((values[0, :0], blocks[1]), blocks[2:])

@@ -1,6 +1,7 @@
 """Short random projections of deltas, from which a sealed round estimates their angles without reading a payload."""
 
 import math
+import operator
 from collections.abc import Callable, Sequence
 from itertools import pairwise
 
@@ -28,7 +29,8 @@ def _draw_terms(domain: str, seed: bytes, count: int, size: int) -> tuple[NDArra
 
 def _sum_terms(terms: NDArray[np.int64]) -> bytes:
     sums = terms.reshape(_TERMS_PER_VALUE, -1).sum(axis=0)
-    norm = max(1, math.isqrt(sum(value * value for value in sums.tolist())))  # The squares can exceed int64.
+    integers = sums.tolist()  # The squares can exceed int64.
+    norm = max(1, math.isqrt(sum(map(operator.mul, integers, integers))))
     values = (sums * SKETCH_RMS * math.isqrt(len(sums)) + norm // 2) // norm
     return bytes(values.clip(-127, 127).astype(np.int8).tobytes())
 

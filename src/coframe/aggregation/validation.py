@@ -8,13 +8,14 @@ A model without one, as in format version 1, gets the same ratio with its latent
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import UNSET
 from numpy.typing import NDArray
 
+from coframe.aggregation import _native
 from coframe.aggregation.networks import borrow_network
 from coframe.model.data import Episodes
 from coframe.model.network import Network, Weights
@@ -79,13 +80,8 @@ def draw_validation_sample(episodes: Episodes, seed: bytes, count: int, rollout_
     )
 
 
-def _sum_products(left: NDArray[np.int32], right: NDArray[np.int32]) -> int:
-    """Factors are below 2**17.5, and a sample has at most 2**28 values, so the sum fits int64."""
-    return int(np.einsum("ij,ij->", left, right, dtype=np.int64))
-
-
 def _compute_ratio(errors: NDArray[np.int32], divisor: int) -> int:
-    return min(_sum_products(errors, errors) * Q16_ONE // divisor, MAX_RATIO) if divisor else MAX_RATIO
+    return min(_native.sum_products(errors, errors) * Q16_ONE // divisor, MAX_RATIO) if divisor else MAX_RATIO
 
 
 def compute_gain(base: Scores, changed: Scores) -> int:
@@ -95,7 +91,7 @@ def compute_gain(base: Scores, changed: Scores) -> int:
     their samples do.
     """
     one_step, five_step = (
-        2 * _sum_products(errors, errors - changed_errors) * Q16_ONE // max(divisor, 1)
+        2 * _native.sum_products(errors, errors - changed_errors) * Q16_ONE // max(divisor, 1)
         for errors, changed_errors, divisor in zip(base.errors, changed.errors, base.divisors, strict=True)
     )
     return min(max((3 * one_step + five_step) // 4, -MAX_RATIO), MAX_RATIO)
@@ -118,9 +114,16 @@ def compute_significant_increases(
     return increases
 
 
-def _subtract_start(blocks: list[NDArray[np.int16]]) -> list[NDArray[np.int32]]:
-    """Return each later block minus the same rows of the first."""
-    return [np.subtract(block, blocks[0][: len(block)], dtype=np.int32) for block in blocks[1:]]
+def compute_errors(
+    estimates: Sequence[NDArray[np.int16]], targets: Sequence[NDArray[np.int16]]
+) -> tuple[NDArray[np.int32], int]:
+    """Each argument is a start and an end. Return the error of the estimated change, and the target's squared change.
+
+    The ends may have fewer rows than the starts.
+    """
+    errors = np.empty(targets[1].shape, np.int32)
+    first_estimates, last_estimates, first_targets, last_targets = map(np.ascontiguousarray, (*estimates, *targets))
+    return errors, _native.subtract_changes(first_estimates, last_estimates, first_targets, last_targets, errors)
 
 
 def _map_blocks(
@@ -146,10 +149,10 @@ def measure_network(network: Network, sample: ValidationSample, measures_shuffle
         estimates.append(network.predict(current, np.roll(sample.first_actions, 1, axis=0)))
     if network.model.has_decoder:
         estimates = _map_blocks(network.decode, estimates)
-    (next_changes, final_changes), predicted_changes = _subtract_start(targets), _subtract_start(estimates)
-    errors = predicted_changes[0] - next_changes, predicted_changes[1] - final_changes
-    divisors = _sum_products(next_changes, next_changes), _sum_products(final_changes, final_changes)
-    shuffled = _compute_ratio(predicted_changes[2] - next_changes, divisors[0]) if measures_shuffled else UNSET
+    next_errors, next_divisor = compute_errors(estimates[:2], targets[:2])
+    final_errors, final_divisor = compute_errors(estimates[:3:2], targets[::2])
+    errors, divisors = (next_errors, final_errors), (next_divisor, final_divisor)
+    shuffled = _compute_ratio(*compute_errors(estimates[::3], targets[:2])) if measures_shuffled else UNSET
     one_step, five_step = map(_compute_ratio, errors, divisors)
     latent_norm = math.isqrt(int(np.square(current, dtype=np.int64).sum()))
     return Scores(Ratios(one_step, five_step, shuffled), latent_norm, errors, divisors)
