@@ -11,6 +11,7 @@ from coframe.audit.memory_trace import estimate_complete_memory_trace_size, esti
 from coframe.audit.prover import Prover
 from coframe.model.formats import quantize_weights
 from coframe.model.optimizer import replay_histories
+from coframe.protocol.model_config import ModelConfig
 from tests.audit.runs import MODEL, Run, derive_seeds
 
 STEP_COUNT, GROUP_COUNT = 4, 19
@@ -119,7 +120,7 @@ def test_the_trace_keeps_within_its_budget_and_every_store_gives_the_same_answer
 
 
 def test_the_further_checkpoints_of_narrow_layers_give_the_same_answers(tmp_path: Path) -> None:
-    run = Run(tmp_path / "memory", 16, replace(MODEL, hidden_width=1024), memory_budget=1 << 30)
+    run = Run(tmp_path / "memory", 16, ModelConfig(64, 16, 1024, MODEL.architecture), memory_budget=1 << 30)
     steps = [step for layer, step in run.trained.memory_trace._checkpoints if layer in (1, 2)]
     assert steps == [4, 8, 12, 14]
     assert run.answer_all(SEEDS) == replace(run, directory=tmp_path / "disk", memory_budget=0).answer_all(SEEDS)
