@@ -31,7 +31,7 @@ no input check sees them. Refusals of 300 on `full`, with `forward2` halved in 2
 | Forged units | 43 | 51 |
 
 So the checks improved the table, and not the forger's best choice. On `small` the fitted mixture fell from 299 to 289, and the prototype measured 289 to 294 for
-forged units. Those now reach 300, because they make spikes.
+forged units. Those now reach 300, because they make spikes. [Further input checks](audit-verifier.md#input-checks) later restored the 299.
 
 ## The code's rate
 
