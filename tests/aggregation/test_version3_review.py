@@ -149,6 +149,14 @@ def test_one_site_cannot_get_the_majority_of_a_small_pool_penalized(site_count):
         assert 2 * len(list_penalized(review_verdicts(create_verdicts(deltas, effects), HALVED))) < site_count
 
 
+def test_loose_group_of_effects_is_not_penalized():
+    """As on real logs, a fifth of the sites have large effects with a cosine of 1/2."""
+    common, *effects = draw_effects(71)
+    effects[56:] = [1.3 * (common + effect) for effect in effects[56:]]
+    review = review_verdicts(create_verdicts(draw_deltas(70), effects), HALVED)
+    assert (review.list_coalition(), review.history.penalties) == ([], {})
+
+
 def test_similar_effects_cost_nothing_in_a_stable_round_or_the_first():
     review = review_verdicts(create_effect_round(20, gain=MEDIAN_EFFECT * 3 // 2), create_metrics(700))
     assert (review.list_coalition(), review.history.penalties) == ([], {})

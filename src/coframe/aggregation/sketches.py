@@ -15,6 +15,7 @@ from coframe.protocol.gate_config import EFFECT_SKETCH_LENGTH, Q16_ONE, SKETCH_L
 from coframe.protocol.model_config import ModelConfig
 
 _TERMS_PER_VALUE = 64
+ROWS_PER_BLOCK = 128  # Bounds the memory for the cosines.
 SKETCH_RMS = 32  # So that int8 holds four standard deviations.
 
 ValueReader = Callable[[int, NDArray[np.int64]], NDArray[np.int32]]
@@ -75,7 +76,7 @@ def stack_sketches(sketches: Sequence[bytes]) -> NDArray[np.float32]:
 
 
 def compute_cosines(left: NDArray[np.float32], right: NDArray[np.float32]) -> NDArray[np.int32]:
-    """Return the Q16 cosines of all pairs of two stacks of sketches. Each has a standard error of about 1/32."""
+    """Return the Q16 cosines of all pairs of two stacks of sketches. For 1,024 values, the standard error is 1/32."""
     # Every partial sum is an integer below 1024 * 127**2 < 2**24, so float32 is exact in any order of summation.
-    cosines: NDArray[np.int32] = (left @ right.T).astype(np.int32) // (SKETCH_RMS**2 * SKETCH_LENGTH // Q16_ONE)
+    cosines: NDArray[np.int32] = (left @ right.T).astype(np.int32) // (SKETCH_RMS**2 * left.shape[1] // Q16_ONE)
     return cosines

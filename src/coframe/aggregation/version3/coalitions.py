@@ -13,7 +13,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from coframe.aggregation.review import compute_logarithm
+from coframe.aggregation.review import MAX_MEDIAN_COSINE, compute_logarithm
+from coframe.aggregation.sketches import ROWS_PER_BLOCK, compute_cosines
 from coframe.aggregation.version3.spectral_filter import Vector, filter_weights
 from coframe.protocol.gate_config import (
     FULL_WEIGHT,
@@ -32,6 +33,7 @@ MIN_MEMBER_COUNT = 3  # The gates bound the harm of fewer deltas.
 INSTABILITY_DECAY = Q16_ONE // 4  # For each reviewed round.
 EFFECT_UNIT = 4  # In median effects. The filter clips a larger effect.
 EFFECT_VARIANCE_LIMIT, EFFECT_NOISE_EIGENVALUE = Q16_ONE * 5 // 32, Q16_ONE // 2  # In median effects.
+MIN_EFFECT_SIMILARITY = Q16_ONE * 11 // 16  # Of the way from a median cosine to 1. Real logs reach 0.63.
 # Q16 ranges, over each of which a factor rises from 0 to 1.
 OPPOSITIONS = Q16_ONE // 16, Q16_ONE // 8
 GAIN_EFFECT_RATIOS = Q16_ONE * 7 // 4, Q16_ONE * 9 // 4
@@ -48,12 +50,27 @@ def _compute_median_effect(measurements: Sequence[Measurements]) -> int:
     return max(1, statistics.median_high(measured.effect or 0 for measured in measurements))
 
 
+def _compute_row_medians(values: Vector) -> Vector:
+    index = (values.shape[1] - 1) // 2
+    return np.partition(values, index, axis=1)[:, index]
+
+
 def filter_effects(sketches: NDArray[np.float32], measurements: Sequence[Measurements], weights: Vector) -> list[int]:
     """Return the Q8 share of each weight that the spectral filter leaves, given the sketches of the effects."""
     unit = EFFECT_UNIT * _compute_median_effect(measurements)
     lengths = np.array([math.isqrt(min(measured.effect or 0, unit) * Q16_ONE // unit) for measured in measurements])
     limits = EFFECT_VARIANCE_LIMIT // EFFECT_UNIT, EFFECT_NOISE_EIGENVALUE // EFFECT_UNIT
-    return filter_weights(sketches, lengths, weights, *limits)[0]
+    shares = np.array(filter_weights(sketches, lengths, weights, *limits)[0])
+    # The tail of the honest effects is a group too, but a loose one.
+    members = np.flatnonzero(shares <= MAX_COALITION_SHARE)
+    for start in range(0, len(members), ROWS_PER_BLOCK):
+        block = members[start : start + ROWS_PER_BLOCK]
+        cosines = compute_cosines(sketches[block], sketches).astype(np.int64)
+        baselines, similarities = (_compute_row_medians(entries) for entries in (cosines, cosines[:, members]))
+        baselines = baselines.clip(0, MAX_MEDIAN_COSINE)
+        shares[block[similarities < baselines + ((Q16_ONE - baselines) * MIN_EFFECT_SIMILARITY >> 16)]] = FULL_WEIGHT
+    final_shares: list[int] = shares.tolist()
+    return final_shares
 
 
 def update_instability(history: GateHistory, measurements: Sequence[Measurements]) -> GateHistory:

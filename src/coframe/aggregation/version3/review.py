@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from coframe.aggregation import review
-from coframe.aggregation.sketches import compute_cosines, stack_sketches
+from coframe.aggregation.sketches import ROWS_PER_BLOCK, compute_cosines, stack_sketches
 from coframe.aggregation.version3.coalitions import OPPOSITIONS, compute_ramp, filter_effects, update_instability
 from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.aggregation.version3.spectral_filter import filter_weights
@@ -38,7 +38,6 @@ from coframe.protocol.rounds import Verdict
 DUPLICATE_SIMILARITIES = Q16_ONE * 3 // 4, Q16_ONE * 7 // 8
 # With fewer deltas, one site that trains on the validation set could hold most of the weight.
 MIN_GAIN_WEIGHTED_COUNT = 8
-_ROWS_PER_BLOCK = 128  # Bounds the memory for the cosines.
 
 
 def review_deltas(limits: GateConfig, history: GateHistory, verdicts: Mapping[str, Verdict]) -> RoundReview:
@@ -117,8 +116,8 @@ def _count_similar(cosines: NDArray[np.int32], medians: NDArray[np.int32], bound
 
 def _compare_sketches(policy: ReviewPolicy, rows: NDArray[np.float32], gain_ratings: Sequence[int]) -> list[Comparison]:
     comparisons: list[Comparison] = []
-    for start in range(0, len(rows), _ROWS_PER_BLOCK):
-        cosines = compute_cosines(rows[start : start + _ROWS_PER_BLOCK], rows)
+    for start in range(0, len(rows), ROWS_PER_BLOCK):
+        cosines = compute_cosines(rows[start : start + ROWS_PER_BLOCK], rows)
         medians = np.partition(cosines, len(rows) // 2, axis=1)[:, len(rows) // 2]
         duplicate_counts = _count_similar(cosines, medians, DUPLICATE_SIMILARITIES)
         similar_counts = _count_similar(cosines, medians, (policy.min_similarity, policy.full_similarity))
