@@ -6,7 +6,7 @@ The rules' author had also written all attacks on them. The targets were that 30
 with the filter's penalties, and that a few sites leave 90%. **A new attack leaves 57% to 63% by default, and none of five changes to
 the rules repaired that.** With the penalties it left 89%, but we tuned it little for them.
 
-The format is unchanged. A percentage is the 1-step improvement kept after 16 rounds on `small`, against the honest sites alone. Unless stated, 6 of 20 sites attack, on
+[A later change](coalition-penalties.md) repaired it. This review left the format unchanged. A percentage is the 1-step improvement kept after 16 rounds on `small`, against the honest sites alone. Unless stated, 6 of 20 sites attack, on
 one seed. The attackers skip the audit and know the round's honest mean. We did not try to steer a real trainer to their deltas.
 
 ## Reading the rules

@@ -34,6 +34,8 @@ A higher limit also hides more. We did not measure attacks against the limits of
 
 ## Why the penalties are off
 
+They have since become the default [in unstable rounds](coalition-penalties.md).
+
 They meet the condition that we had set, a cost of at most 3% on real logs. But they break a more important rule: no minority may control what happens to
 another site. The filter cannot tell a coalition from honest sites with one view. With six sites that trained correctly on an honest site's warehouse, it named
 19% of their deltas and 1% of the other sites' on one seed of three. So the default only names the group, and an administrator decides.
