@@ -225,3 +225,27 @@ def test_a_close_does_not_wait_for_ever(run_scenario, monkeypatch):
 
     monkeypatch.setattr(tls, "SHUTDOWN_TIMEOUT_S", 0.05)
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("ends_input", [False, True])
+def test_a_peer_that_never_reads_cannot_keep_a_closed_connection(run_scenario, monkeypatch, ends_input):
+    class FillingRecorder(Recorder):
+        def connection_made(self, transport):
+            super().connection_made(transport)
+            while not transport.get_write_buffer_size():
+                transport.write(bytes(tls.RECORD_SIZE))
+            transport.close()
+
+    async def scenario(endpoints):
+        server = FillingRecorder()
+        async with endpoints.serve_protocol(lambda: server) as address:
+            connection = await asyncio.to_thread(socket.create_connection, address)
+            wrap_socket = endpoints.client_context.wrap_socket
+            with await asyncio.to_thread(wrap_socket, connection, server_hostname=address[0]) as client:
+                client.sendall(b"late")
+                if ends_input:
+                    client.shutdown(socket.SHUT_WR)
+                await asyncio.wait_for(server.closed, 5)
+
+    monkeypatch.setattr(tls, "SHUTDOWN_TIMEOUT_S", 0.2)
+    run_scenario(scenario)
