@@ -59,8 +59,8 @@ A connection holds 23 to 180 kB, and each worker keeps the members and the last 
 transactions in each entry under load. In bursts of `small` sites on 3 nodes, the largest node had 1.08 GB with 400 sites and 1.64 GB with 4,000, which is 0.47 MB for each site on the
 node. That was before the smaller sends and the changes to etcd and the reports.
 
-Over 14 rounds of 24 `full` sites, a node's peak rose from 1.16 GB in the first round to 1.32 GB. Of that, 100 MB was the core worker, in steps of one network's
-buffers, whenever more evaluations overlapped than before. Eight at once are its bound. The API workers stopped growing after the second round.
+Over 14 rounds of 24 `full` sites, a node's peak rose from 1.16 GB in the first round to 1.32 GB. Of that, 100 MB was the core worker, in steps of about 40 MB,
+probably whenever more evaluations overlapped than before. Eight at once are its bound. The API workers grew by 5 MB over the last ten rounds.
 
 ## Not built
 

@@ -149,7 +149,7 @@ runs. The disk and link faults at 253855a began about 10 s before the burst, and
 a slow disk, link or CPU. A first run at 800 Mbit/s did not reach its burst within our 90 s limit, probably because a fifth of the sites downloaded the genesis through that link.
 At 111a947, three frozen nodes of seven delayed publication to 15.8 s after the fault. Not run: a slow node with the exact encoding.
 
-A node's RSS grows with the sites, from 3.0 GB with 1,000 to 3.9 GB with 4,000. We did not find what holds it.
+A node's RSS grows with the sites, from 3.0 GB with 1,000 to 3.9 GB with 4,000. [A later entry](node-memory.md) has the cause.
 
 ### Power loss
 
