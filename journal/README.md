@@ -18,7 +18,7 @@ current workloads.
 | Rounds | [The round protocol](round-protocol.md), [the site's client](site-client.md), [replay and bundles](replay.md), [the time budget](time-budget.md), [the default quorum](default-quorum.md), [report proofs](report-proofs.md) |
 | Access | [Who reads a delta](delta-access.md), [hiding the sites from each other](site-anonymity.md), [what a delta discloses](privacy-measurements.md), [recipe limits](recipe-limits.md), [users' files](user-files.md), [certificates](certificates.md) |
 | Upgrade | [One owner for each format](round-format.md), [mixed releases](mixed-releases.md), [the record](upgrade-record.md), [converting the weights](upgrade-conversion.md) |
-| Blobs | [The data path](data-path.md), [the upload scheduler](upload-scheduler.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md), [slow nodes in writes](slow-nodes.md) and [in rounds](slow-nodes-in-rounds.md), [one view of the peers' health](peer-health.md) |
+| Blobs | [The data path](data-path.md), [the upload scheduler](upload-scheduler.md), [its order under saturation](ingest.md), [erasure coding](erasure-coding.md), [repair and the archive](repair-and-archive.md), [slow nodes in writes](slow-nodes.md) and [in rounds](slow-nodes-in-rounds.md), [one view of the peers' health](peer-health.md) |
 | Metadata | [Rejoining with an old disk](rejoin.md), [tuning etcd](etcd-tuning.md), [what a delta costs it](metadata-cost.md), [restoring a backup](restore.md), [changing the node count](node-changes.md), [its votes and their exhaustive search](membership-search.md), [operators' mistakes](operator-mistakes.md) |
 | Faults | [The simulator](simulation-harness.md), [fault campaigns](fault-campaigns.md), [deterministic simulation](deterministic-simulation.md), [losing three of seven nodes](node-loss.md), [the independent check](promise-check.md), [saturated disks and links](saturation.md) |
 | Speed | [Whole rounds](round-benchmarks.md), [the compact delta](compact-delta.md), [1,000 small sites](small-sites.md), [uneven links](uneven-links.md), [separate machines](separate-machines.md), [a node's memory](node-memory.md) |

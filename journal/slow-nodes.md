@@ -63,5 +63,5 @@ A node returns through background probes and not after a timeout, because each t
 | Slow | It has lagged for 1.5 s longer than it has not, was lost twice in 30 s, or three probes each took three times a reference peer's time. | Writes and reads avoid it. When a majority agrees, it gets no work from any node, and `coframe pool status` names it. |
 | Recovered | Five probes in a row, 2 s apart and of up to 12 MiB, each take at most twice the reference's time. | It is used again. |
 
-A probe has a further margin of 0.1 s and ten round trips. For each node that is slow already, the second and third limits triple. A write still waits for a slow node if the others are no
+A probe has a further margin of 0.1 s and ten round trips. For each node that is slow already, the third limit triples, and [the second is at least 4 s](ingest.md#one-rule-for-giving-up-a-request). A write still waits for a slow node if the others are no
 majority. A read uses the nodes that answer first, and asks one more whenever a chunk is overdue.
