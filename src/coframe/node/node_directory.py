@@ -138,6 +138,8 @@ class NodeDirectory:
 def _create_context(protocol: int, key_pair_path: Path, ca_path: Path | None) -> ssl.SSLContext:
     """Return a context that presents the key pair and, with ``ca_path``, trusts only that authority."""
     context = ssl.SSLContext(protocol)
+    # A client of TLS 1.2 can request renegotiations without end, and OpenSSL queues an alert for each.
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
     if protocol == ssl.PROTOCOL_TLS_SERVER:
         context.num_tickets = 0  # No client resumes a session, and tickets are a fifth of a handshake's cost.
     try:
