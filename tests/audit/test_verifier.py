@@ -170,3 +170,8 @@ def test_fuzzed_answers_raise_only_audit_errors(run: Run, answers: list[bytes], 
 
 def test_unaligned_answers_pass(run: Run, answers: list[bytes]) -> None:
     assert get_failed_check(run, [memoryview(b"\0" + answer)[1:] for answer in answers]) is None
+
+
+@pytest.mark.parametrize("size", range(5))
+def test_a_short_unaligned_answer_is_refused(run: Run, answers: list[bytes], size: int) -> None:
+    assert get_failed_check(run, [*answers[:2], memoryview(b"\0" + answers[2])[1 : 1 + size]]) == "format"

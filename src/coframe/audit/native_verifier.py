@@ -25,6 +25,7 @@ from coframe.model.optimizer import get_displacement_limits, get_step_sizes
 from coframe.model.rounding import Codes, get_rounding_errors, get_rounding_grid
 from coframe.model.step_table import MOMENT_SHIFT, MOMENT_TARGET
 from coframe.protocol.audit_policy import EXCHANGE_COUNT, AuditPolicy
+from coframe.protocol.buffers import get_buffer_address
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.model_config import MAX_LOCAL_STEPS, ModelConfig, Recipe
 
@@ -109,7 +110,7 @@ def _describe_circuits(model: ModelConfig, second_answer: Bytes) -> tuple[Any, .
 
 def _align_answer(answer: Bytes) -> Bytes:
     view = memoryview(answer).cast("B")
-    return view if np.frombuffer(view, np.uint32, len(view) // 4).flags.aligned else bytes(view)
+    return bytes(view) if get_buffer_address(view) % 4 else view
 
 
 def find_failed_check(
