@@ -246,6 +246,36 @@ async def test_checkpoint_that_no_site_supplies_stops_the_reconciliation(pool_pa
             assert (await attempt_reconciliation(pool.administrator, keep_members=True)).head_revision == 1
 
 
+async def test_a_roster_neither_displaces_nor_replaces_a_checkpoint(pool_path):
+    """Site b knows the roster of round 2, reports first and withholds its checkpoint. That of site a is of round 1."""
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "b")
+            await run_command(pool_path, "configure", "--set", "delta_access=open")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_command(pool_path, "configure", "--set", "delta_access=restricted")
+            (pool_path / "admin" / CHECKPOINT_FILE_NAME).unlink()
+            await pool.run_round(1)
+            checkpoint_path = pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME
+            checkpoint = checkpoint_path.read_bytes()
+            await pool.run_round(2)
+            checkpoint_path.write_bytes(checkpoint)
+            client, state = pool.sites["b"].pool, pool.sites["b"].store.state
+            roster = await pool.administrator.download_message(state.record.message.roster, Roster)
+
+        async with restore_cluster(pool):
+            status = await client.request("GET", "/v1/restore", RestoreStatus)
+            report = HeadReport(status.restore_id, None, state.record, roster)
+            await client.request("POST", "/v1/restore/report", object, report)
+            await report_heads(pool, "a")
+            with pytest.raises(CoframeError, match="no site has supplied the members of round 2"):
+                await attempt_reconciliation(pool.administrator)
+            await attempt_reconciliation(pool.administrator, keep_members=True)
+            await pool.allow_rounds(3)
+            record = (await client.get_round(after=2, wait_ms=20_000)).record.message
+            assert not (await pool.administrator.download_message(record.config, PoolConfig)).has_open_deltas
+
+
 async def test_tampered_reports_are_refused(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):

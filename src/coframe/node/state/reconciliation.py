@@ -150,9 +150,11 @@ class Reconciliation:
             return
         while True:
             state = await self.require_open_state()
-            if checkpoint.opened_round < max(state.members_round, state.get_roster_round()):
+            if checkpoint.opened_round < state.members_round:
                 return
-            await membership.adopt_members(checkpoint.members)
+            # A newer roster supersedes the members, but not the standings or the configuration.
+            if checkpoint.opened_round >= state.get_roster_round():
+                await membership.adopt_members(checkpoint.members)
             readers = {member.name for member in await self._ledger.list_members() if not member.is_revoked}
             names = {member.name for member in checkpoint.members if member.is_active_administrator} - readers
             updated = replace(state, other_administrators=tuple(sorted(names.union(state.other_administrators or ()))))
@@ -219,7 +221,7 @@ class Reconciliation:
             roster_round=state.get_roster_round(),
             is_roster_outdated=state.record is not None
             and state.record.round_number > state.members_round
-            and state.record.roster != state.roster,
+            and (state.record.version >= 3 or state.record.roster != state.roster),  # A roster has no standings.
             checkpoint_round=state.checkpoint_round or 0,
             other_administrators=state.other_administrators or (),
         )
