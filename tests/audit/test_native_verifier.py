@@ -11,6 +11,7 @@ import pytest
 from coframe.audit import base_responder, circuit_proof, mixture_code, native_verifier, strip_chunks
 from coframe.audit.challenge import Challenge
 from coframe.audit.field import PRIME
+from coframe.audit.hashing import draw_evenly
 from coframe.audit.histories import HISTORY_LIMIT, HISTORY_SHIFT
 from coframe.audit.mixture_code import MixtureCode
 from coframe.audit.native_verifier import build_tables, find_failed_check
@@ -48,6 +49,13 @@ def edit_results(monkeypatch: pytest.MonkeyPatch, owner: object, name: str, edit
 def test_an_honest_audit_passes_on_each_instruction_set(tmp_path: Path, simd_level: int, model: ModelConfig) -> None:
     policy = AuditPolicy(**MINIMAL_AUDIT_POLICY | {"step_draw_count": 6})
     assert audit_run(Run(tmp_path, 1, model, policy)) is None
+
+
+def test_an_audit_that_opens_no_draw_passes(tmp_path: Path) -> None:
+    """The third seed opens the only draw in half of the audits."""
+    run = Run(tmp_path, 1, policy=AuditPolicy(**MINIMAL_AUDIT_POLICY | {"step_draw_count": 1}))
+    seeds = next(item for item in map(derive_seeds, range(99)) if draw_evenly(item[2], "opened draws", 1, 2) == 1)
+    assert get_failed_check(run, run.answer_all(seeds), seeds) is None
 
 
 def test_an_honest_audit_does_not_run_the_numpy_verifier(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -31,10 +31,10 @@ async def is_request_delivered(server_context: ssl.SSLContext, client_context: s
     """In TLS 1.3 the client sends its request before the server has checked its certificate."""
     server, client = Recorder(), Recorder(b"request", closes=True)
     create_protocol = wrap_server_protocol(lambda: server, server_context)
-    with closing(await asyncio.get_running_loop().create_server(create_protocol, "127.0.0.1", 0)) as listener:
-        with suppress(OSError):
-            await connect_protocol(client, *listener.sockets[0].getsockname(), client_context)
-            await client.closed
+    listener = await asyncio.get_running_loop().create_server(create_protocol, "127.0.0.1", 0)
+    with closing(listener), suppress(OSError):
+        await connect_protocol(client, *listener.sockets[0].getsockname(), client_context)
+        await client.closed
     return server.received == b"request"
 
 

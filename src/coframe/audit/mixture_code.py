@@ -112,6 +112,8 @@ class MixtureCode:
 
     def verify_proofs(self, queries: Queries, proofs: Elements, points: Int64Array, columns: Elements) -> BoolArray:
         """Return for each draw whether its proof agrees with `columns` [draw, point, row], the leaves at `points`."""
+        if not len(proofs):  # A policy with one draw can leave it closed.
+            return np.empty(0, bool)
         length, claims = self.row_length, proofs[:, : self.claim_count].view(np.int64)
         combinations, products = np.hsplit(proofs[:, self.claim_count :], [length])
         # int32 mixtures bound each claim, so a claim is the only such integer in its residue class.
