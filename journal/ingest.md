@@ -40,7 +40,14 @@ and the last site's answers up to 1 s more. The nodes refuse each delta at once,
 
 The two rules were not timed apart, and the later rows also have the changes of the next section and the [TLS layer](node-memory.md). With a large window, the slower node's own uploads crowd
 out its peers' chunks, so it lags, is elected as slow, and the others write more bytes. With a small one it stays, and takes about its share of 40.
-The default is 14 MiB, so that two small answers do not displace the third payload. The price is that a worker starts only about ten slow senders a second.
+On separate machines, with round trips of 4 ms, the order was reversed. 400 sites and 5 nodes at a688206, alternated, without replay:
+
+| Payloads a worker | Last receipt, s | `round_s` | Node RSS, GB |
+|---|---|---|---|
+| 14 MiB | 8.6, 7.1 | 11.6, 10.5 | 1.29 to 1.36 |
+| 28 MiB | 6.3, 5.8 | 10.6, 9.8 | 1.41 to 1.49 |
+
+The default is 26 MiB, which leaves a margin below 1.5 GB. A worker then starts about twenty slow senders a second.
 
 ## Bytes that were sent twice
 

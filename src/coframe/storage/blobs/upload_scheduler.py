@@ -12,8 +12,8 @@ from itertools import islice
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
 
-PAYLOAD_CAPACITY_BYTES = 14 << 20  # More only lengthens the queues of the links, and makes a slower node lag.
-ANSWER_CAPACITY_BYTES = 26 << 20  # Of all permits together, so an answer rarely waits for a payload to finish.
+PAYLOAD_CAPACITY_BYTES = 26 << 20  # Less leaves the links idle, and more makes a slower node lag.
+ANSWER_CAPACITY_BYTES = 38 << 20  # Of all permits together, so an answer rarely waits for a payload to finish.
 MIN_PERMIT_BYTES = 1 << 20  # Bounds the number of permits.
 MAX_PERMIT_BYTES = 2 * STRIPE_SIZE  # One stripe arrives while the previous one is replicated.
 
