@@ -19,7 +19,7 @@ A fitted mixture of a matmul with 128 inputs and 64 outputs has half of its entr
 | Fitted mixture in 25% of the steps, lowest of 15 variants | 289 | 299 | 300 |
 | One false mixture entry in every step | 67 | 163 | 72 |
 
-The price is 0.2 MB of a `small` audit. The repeats of large entries now draw their seed trees later, which moved eight other rows by up to 5, in both directions.
+The price is 0.2 MB of a `small` audit. The repeats of large entries now draw their seed trees later, which moved nine other rows by up to 5, in both directions.
 
 ## The verifier
 
@@ -61,9 +61,9 @@ We expected to prepare much before the upload, and found almost nothing: every l
 
 | Change | Gain by profile, `full` |
 |---|---|
-| AES and the Toeplitz hash, with the pads summed in C | The circuit proofs fell from 20% to 8% of 40 steps |
-| The mixture proof's row sums in C | 3% of 40 steps |
-| A checkpoint every 14 steps, and not every 20 | A quarter of the strips' replay with 40 steps, for 160 MB |
+| The Toeplitz hash, and the pads summed in C | The circuit proofs fell from 20% to about 8% of 40 steps |
+| The mixture proof's row sums in C | 6% of 40 steps |
+| A checkpoint every 14 steps, and not every 20 | A fifth of the strips' replay with 40 steps, for 160 MB |
 | Four times as many checkpoints of the three narrow layers, and half tiles | 15% of the replay with 500 steps, for 60 MB |
 
 The narrow layers had two fifths of the multiplications, and we expected more. But a step's operand must be unpacked while any strip needs it, and that stayed at 19% of the time.
