@@ -55,6 +55,18 @@ The portable AES uses tables, and takes half of a portable verification of 200 m
 Unrolling the AES rounds removed eight register moves from each, with no gain that we could measure. Left as they are: the strided reads of the weights (11% on `full`), the Rice codes (10%) and
 BLAKE3 (14%). A transposed copy of the weights would halve the first, for 38 MB.
 
+## Result
+
+CPU time on one thread of an idle AMD EPYC with AVX2 and VAES. Each figure is the range of three alternated runs, and each run the median of five audits.
+
+| Setting | Verify before, ms | After | Three answers before, s | After |
+|---|---|---|---|---|
+| `small`, 500 steps | 35 to 36 | 11 | 0.17 to 0.20 | 0.14 to 0.16 |
+| `full`, 40 steps | 40 to 43 | 16 to 17 | 0.23 | 0.19 |
+| `full`, 500 steps | 43 to 45 | 18 | 0.58 to 0.60 | 0.49 |
+
+At a load of 70 to 100 and without VAES, the last row's verification fell from 67 to 32 ms, and its answers from 0.94 to 0.78 s.
+
 ## The answers
 
 We expected to prepare much before the upload, and found almost nothing: every large part depends on a seed. What a site can prepare is checkpoints.
