@@ -80,3 +80,11 @@ def test_no_check_is_dropped_for_lack_of_seed_trees(preset: str, step_count: int
     plan = build_plan(MODEL_PRESETS[preset], step_count, derive_seeds(preset))
     assert set(plan.history_cells) == set(range(len(plan.challenge.cells.layers)))
     assert {len(checks.draws) for checks in plan.unit_checks.values()} == {POLICY.step_draw_count}
+
+
+def test_repeated_input_checks_displace_no_gradient_check(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The draws of an outlier step would take a quarter of its units, and so the checks of its largest entries."""
+    plan = build_plan(MODEL_PRESETS["small"], 500, derive_seeds("order"), outlier_step=3)
+    monkeypatch.setattr(CheckPlan, "_draw_repeated_inputs", lambda *_: [])
+    expected = build_plan(MODEL_PRESETS["small"], 500, derive_seeds("order"), outlier_step=3)
+    np.testing.assert_array_equal(plan.product_checks.right_keys, expected.product_checks.right_keys)

@@ -33,12 +33,13 @@ class CheckPlan(BasePlan):
             self._add_gradient_checks(cells, self._draw_uniform_steps(f"{label} steps", len(cells)))
         moments = [self._draw_moment_checks("moment", self._tie_steps)]
         self._draw_unit_checks()  # In each group, the draws of outlier steps come last.
-        repeats = [part for matmul in self.layout.matmuls.values() for part in self._draw_repeated_inputs(matmul)]
 
         moments.append(self._draw_moment_checks("outlier moment", self._outlier_tie_steps))
         self._check_outlier_entries()
         for label, cells in cell_sets.items():
             self._check_large_entries(label, cells)
+        # Last, because no bound counts on them, and an outlier entry has only one attempt.
+        repeats = [part for matmul in self.layout.matmuls.values() for part in self._draw_repeated_inputs(matmul)]
         entries = sort_distinct(np.concatenate(self._entries))
         self._set_product_checks(entries >> 32, entries & 0xFFFFFFFF, MomentChecks.concatenate_checks(moments))
 

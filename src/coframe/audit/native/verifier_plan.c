@@ -168,10 +168,16 @@ static cell_set_t list_checked_cells(verifier_t *verifier) {
 static void draw_unit_checks(verifier_t *verifier) {
     const tables_t *tables = &verifier->tables;
     int64_t count = verifier->draw_count;
-    verifier->group_units = ALLOCATE(int64_t, tables->group_count * count), verifier->slot_units = ALLOCATE(int64_t, tables->slot_count * count);
+    verifier->group_units = ALLOCATE(int64_t, tables->group_count * count);
     FOR(group, tables->group_count)
         draw_free_units(verifier, tables->labels[tables->groups[group].label], group, verifier->drawn_steps, count,
                         verifier->group_units + group * count);
+}
+
+static void draw_slot_units(verifier_t *verifier) {
+    const tables_t *tables = &verifier->tables;
+    int64_t count = verifier->draw_count;
+    verifier->slot_units = ALLOCATE(int64_t, tables->slot_count * count);
     FOR(index, tables->slot_count) {
         const slot_spec_t *slot = tables->slots + index;
         int64_t group = tables->tensors[slot->tensor].group, *units = verifier->slot_units + index * count;
@@ -220,6 +226,7 @@ void draw_checks(verifier_t *verifier) {
     draw_moment_checks(verifier, "outlier moment", tie_steps + uniform_tie_count, tie_count - uniform_tie_count, moments);
     check_outlier_entries(verifier);
     FOR(index, 2) check_large_entries(verifier, sets + index);
+    draw_slot_units(verifier);
     set_product_checks(verifier, moments);
     FOR(index, tables->matmul_count)
         if (tables->matmuls[index].layer >= 0) draw_strip_ties(verifier, tables->matmuls + index, tie_steps, tie_count, verifier->ties + index);
