@@ -56,8 +56,19 @@ receive into a buffer, and 0.66 against 0.55 to send.
 ## What still grows
 
 A connection holds 23 to 180 kB, and each worker keeps the members and the last two reports. The core worker keeps every slot, and etcd's log has more
-transactions in each entry under load. In bursts of `small` sites on 3 nodes, the largest node had 1.08 GB with 400 sites and 1.64 GB with 4,000, which is 0.47 MB for each site on the
-node. That was before the smaller sends and the changes to etcd and the reports.
+transactions in each entry under load. `small` sites with 4 steps on 3 nodes, on one machine at a load of 50 to 90, alternated, without replay. In a paced run
+16 sites start in each second.
+
+| Run | Sites | Node core-seconds a site | Upload, MB | Download, kB | Stored, MB | Largest node, GB |
+|---|---|---|---|---|---|---|
+| Burst at b4ee3e1, with audit processes | 400 | 0.254 | 1.527 | 74.4 | 2.37 | 1.08 |
+| | 4,000 | 0.247 | 1.536 | 74.9 | 2.51 | 1.64 |
+| Paced at f39958e | 400 | 0.236, 0.211, 0.257 | 1.716 | 74.3 to 75.1 | 2.58 | 0.77, 0.77, 0.75 |
+| | 4,000 | 0.259, 0.248, 0.244 | 1.716 | 74.8 to 74.9 | 2.58 | 1.19, 1.18, 1.09 |
+
+The pairs' ratios are 0.97, and 1.10, 1.17 and 0.95. Maintenance costs 7 to 9 ms a site instead of 2, probably because only the long runs reach the scrubber's first pass.
+Publication took 1.8 to 2.1 s instead of 0.3 to 0.4, and 8 s in the burst, where two nodes had found the third slow. We ran the burst only once, because its
+simulated sites held 40 GB: each keeps its prover's state from the first answer to the last.
 
 Over 14 rounds of 24 `full` sites, a node's peak rose from 1.16 GB in the first round to 1.32 GB. Of that, 100 MB was the core worker, in steps of about 40 MB,
 probably whenever more evaluations overlapped than before. Eight at once are its bound. The API workers grew by 5 MB over the last ten rounds.
