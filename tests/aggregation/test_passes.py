@@ -58,6 +58,20 @@ def test_norm_of_codes_is_exact_beyond_32_bits():
     assert _native.measure_codes(np.array([-3, 0, 5], np.int8)) == (5, 34)
 
 
+@pytest.mark.parametrize("dtype", [np.int8, np.int32])
+def test_added_values_and_gathered_terms_match_numpy(dtype):
+    base, codes = generate_values(0, 2**20), generate_values(1, 127).astype(dtype)
+    delta, values = DeltaLayer(codes, 9000 if dtype == np.int8 else 1), np.empty_like(base)
+    _native.add_values(base, delta, 2**19, values)
+    assert np.array_equal(values, (base + delta.decode_values()).clip(-(2**19), 2**19))
+    indices, factors, sums = np.arange(3, 903, 10), np.arange(-45, 45) << 20, np.zeros(9, np.int64)
+    _native.add_terms(sums, 11, delta, indices, factors)
+    assert np.array_equal(sums, np.roll((delta.gather_values(indices) * factors).reshape(-1, 9).sum(axis=0), 11))
+    for index in (-1, COUNT):
+        with pytest.raises(ValueError, match="are_indices_valid"):
+            _native.add_terms(sums, 0, delta, np.array([index]), factors[:1])
+
+
 def test_magnitude_of_the_most_negative_value():
     values = np.array([5, -(2**31)], np.int32)
     assert _native.measure_values(DeltaLayer(values), values)[0] == 2**31

@@ -6,6 +6,7 @@ from coframe.aggregation.review import MAX_RATE_HALVING_COUNT
 from coframe.aggregation.rules import VERSION_2_COMBINING
 from coframe.aggregation.sketches import SketchProjection, compute_cosines, stack_sketches
 from coframe.model.layout import get_parameter_count, split_layers
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import (
@@ -28,7 +29,7 @@ LIMITS = GateConfig(regression_limit=3000, review=ReviewPolicy())
 
 def compute_sketch(delta):
     layers = split_layers(MODEL, delta.astype(np.int32))
-    return PROJECTION.compute_sketch(lambda index, indices: layers[index].take(indices))
+    return PROJECTION.compute_sketch([DeltaLayer(layer.astype(np.int32)) for layer in layers])
 
 
 def draw_deltas(count, common_share=0.0):

@@ -16,6 +16,19 @@ def measure_values(delta: DeltaLayer, weights: _Values, /) -> tuple[int, int, in
 def measure_codes(codes: Codes, /) -> tuple[int, int]:
     """Return the largest magnitude and the sum of squares of int8 ``codes``."""
 
+def add_values(base: _Values, delta: DeltaLayer, limit: int, out: _Values, /) -> None:
+    """Write ``base + delta`` to ``out``, clamped to ``limit`` in magnitude. int32 codes may have any step."""
+
+def add_terms(
+    sums: NDArray[np.int64],
+    first_term: int,
+    delta: DeltaLayer,
+    indices: NDArray[np.int64],
+    factors: NDArray[np.int64],
+    /,
+) -> None:
+    """Add ``delta.flat[indices[i]] * factors[i]`` to ``sums[(first_term + i) % len(sums)]``."""
+
 def add_contribution(
     sums: _Values, delta: DeltaLayer, offset: int, factor: int, shift: int, key: int, sign: int, /
 ) -> int:

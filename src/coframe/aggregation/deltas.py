@@ -13,7 +13,7 @@ from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.networks import DeltaLayers, Layers, borrow_network, embed_probes
 from coframe.aggregation.payload import Payload
-from coframe.aggregation.threads import Segment, map_in_threads, split_segments
+from coframe.aggregation.threads import SEGMENT_LENGTH, Segment, map_in_threads, split_segments
 from coframe.alignment.frames import FRAME_ENTRY_LIMIT, fold_layers, list_frame_layers
 from coframe.alignment.procrustes import (
     Alignment,
@@ -26,6 +26,8 @@ from coframe.model.optimizer import get_displacement_limits
 from coframe.model.rounding import DeltaLayer
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
+
+_INT32_LIMIT = 2**31 - 1
 
 
 class AlignedDelta(NamedTuple):
@@ -51,6 +53,12 @@ def _measure_delta(delta: DeltaLayer, base: NDArray[np.int32]) -> Extent:
         magnitude, squared_norm = _native.measure_codes(delta.codes)
         return Extent(magnitude * delta.step, squared_norm * delta.step**2, None)
     return Extent(*_native.measure_values(delta, base))
+
+
+def _add_values(base: NDArray[np.int32], delta: DeltaLayer, limit: int) -> NDArray[np.int32]:
+    values = np.empty_like(base)
+    _native.add_values(base, delta, limit, values)
+    return values
 
 
 def _merge_extents(left: Extent, right: Extent) -> Extent:
@@ -88,11 +96,13 @@ class DeltaAligner:
         alignment = solve_procrustes(payload.probe_embeddings, self.base_embeddings, prior, self._prior_shift or 0)
         layers, trained = list(payload.delta_layers), list(start_layers)
         for index in list_frame_layers(self._model):
-            trained[index] = (trained[index] + layers[index].decode_values()).clip(-MASTER_LIMIT, MASTER_LIMIT)
+            trained[index] = _add_values(trained[index], layers[index], MASTER_LIMIT)
         if self._is_aligned:
             trained = fold_layers(self._model, trained, alignment.rotation)
         for index in list_frame_layers(self._model):
-            layers[index] = DeltaLayer(trained[index] - self._base_layers[index])
+            layers[index] = DeltaLayer(
+                _add_values(trained[index], DeltaLayer(self._base_layers[index], -1), _INT32_LIMIT)
+            )
         return alignment, layers
 
     def measure_aligned_delta(self, payload: Payload, start_layers: Layers, extents: list[Extent]) -> AlignedDelta:
@@ -118,7 +128,7 @@ class DeltaAligner:
         def measure_segment(segment: Segment) -> Extent:
             return _measure_delta(segment.delta, self._base_weights[segment.indices])
 
-        segments = split_segments(payload.delta_layers)
+        segments = split_segments(payload.delta_layers, SEGMENT_LENGTH if thread_count > 1 else len(payload.delta))
         extents = [Extent(0, 0, 0)] * len(self._base_layers)
         for segment, extent in zip(segments, map_in_threads(measure_segment, segments, thread_count), strict=True):
             extents[segment.layer_index] = _merge_extents(extents[segment.layer_index], extent)
@@ -129,10 +139,6 @@ class DeltaAligner:
                     f"a weight of layer {index} moves by {extent.magnitude}, above the recipe's limit of {limit} (Q24)",
                 )
         return extents
-
-    def gather_values(self, layers: DeltaLayers, layer_index: int, indices: NDArray[np.int64]) -> NDArray[np.int32]:
-        """Return the values of one aligned layer at the flat ``indices``."""
-        return layers[layer_index].gather_values(indices)
 
     def embed_with_delta(
         self, frames: NDArray[np.int16], payload: Payload, start_layers: Layers, thread_count: int

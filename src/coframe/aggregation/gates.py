@@ -1,6 +1,5 @@
 """Alignment and the gates: everything that decides a delta's weight, apart from the audit."""
 
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -153,7 +152,7 @@ class Gates(DeltaAligner):
         gain_weight = min(max(FULL_WEIGHT * (measured.gain or 0) // full_gain, minimum), FULL_WEIGHT)
         weight = measured.weight * reputation * gain_weight // FULL_WEIGHT**2
         measured = replace(measured, weight=max(1, weight), reputation=reputation)
-        sketch = self._projection.compute_sketch(partial(self.gather_values, layers))
+        sketch = self._projection.compute_sketch(layers)
         return Verdict(None, measured, sketch + (verdict.sketch or b""))
 
     def _select_probes(self, payload: Payload, alignment: Alignment, count: int, delta_id: bytes) -> NDArray[np.intp]:

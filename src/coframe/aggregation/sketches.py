@@ -1,15 +1,17 @@
 """Short random projections of deltas, from which a sealed round estimates their angles without reading a payload."""
 
 import math
-import operator
-from collections.abc import Callable, Sequence
+from array import array
+from collections.abc import Sequence
 from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
+from coframe.aggregation import _native
 from coframe.aggregation.validation import Scores
 from coframe.model.layout import get_layer_offsets
+from coframe.model.rounding import DeltaLayer
 from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.gate_config import EFFECT_SKETCH_LENGTH, Q16_ONE, SKETCH_LENGTH
 from coframe.protocol.model_config import ModelConfig
@@ -18,22 +20,29 @@ _TERMS_PER_VALUE = 64
 ROWS_PER_BLOCK = 128  # Bounds the memory for the cosines.
 SKETCH_RMS = 32  # So that int8 holds four standard deviations.
 
-ValueReader = Callable[[int, NDArray[np.int64]], NDArray[np.int32]]
-"""Returns a delta's values for a layer index and flat indices within that layer."""
+_Terms = tuple[NDArray[np.int64], NDArray[np.int64]]  # Flat indices within one layer, and their factors.
 
 
-def _draw_terms(domain: str, seed: bytes, count: int, size: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+def _draw_terms(domain: str, seed: bytes, count: int, size: int) -> _Terms:
     """Return ``count`` sorted indices below ``size``, and as many signs."""
     draws = np.frombuffer(derive_bytes(domain, seed, length=8 * count), "<u8")
     return np.sort((draws >> np.uint64(1)).astype(np.int64) % size), 1 - 2 * (draws & np.uint64(1)).astype(np.int64)
 
 
-def _sum_terms(terms: NDArray[np.int64]) -> bytes:
-    sums = terms.reshape(_TERMS_PER_VALUE, -1).sum(axis=0)
-    integers = sums.tolist()  # The squares can exceed int64.
-    norm = max(1, math.isqrt(sum(map(operator.mul, integers, integers))))
-    values = (sums * SKETCH_RMS * math.isqrt(len(sums)) + norm // 2) // norm
-    return bytes(values.clip(-127, 127).astype(np.int8).tobytes())
+def _sum_terms(length: int, layers: Sequence[DeltaLayer], terms: Sequence[_Terms]) -> list[int]:
+    """Add the terms of all ``layers`` to ``length`` sums in turn."""
+    sums, first_term = np.zeros(length, np.int64), 0
+    for layer, (indices, factors) in zip(layers, terms, strict=True):
+        _native.add_terms(sums, first_term, layer, indices, factors)
+        first_term += len(indices)
+    totals: list[int] = sums.tolist()
+    return totals
+
+
+def _normalize_sums(sums: Sequence[int]) -> bytes:
+    norm, scale = max(1, math.isqrt(sum(value * value for value in sums))), SKETCH_RMS * math.isqrt(len(sums))
+    values = [(value * scale + norm // 2) // norm for value in sums]
+    return array("b", [-127 if value < -127 else 127 if value > 127 else value for value in values]).tobytes()
 
 
 class SketchProjection:
@@ -41,14 +50,15 @@ class SketchProjection:
 
     def __init__(self, model: ModelConfig, seed: bytes) -> None:
         offsets = get_layer_offsets(model)
-        indices, self._signs = _draw_terms("sketch", seed, _TERMS_PER_VALUE * SKETCH_LENGTH, offsets[-1])
-        self._layer_indices = [
-            indices[(start <= indices) & (indices < end)] - start for start, end in pairwise(offsets)
+        indices, signs = _draw_terms("sketch", seed, _TERMS_PER_VALUE * SKETCH_LENGTH, offsets[-1])
+        bounds = pairwise(np.searchsorted(indices, offsets))
+        self._terms = [
+            (indices[start:end] - offset, signs[start:end])
+            for (start, end), offset in zip(bounds, offsets, strict=False)
         ]
 
-    def compute_sketch(self, read_values: ValueReader) -> bytes:
-        values = np.concatenate([read_values(layer, indices) for layer, indices in enumerate(self._layer_indices)])
-        return _sum_terms(values * self._signs)
+    def compute_sketch(self, layers: Sequence[DeltaLayer]) -> bytes:
+        return _normalize_sums(_sum_terms(SKETCH_LENGTH, layers, self._terms))
 
 
 class EffectProjection:
@@ -58,17 +68,22 @@ class EffectProjection:
     """
 
     def __init__(self, base: Scores, seed: bytes) -> None:
-        self._terms = []
+        self._terms: list[_Terms] = []
         for horizon, (errors, divisor, share) in enumerate(zip(base.errors, base.divisors, (3, 1), strict=True)):
             count = _TERMS_PER_VALUE * EFFECT_SKETCH_LENGTH * share // 4
             indices, signs = _draw_terms("effect sketch", seed + bytes([horizon]), count, errors.size)
             factor = math.isqrt((errors.size << 40) // max(divisor, errors.size))  # At most 2**20.
-            self._terms.append((indices, errors.take(indices), signs * factor))
+            self._terms.append((indices, signs * factor))
+        self._base_sums = self._sum_errors(base)
 
     def compute_sketch(self, scores: Scores) -> bytes:
-        pairs = zip(scores.errors, self._terms, strict=True)
-        terms = [(errors.take(indices) - base_errors) * factors for errors, (indices, base_errors, factors) in pairs]
-        return _sum_terms(np.concatenate(terms))
+        return _normalize_sums(
+            [total - base for total, base in zip(self._sum_errors(scores), self._base_sums, strict=True)]
+        )
+
+    def _sum_errors(self, scores: Scores) -> list[int]:
+        layers = [DeltaLayer(np.ascontiguousarray(errors, np.int32)) for errors in scores.errors]
+        return _sum_terms(EFFECT_SKETCH_LENGTH, layers, self._terms)
 
 
 def stack_sketches(sketches: Sequence[bytes]) -> NDArray[np.float32]:

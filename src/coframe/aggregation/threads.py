@@ -14,7 +14,7 @@ _Result = TypeVar("_Result")
 
 
 class Segment(NamedTuple):
-    """Consecutive values of one layer that do not cross a multiple of ``SEGMENT_LENGTH`` in the flat array."""
+    """Consecutive values of one layer that do not cross a multiple of the segment length in the flat array."""
 
     layer_index: int
     offset: int  # In the flat array.
@@ -25,11 +25,11 @@ class Segment(NamedTuple):
         return slice(self.offset, self.offset + len(self.delta.codes))
 
 
-def split_segments(layers: Sequence[DeltaLayer]) -> list[Segment]:
+def split_segments(layers: Sequence[DeltaLayer], length: int = SEGMENT_LENGTH) -> list[Segment]:
     segments, offset = [], 0
     for layer_index, (layer, step) in enumerate(layers):
         codes = layer.reshape(-1)
-        bounds = [0, *range(SEGMENT_LENGTH - offset % SEGMENT_LENGTH, layer.size, SEGMENT_LENGTH), layer.size]
+        bounds = [0, *range(length - offset % length, layer.size, length), layer.size]
         segments += [
             Segment(layer_index, offset + start, DeltaLayer(codes[start:end], step)) for start, end in pairwise(bounds)
         ]

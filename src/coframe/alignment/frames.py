@@ -36,9 +36,9 @@ def fold_layers(
 ) -> list[NDArray[np.int32]]:
     """Return the matrices of the model whose latent is ``z @ rotation``. Unchanged ones are not copied."""
     folded = list(matrices)
-    if np.array_equal(rotation, IDENTITY):
-        return folded
     rotation = np.ascontiguousarray(rotation, np.int32)
+    if rotation.tobytes() == IDENTITY.tobytes():
+        return folded
     for layer in list_layers(model):
         if layer.reads_latent:
             source = np.ascontiguousarray(folded[layer.index], np.int32)

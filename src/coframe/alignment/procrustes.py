@@ -43,7 +43,7 @@ def multiply_q24(left: IntegerArray, right: IntegerArray) -> NDArray[np.int64]:
 
 def compute_orthogonality_error(matrix: Rotation) -> int:
     """Return max |M^T M - I| in Q24. Entries up to 2**28 keep the sums below 2**63."""
-    return int(np.abs(multiply_q24(matrix.T, matrix) - IDENTITY).max())
+    return _native.measure_orthogonality_error(np.ascontiguousarray(matrix, np.int32))
 
 
 def compute_mean_cosine(rotation: Rotation) -> int:
@@ -61,7 +61,7 @@ def _normalize_matrix(matrix: NDArray[np.int64]) -> Rotation:
     """Return ``matrix`` in Q24, scaled to a Frobenius norm just below 1."""
     excess_bits = int(np.abs(matrix).max()).bit_length() - ROTATION_BITS
     scaled = matrix >> excess_bits if excess_bits > 0 else matrix << -excess_bits
-    norm = math.isqrt(int((scaled * scaled).sum())) + 1
+    norm = math.isqrt(int(np.einsum("ij,ij->", scaled, scaled))) + 1
     return (((scaled << ROTATION_BITS) + norm // 2) // norm).astype(np.int32, order="C")
 
 
@@ -96,7 +96,7 @@ def solve_procrustes(
     Directions that hold less than about ``2**-prior_shift`` of the energy of ``reference`` follow ``prior``. Without
     one, noise decides their rotation.
     """
-    squared_norm = int(np.square(reference, dtype=np.int64).sum())
+    squared_norm = int(np.einsum("ij,ij->", reference, reference, dtype=np.int64))
     moment = multiply_exactly(latents.T, reference)
     if prior is not None:  # Entries of at most 2**28 times a factor below 2**33.
         moment += prior.astype(np.int64) * (squared_norm >> prior_shift + 12) >> ROTATION_BITS - 12

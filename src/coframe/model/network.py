@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from coframe.model.expressions import Add, Cell, Requantize, compile_expression
 from coframe.model.formats import INT16_LIMIT, LEAK_SHIFT, Int16Array, Int32Array, Int64Array, check_shape
 from coframe.model.kernels import (
     MAXIMUM_BATCH_SIZE,
@@ -19,6 +20,8 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.model_config import ModelConfig
 
 UNIT_SCALE = 1 << 16
+_LATENT, _INCREMENT = Cell("latent"), Cell("increment")
+_PREDICTION = Requantize(Add(_LATENT, _INCREMENT), 0, -INT16_LIMIT)
 
 Weights = Int32Array | Sequence[Int32Array]
 """A flat parameter array or its layers' matrices."""
@@ -74,11 +77,7 @@ class Network:
         """Map latents [..., 64] and action features [..., action feature] to the next latents."""
         check_shape("latents", latents, (*latents.shape[:-1], LATENT_WIDTH))
         check_shape("actions", actions, (*latents.shape[:-1], self.model.action_feature_width))
-        increments = self._run_layers("predictor", np.concatenate([latents, actions], axis=-1))
-        predictions: Int16Array = (
-            (latents.astype(np.int32) + increments).clip(-INT16_LIMIT, INT16_LIMIT).astype(np.int16)
-        )
-        return predictions
+        return self._run_layers("predictor", latents, actions)
 
     def decode(self, latents: Int16Array) -> Int16Array:
         """Map latents [..., 64] to frame features [..., feature].
@@ -103,16 +102,19 @@ class Network:
             check_shape(f"layer {index} of the delta", layer.codes, shape)
         return layers
 
-    def _run_layers(self, part: Part, inputs: Int16Array) -> Int16Array:
+    def _run_layers(self, part: Part, *inputs: Int16Array) -> Int16Array:
+        """The columns of the first layer's input are those of all `inputs`."""
         if not self._sources:
             raise CoframeError("the network has no weights, expected a call of load")
-        layers, rows = list_layers(self.model, part), inputs.reshape(-1, inputs.shape[-1])
+        layers = list_layers(self.model, part)
+        matrices = [np.ascontiguousarray(array, np.int16).reshape(-1, array.shape[-1]) for array in inputs]
         if part == "predictor" and not self._packed_layers:
             self._packed_layers = {layer.index: allocate_packed_output(*layer.shape) for layer in layers}
-        outputs = np.empty((len(rows), layers[-1].output_width), np.int16)
-        for start in range(0, len(rows), MAXIMUM_BATCH_SIZE):
-            self._run_batch(layers, *(array[start : start + MAXIMUM_BATCH_SIZE] for array in (rows, outputs)))
-        return outputs.reshape(*inputs.shape[:-1], outputs.shape[1])
+        outputs = np.empty((len(matrices[0]), layers[-1].output_width), np.int16)
+        for start in range(0, len(outputs), MAXIMUM_BATCH_SIZE):
+            rows = slice(start, start + MAXIMUM_BATCH_SIZE)
+            self._run_batch(layers, [matrix[rows] for matrix in matrices], outputs[rows])
+        return outputs.reshape(*inputs[0].shape[:-1], outputs.shape[1])
 
     def _allocate_code_products(self, layer: Layer, codes: Codes | None) -> Int32Array | None:
         if self._code_products is None or codes is None or codes.dtype != np.int8:
@@ -120,12 +122,21 @@ class Network:
         self._code_products[layer.index] = products = np.empty((1, layer.output_width // PANEL_WIDTH), np.int64)
         return products.view(np.int32)
 
-    def _run_batch(self, layers: Sequence[Layer], inputs: Int16Array, outputs: Int16Array) -> None:
+    def _run_batch(self, layers: Sequence[Layer], inputs: Sequence[Int16Array], outputs: Int16Array) -> None:
+        """Everything is in one program, because each NumPy call would pass the GIL to another thread."""
         # One buffer for each width is enough, because a layer copies its inputs before it writes any output.
-        by_width = {width: allocate_layer_inputs(len(inputs), width) for width in {item.input_width for item in layers}}
-        scratch = allocate_layer_scratch(max(by_width) + 1, len(inputs))
-        buffers, instructions = [by_width[layer.input_width] for layer in layers] + [outputs], []
-        buffers[0][:, : inputs.shape[1]] = inputs
+        by_width = {
+            width: allocate_layer_inputs(len(outputs), width) for width in {item.input_width for item in layers}
+        }
+        scratch = allocate_layer_scratch(max(by_width) + 1, len(outputs))
+        is_residual = layers[0].part == "predictor"
+        buffers = [by_width[layer.input_width] for layer in layers] + [
+            np.empty_like(outputs) if is_residual else outputs
+        ]
+        instructions, column = [], 0
+        for matrix in inputs:
+            instructions.append(Instruction(Opcode.COPY, (buffers[0][:, column : column + matrix.shape[1]], matrix)))
+            column += matrix.shape[1]
         for layer, source, target in zip(layers, buffers, buffers[1:], strict=False):
             activations = target[:, : layer.output_width], source, scratch
             weights, delta = self._sources[layer.index]
@@ -137,6 +148,8 @@ class Network:
             instructions.append(
                 Instruction(Opcode.APPLY_LAYER, operands, (minimum, self._delta_scale, leak_shift, step))
             )
+        if is_residual:
+            instructions.append(compile_expression(outputs, _PREDICTION, {_LATENT: inputs[0], _INCREMENT: buffers[-1]}))
         Program(instructions, self.thread_count).run()
         for layer in layers:
             if layer.index in self._packed_layers:

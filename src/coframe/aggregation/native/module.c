@@ -1,7 +1,8 @@
-/* Python bindings of the headers below. Each one checks its buffer sizes and releases the GIL. */
+/* Python bindings of the headers below. Each one checks its buffer sizes and releases the GIL unless the call is short. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "alignment/native/dispatch.h"
 #include "coded_update.h"
 #include "errors.h"
 #include "huffman.h"
@@ -10,9 +11,10 @@
 #define BUFFER(name) Py_buffer name __attribute__((cleanup(PyBuffer_Release))) = {0}
 #define REQUIRE(condition) \
     if (!(condition)) return PyErr_Format(PyExc_ValueError, "%s requires %s", __func__, #condition)
-#define WITHOUT_GIL(statement) \
-    Py_BEGIN_ALLOW_THREADS statement; \
-    Py_END_ALLOW_THREADS
+#define WITHOUT_GIL(statement) WITHOUT_GIL_IF(1, statement)
+
+/* A pass over this many values, or a gather of this many terms, takes about 0.1 ms. */
+enum { MAX_SHORT_PASS_LENGTH = 1 << 18, MAX_SHORT_TERM_COUNT = 1 << 14 };
 
 static PyObject *build_integer(__int128 value) {
     unsigned __int128 magnitude = value < 0 ? -value : value;
@@ -31,7 +33,7 @@ static PyObject *call_measure_values(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "(y*i)y*", &values, &step, &weights)) return NULL;
     REQUIRE(is_delta(&values, step) && weights.len == values.len / values.itemsize * 4);
     Extent extent;
-    WITHOUT_GIL(extent = measure_values((Delta){values.buf, values.itemsize, step}, weights.buf, weights.len / 4));
+    WITHOUT_GIL_IF(weights.len / 4 > MAX_SHORT_PASS_LENGTH, extent = measure_values((Delta){values.buf, values.itemsize, step}, weights.buf, weights.len / 4));
     return Py_BuildValue("LNN", (long long)extent.max_magnitude, build_integer(extent.squared_norm),
                          build_integer(extent.dot_product));
 }
@@ -40,8 +42,37 @@ static PyObject *call_measure_codes(PyObject *module, PyObject *arguments) {
     BUFFER(codes);
     if (!PyArg_ParseTuple(arguments, "y*", &codes)) return NULL;
     Extent extent;
-    WITHOUT_GIL(extent = measure_codes(codes.buf, codes.len));
+    WITHOUT_GIL_IF(codes.len > 4 * MAX_SHORT_PASS_LENGTH, extent = measure_codes(codes.buf, codes.len));
     return Py_BuildValue("LN", (long long)extent.max_magnitude, build_integer(extent.squared_norm));
+}
+
+static PyObject *call_add_values(PyObject *module, PyObject *arguments) {
+    BUFFER(base);
+    BUFFER(delta);
+    BUFFER(output);
+    int step, limit;
+    if (!PyArg_ParseTuple(arguments, "y*(y*i)iw*", &base, &delta, &step, &limit, &output)) return NULL;
+    REQUIRE(is_delta(&delta, 1) && base.len == delta.len / delta.itemsize * 4 && output.len == base.len);
+    Delta source = {delta.buf, delta.itemsize, step};
+    WITHOUT_GIL_IF(base.len / 4 > MAX_SHORT_PASS_LENGTH, add_values(base.buf, source, base.len / 4, limit, output.buf));
+    Py_RETURN_NONE;
+}
+
+static PyObject *call_add_terms(PyObject *module, PyObject *arguments) {
+    BUFFER(sums);
+    BUFFER(delta);
+    BUFFER(indices);
+    BUFFER(factors);
+    Py_ssize_t first_term;
+    int step, are_indices_valid;
+    if (!PyArg_ParseTuple(arguments, "w*n(y*i)y*y*", &sums, &first_term, &delta, &step, &indices, &factors)) return NULL;
+    REQUIRE(is_delta(&delta, step) && sums.len >= 8 && factors.len == indices.len);
+    Delta source = {delta.buf, delta.itemsize, step};
+    WITHOUT_GIL_IF(indices.len / 8 > MAX_SHORT_TERM_COUNT,
+                   are_indices_valid = add_terms(sums.buf, sums.len / 8, first_term, source, delta.len / delta.itemsize, indices.buf,
+                                                 factors.buf, indices.len / 8));
+    REQUIRE(are_indices_valid);
+    Py_RETURN_NONE;
 }
 
 static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {
@@ -54,7 +85,7 @@ static PyObject *call_add_contribution(PyObject *module, PyObject *arguments) {
     Py_ssize_t count = delta.len / delta.itemsize;
     Delta source = {delta.buf, delta.itemsize, step};
     REQUIRE((sums.len == 0 || sums.len == 4 * count) && factor >= 0 && factor <= 1 << 24 && shift >= 0 && shift <= 40);
-    WITHOUT_GIL(checksum = add_contribution(sums.len ? sums.buf : NULL, source, count, offset, factor, shift, key, sign));
+    WITHOUT_GIL_IF(count > MAX_SHORT_PASS_LENGTH, checksum = add_contribution(sums.len ? sums.buf : NULL, source, count, offset, factor, shift, key, sign));
     return PyLong_FromUnsignedLong(checksum);
 }
 
@@ -174,7 +205,7 @@ static PyObject *call_decode_section(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "y*w*", &input, &symbols)) return NULL;
     REQUIRE(symbols.len % STREAM_COUNT == 0);
     int is_valid;
-    WITHOUT_GIL(is_valid = decode_section(input.buf, input.len, symbols.len, symbols.buf));
+    WITHOUT_GIL_IF(symbols.len > MAX_SHORT_PASS_LENGTH, is_valid = decode_section(input.buf, input.len, symbols.len, symbols.buf));
     return PyBool_FromLong(is_valid);
 }
 
@@ -215,6 +246,8 @@ static PyMethodDef methods[] = {
     {"decode_section", call_decode_section, METH_VARARGS, NULL},
     {"measure_values", call_measure_values, METH_VARARGS, NULL},
     {"measure_codes", call_measure_codes, METH_VARARGS, NULL},
+    {"add_values", call_add_values, METH_VARARGS, NULL},
+    {"add_terms", call_add_terms, METH_VARARGS, NULL},
     {"add_contribution", call_add_contribution, METH_VARARGS, NULL},
     {"compute_checksum", call_compute_checksum, METH_VARARGS, NULL},
     {"pack_sums", call_pack_sums, METH_VARARGS, NULL},

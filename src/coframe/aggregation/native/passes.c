@@ -100,6 +100,24 @@ CPU_CLONES Extent measure_codes(const int8_t *codes, size_t count) {
     return extent;
 }
 
+static inline int32_t read_value(Delta delta, size_t index) {
+    return (delta.item_size == 1 ? ((const int8_t *)delta.data)[index] : ((const int32_t *)delta.data)[index]) * delta.step;
+}
+
+CPU_CLONES void add_values(const int32_t *restrict base, Delta delta, size_t count, int32_t limit, int32_t *restrict output) {
+    for (size_t index = 0; index < count; index++) output[index] = clamp_int32(base[index] + read_value(delta, index), -limit, limit);
+}
+
+int add_terms(int64_t *sums, size_t sum_count, size_t first_term, Delta delta, size_t count, const int64_t *indices,
+              const int64_t *factors, size_t term_count) {
+    for (size_t term = 0, target = first_term % sum_count; term < term_count; term++) {
+        if ((uint64_t)indices[term] >= count) return 0;
+        sums[target] += read_value(delta, indices[term]) * factors[term];
+        if (++target == sum_count) target = 0;
+    }
+    return 1;
+}
+
 CPU_CLONES uint32_t compute_checksum(const int32_t *values, size_t count, uint32_t offset, uint32_t key) {
     uint32_t checksum = 0;
     for (size_t index = 0; index < count; index++) checksum += (uint32_t)values[index] * get_checksum_multiplier(offset++, key);

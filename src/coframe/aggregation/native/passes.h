@@ -32,6 +32,11 @@ static inline size_t get_update_block_size(int bits) { return 4 + BLOCK_LENGTH /
 Extent measure_values(Delta delta, const int32_t *weights, size_t count);
 /* The extent of the codes themselves, without a dot product. */
 Extent measure_codes(const int8_t *codes, size_t count);
+/* Write base + delta, clamped to limit in magnitude. */
+void add_values(const int32_t *base, Delta delta, size_t count, int32_t limit, int32_t *output);
+/* Add delta[indices[i]] * factors[i] to sum (first_term + i) % sum_count. Return whether every index is below count. */
+int add_terms(int64_t *sums, size_t sum_count, size_t first_term, Delta delta, size_t count, const int64_t *indices,
+              const int64_t *factors, size_t term_count);
 /* Add sign times the contribution of delta to sums, unless sums is NULL, and return its checksum.
  * factor is 0 to 2**24, and shift is 0 to 40. */
 uint32_t add_contribution(int32_t *sums, Delta delta, size_t count, uint32_t offset, int32_t factor, int shift, uint32_t key,

@@ -11,6 +11,14 @@
 #define CPU_CLONES
 #endif
 
+/* Taking the GIL back can cost a context switch, which is slower than a short statement. Needs Python.h. */
+#define WITHOUT_GIL_IF(is_long, statement) \
+    do { \
+        PyThreadState *thread_state = (is_long) ? PyEval_SaveThread() : NULL; \
+        statement; \
+        if (thread_state) PyEval_RestoreThread(thread_state); \
+    } while (0)
+
 /* Divide by 2**shift, rounding half up. */
 static inline int64_t shift_right(int64_t value, int shift) { return (value + (((int64_t)1 << shift) >> 1)) >> shift; }
 

@@ -77,9 +77,7 @@ static PyObject *multiply_matrices(PyObject *module, PyObject *arguments) {
     size_t inner_count = right.len / (4 * WIDTH), row_count = product.len / (8 * WIDTH);
     int is_valid = right.len % (4 * WIDTH) == 0 && product.len % (8 * WIDTH) == 0 && (size_t)left.len == 4 * row_count * inner_count;
     if (is_valid) {
-        Py_BEGIN_ALLOW_THREADS
-        multiply_rows(left.buf, right.buf, product.buf, row_count, inner_count);
-        Py_END_ALLOW_THREADS
+        WITHOUT_GIL_IF(row_count * inner_count > 2 * CELL_COUNT, multiply_rows(left.buf, right.buf, product.buf, row_count, inner_count));
     } else {
         PyErr_Format(PyExc_ValueError, "buffers of %zd, %zd and %zd bytes do not form a 64-column product", left.len, right.len, product.len);
     }
@@ -87,6 +85,24 @@ static PyObject *multiply_matrices(PyObject *module, PyObject *arguments) {
     PyBuffer_Release(&right);
     PyBuffer_Release(&product);
     return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *measure_orthogonality_error(PyObject *module, PyObject *arguments) {
+    Py_buffer buffer;
+    if (!PyArg_ParseTuple(arguments, "y*", &buffer)) return NULL;
+    int32_t matrix[CELL_COUNT], transposed[CELL_COUNT];
+    int64_t product[CELL_COUNT], maximum = 0;
+    Py_ssize_t size = buffer.len;
+    if (size == sizeof matrix) memcpy(matrix, buffer.buf, size);
+    PyBuffer_Release(&buffer);
+    if (size != sizeof matrix) return PyErr_Format(PyExc_ValueError, "matrix has %zd bytes, expected %zu", size, sizeof matrix);
+    for (int index = 0; index < CELL_COUNT; index++) transposed[index] = matrix[index % WIDTH * WIDTH + index / WIDTH];
+    multiply_rows(transposed, matrix, product, WIDTH, WIDTH);
+    for (int index = 0; index < CELL_COUNT; index++) {
+        int64_t error = llabs(shift_right(product[index], ROTATION_BITS) - (index % (WIDTH + 1) ? 0 : 1 << ROTATION_BITS));
+        maximum = error > maximum ? error : maximum;
+    }
+    return PyLong_FromLongLong(maximum);
 }
 
 static PyObject *rotate_vectors(PyObject *module, PyObject *arguments) {
@@ -125,6 +141,7 @@ static PyObject *iterate_newton_schulz(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"multiply_matrices", multiply_matrices, METH_VARARGS, NULL},
+    {"measure_orthogonality_error", measure_orthogonality_error, METH_VARARGS, NULL},
     {"rotate_vectors", rotate_vectors, METH_VARARGS, NULL},
     {"iterate_newton_schulz", iterate_newton_schulz, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
