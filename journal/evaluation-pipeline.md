@@ -80,10 +80,19 @@ The log now has each stage. Seconds, as medians of 9 rounds on one machine, and 
 Writing the weights on four threads, or after `fallocate`, took 60 to 70 ms like one thread. We did not reduce the sums early: the sum of the
 last few deltas is as dense as the whole, so it needs the same 2 bytes a weight, and the payloads of the last 0.4 s of a burst are larger still.
 
-## Still open
+The exchange of the sums moves 80 MB/s each way on links that carry 500, because it runs on the core worker's event loop. Five local processes
+that only exchanged 8 MB with each other over TLS needed 0.09 to 0.12 CPU-seconds each, 43% of it in the cipher, and 0.17 to 0.18 on new connections.
+The heartbeats keep those connections open, so only a pool's first round pays for the handshakes. The rounds on separate machines were first rounds.
 
-- On separate machines the core worker used about 3 of 8 cores in the last second of a burst, with 4 idle and the links silent. An evaluation
-  releases the GIL 236 times, and with 8 threads it sleeps about 200 times. On a loaded host, those threads got two thirds of the CPU time of
-  threads that never take the GIL. A lock around the short calls halved the sleeps, but gained at most a tenth. A late watch of the slots would
-  look the same; we did not tell the two apart.
-- The exchange of the sums moves 80 MB/s each way on links that carry 500. It runs on the core worker's event loop.
+## The GIL
+
+On separate machines the core worker used about 3 of 8 cores in the last second of a burst, with 4 idle and the links silent. An evaluation
+released the GIL 236 times, mostly in NumPy calls of a few microseconds. Eight threads on a loaded host, where threads that never take the GIL got
+4.7 to 6.9 cores:
+
+| Variant | Releases | Sleeps in an evaluation | Cores |
+|---|---|---|---|
+| Before | 236 | 196 to 248 | 3.4, 3.4, 5.0, 4.7 |
+| Short native calls keep the GIL; native sketches; the predictor's residual within its program | 85 | 115 to 126 | 5.2, 5.4, 5.4, 5.9 |
+
+A lock around the short calls also halved the sleeps, but gained at most a tenth. We did not rule out a late watch of the slots as a second cause.
