@@ -34,7 +34,6 @@ def create_model(hidden_width: int = 512, feature_width: int = 256, **architectu
 MODELS = MODEL_PRESETS | {
     "medium": create_model(),
     "narrow": create_model(64),
-    "wide": create_model(8192, predictor_width=512, decoder_width=512, encoder_depth=1),
     "wide decoder": create_model(decoder_width=4096),
     "few features": create_model(feature_width=64),
     "many features": create_model(feature_width=1024),
@@ -44,6 +43,7 @@ MODELS = MODEL_PRESETS | {
     "encoder 4": create_model(encoder_depth=4),
     "encoder 8": create_model(encoder_depth=8),
     "decoder 2": create_model(decoder_depth=2),
+    "decoder 3": create_model(encoder_depth=1, decoder_depth=3),
     "decoder 8": create_model(decoder_depth=8),
     "encoder and decoder 8": create_model(encoder_depth=8, decoder_depth=8),
     "predictor 0": create_model(predictor_depth=0),
@@ -54,16 +54,17 @@ MODELS = MODEL_PRESETS | {
 }
 
 
-def attack_site(attacker: Attacker, recipe: Recipe, decodes_units: bool, index: int) -> dict[str, Score]:
-    """Each half has the fewest transitions with which a default site trains `recipe`."""
+def attack_site(attacker: Attacker, recipe: Recipe, arguments: argparse.Namespace, index: int) -> dict[str, Score]:
+    """Each half has the fewest transitions with which the site trains `recipe`."""
     example_count = recipe.local_steps * BATCH_SIZE
-    episode_count = get_required_transition_count(DisclosurePolicy(), example_count) // TRANSITIONS_PER_EPISODE
+    policy = DisclosurePolicy(min_transition_count=arguments.min_transition_count)
+    episode_count = get_required_transition_count(policy, example_count) // TRANSITIONS_PER_EPISODE
     site = WarehouseScenario(attacker.model, episode_count).create_site(index)
     matcher, scores = FrameMatcher(attacker.pixel_map, site), []
     for is_swapped, episodes in ((False, site.episodes), (True, site.unused_episodes)):
         transitions = EpisodeSource(episodes).sample_transitions(example_count, b"")
         delta = train(attacker.model, recipe, attacker.base_weights, transitions) - attacker.base_weights
-        candidates = attacker.decode_weights(delta, decodes_units)
+        candidates = attacker.decode_weights(delta, arguments.units)
         scores.append({name: matcher.score_candidates(rows, is_swapped) for name, rows in candidates.items()})
     return {name: merge_scores([score[name] for score in scores]) for name in scores[0]}
 
@@ -81,6 +82,7 @@ def main() -> None:
     parser.add_argument("models", nargs="*", default=list(MODELS), help=", ".join(MODELS))
     parser.add_argument("--local-steps", type=int, nargs="+", default=[DEFAULT_RECIPE.local_steps])
     parser.add_argument("--step-sizes", type=int, nargs="+", default=[DEFAULT_RECIPE.step_size])
+    parser.add_argument("--min-transition-count", type=int, default=DisclosurePolicy().min_transition_count)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="Each has its own base weights and sites.")
     parser.add_argument("--sites", type=int, default=12, help="For each seed.")
     parser.add_argument("--units", action=argparse.BooleanOptionalAction, default=True, help="The slower decoder.")
@@ -97,7 +99,7 @@ def main() -> None:
             with ThreadPoolExecutor(arguments.threads) as executor:
                 for seed, attacker in attackers.items():
                     indices = range(1000 * seed, 1000 * seed + arguments.sites)
-                    trials += executor.map(partial(attack_site, attacker, recipe, arguments.units), indices)
+                    trials += executor.map(partial(attack_site, attacker, recipe, arguments), indices)
             print(f"{name}, {local_steps} steps of size {step_size}")
             print_scores(trials)
 
