@@ -55,7 +55,7 @@ After an invalid proof it cannot fall back to the report, and saves the receipt 
 
 A site sees counts, the medians in the gates' history, and when a round closes. In a pool of fewer than about 12 sites the outer rate
 depends on the total weight. None of these has a name. Blind separation needs no report at all;
-[the privacy page](../docs/privacy.md#a-day-of-revisions) has the table, measured before version 3's warm-up.
+[the privacy page](../docs/privacy.md#a-day-of-revisions) has the table, and [blind separation](blind-separation.md) the later attempts.
 
 We expected steadier weights to weaken it much more. A site's share now varies by 11% of its mean, against up to 74%, and FastICA with 12
 components still finds 6 of 20 floor plans above 0.95, against 9. Absences of 5% raise the variation to 30%, and 20 components then find 11.
