@@ -78,3 +78,17 @@ The three runs of each row were alternated. Core-seconds are the replay's own, a
 | | 0.2.0 | 1.9 | 40, 35, 37 | 89, 88, 97 |
 
 A `small` delta costs more than it did, because verifying the version 2 audit is about four fifths of its evaluation.
+
+## Release 0.3.0
+
+The same round of 1,000 `small` deltas, on 4 cores of an idle AMD EPYC with AVX2, alternated.
+
+| Release | Wall time, s | Core-seconds |
+|---|---|---|
+| 0.1.0 | 16.9, 18.5, 19.2 | 49, 52, 54 |
+| 0.3.0 | 10.4, 10.5, 10.3 | 37, 38, 37 |
+
+That is 1.8 times as fast, and misses the goal of 4. At a load of 64 to 94 it was 1.9 to 2.6 times. We had blamed the audit's per-check overhead, but with
+[the verifier in C](audit-verifier.md) the audit is only about 30% of the time. The gates, with the forward passes of their validation, take about a third, and the four
+requests for each delta a quarter. Native sums of the validation errors removed NumPy casts that were a tenth of a profile. The goal leaves 18 ms a delta, of which the
+audit alone takes 10.
