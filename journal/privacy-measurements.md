@@ -98,4 +98,5 @@ Each cell has seeds 1, 2 and 3. The 300 other warehouses are the same in every r
 | Mean best AUC: members / others | **0.891 ± 0.009 / 0.834** | **0.953 ± 0.005 / 0.852** | **0.888 ± 0.003 / 0.862** |
 
 With 100 sites, members match more often than other warehouses by 1.9 standard errors under FastICA, and by 2.6 from single rounds. Fewer absences probably
-favor the second attack, and were not run with 100 sites. The runs precede the last conditions on the coalition penalties. [Blind separation](blind-separation.md) has the attempts to stop it.
+favor the second attack, and were not run with 100 sites. The runs precede the last changes to the combining rules.
+On the final rules, seed 1 with 20 sites and 5% absent gave 12 and 13 members, in place of 11 and 14. [Blind separation](blind-separation.md) has the attempts to stop it.
