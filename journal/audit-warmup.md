@@ -34,4 +34,4 @@ We took 16, and at most an eighth of a run. `python -m benchmarks.audit --sectio
 ## The overshoot
 
 Full steps along so steady a momentum overshot: the gradients of steps 18 to 21 were 5 to 7 times the mean, so every honest site had 20 outlier draws and sent 0.5 MB more. A rise over 8 steps removed
-the peak, and longer ones changed little. The step size still starts its decay from the full value, so a run of 500 steps reaches 4.8% less far. We did not measure the effect on learning separately.
+the peak, and longer ones changed little. The step size still starts its decay from the full value, so a run of 500 steps reaches 4.8% less far. [Small pools](small-pools.md) has the effect on learning.

@@ -92,4 +92,4 @@ The three-site example of [the site page](../docs/site.md#example-three-sites-on
 | Release 0.3.0 with `format_version = 2`, one run | 0.426 | 0.311 |
 | Release 0.3.0, three runs | 0.432, 0.438, 0.447 | 0.401, 0.418, 0.413 |
 
-Version 3's 5-step ratio is worse here. The cause was not isolated. The warm-up takes 12 of the example's 100 steps, and the withheld episodes now choose the best revision.
+Version 3's 5-step ratio is worse here. [Small pools](small-pools.md) has the cause and the fix.

@@ -5,6 +5,7 @@ The base is the genesis after three runs on mixed warehouses, because noise matt
 
 import argparse
 import dataclasses
+import statistics
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from coframe.model.data import EpisodeSource
 from coframe.model.rounding import COARSE_STEP_QUARTERS
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
+from coframe.protocol.gate_config import Q16_ONE
 from coframe.protocol.rounds import Verdict
 from coframe.simulation.federation import Federation, SiteResult
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
@@ -51,7 +53,9 @@ def main() -> None:
             for _, context, partial_sum in pools
         ]
 
-    print("| Sites | Step | Accepted | Mean weight | 1-step | 5-step |\n|---|---|---|---|---|---|")
+    print(
+        "| Sites | Step | Accepted | Mean weight | Mean norm | Clipped | 1-step | 5-step |\n|---|---|---|---|---|---|---|---|"
+    )
     verdict_pairs: list[list[Verdict]] = []
     for site_count in arguments.site_counts:
         with ThreadPoolExecutor(arguments.threads) as executor:
@@ -60,10 +64,14 @@ def main() -> None:
             accepted = [SiteResult(verdict) for verdict in verdicts if verdict.refusal is None]
             update, checksum = federation.combine_sums(context, [partial_sum], verdicts)
             result = context.finish_revision(update, [checksum], accepted)
+            measurements = [verdict.measurements for verdict in verdicts if verdict.measurements]
+            norm = statistics.mean(measured.norm for measured in measurements) / config.gates.clip_norm
+            clipped_count = sum(measured.clip < Q16_ONE for measured in measurements)
             ratios = measure_held_out_ratios(model, result.weights, get_held_out_episodes(), 16384)
             print(
                 f"| {site_count} | {(context.config.recipe.rounding_quarters or 0) / 4} | {len(accepted)} | "
-                f"{result.metrics.total_weight / len(accepted):.0f} | {ratios.one_step:.4f} | {ratios.five_step:.4f} |",
+                f"{result.metrics.total_weight / len(accepted):.0f} | {norm:.3f} | {clipped_count} | "
+                f"{ratios.one_step:.4f} | {ratios.five_step:.4f} |",
                 flush=True,
             )
 
