@@ -53,9 +53,8 @@ def main() -> None:
             for _, context, partial_sum in pools
         ]
 
-    print(
-        "| Sites | Step | Accepted | Mean weight | Mean norm | Clipped | 1-step | 5-step |\n|---|---|---|---|---|---|---|---|"
-    )
+    print("| Sites | Step | Accepted | Mean weight | Mean norm | Clipped | 1-step | 5-step |")
+    print("|---" * 8 + "|")
     verdict_pairs: list[list[Verdict]] = []
     for site_count in arguments.site_counts:
         with ThreadPoolExecutor(arguments.threads) as executor:
