@@ -82,3 +82,17 @@ Another administrator's directory cannot be seen, so `reconcile` then stops and 
 credentials directory was lost as well.
 
 Reading the code also showed that a backup from before any site had joined waited for nobody, and could fork. It now waits for the invited sites.
+
+## A revert or a pause after the backup
+
+The first checkpoint had only the configuration, and the manual said to repeat a revert. But `reconcile` opened a round at once, on the rejected base.
+It also overwrote a revert that was repeated before it. And if the head's weights were lost, it chose the newest that existed, which a completed revert may have discarded.
+
+| Option | Outcome |
+|---|---|
+| Always end a restore paused | Rejected. It adds a step to every restore, and still relies on the administrator's memory. |
+| **Put `revert_to` and `last_round` in the checkpoint, and pause only if one may be missing** | Chosen. That is the case in which `reconcile` already needs `--keep-members`. |
+
+The signed headers name each revision's base, so the restore follows those links from the head, or from the revert's target, to the first weights that exist.
+The best revision must be on that path too. A checkpoint does not say whether its open round was already the revert's. If that round published and no
+later checkpoint survived, the revert is repeated, which costs one round and never uses a rejected base.

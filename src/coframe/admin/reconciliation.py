@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Roster
 from coframe.protocol.restore import RestoreProgress
@@ -51,4 +53,5 @@ async def attempt_reconciliation(client: PoolClient, keep_members: bool = False)
             "`pool enroll --reissue` that `pool members` does not show, then pass --keep-members"
         )
     await client.request("POST", "/v1/admin/restore/finish", object)
-    return progress
+    revert_to = (await client.get_settings()).revert_to
+    return replace(progress, weights_revision=progress.head_revision if revert_to is None else revert_to)

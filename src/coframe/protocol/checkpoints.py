@@ -1,4 +1,4 @@
-"""The members, standings and configuration, as sites and administrators keep them for a restore.
+"""The members, standings and settings, as sites and administrators keep them for a restore.
 
 Only the holder of the pool's key can read or make a checkpoint. See journal/restore.md.
 """
@@ -39,6 +39,8 @@ class Checkpoint(Message, frozen=True):
     best_revision: Count
     config: PoolConfig  # For the next round.
     settings_generation: Count
+    last_round: Count | None  # As in ``PoolSettings``.
+    revert_to: Count | None
     version: Literal[3] = 3
 
     @property

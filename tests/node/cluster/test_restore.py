@@ -16,7 +16,7 @@ from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.members import Member, Role, Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.restore import HeadReport, RestoreStatus
-from coframe.protocol.rounds import RoundReport
+from coframe.protocol.rounds import RoundRecord, RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
@@ -148,6 +148,76 @@ async def test_suspension_and_settings_after_the_backup_are_recovered(pool_path)
             assert list((await replay_pool(pool.administrator, 1)).lost_rounds) == [1]
 
 
+async def open_next_round(pool: TrainingPool, round_number: int) -> RoundRecord:
+    await pool.allow_rounds(round_number)
+    return (await pool.administrator.get_round(after=round_number - 1, wait_ms=20_000)).record.message
+
+
+# The weights of revision 2 are lost, so its base replaces it.
+@pytest.mark.parametrize(("target", "expected_base"), [(0, 0), (2, 1)])
+async def test_revert_and_pause_after_the_backup_are_recovered(pool_path, target, expected_base):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+            await run_command(pool_path, "revoke", "a")  # No round opens without a site.
+            await run_command(pool_path, "resume")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.allow_rounds(1)
+            await pool.enroll_sites("b")
+            await pool.run_round(2, "b")
+            await pool.run_round(3, "b")
+            await run_command(pool_path, "pause")
+            await run_command(pool_path, "revert", target)
+
+        async with restore_cluster(pool) as cluster:
+            await report_heads(pool, "b")
+            output = await run_command(cluster.directory, "reconcile")
+            assert f"from the weights of revision {expected_base}." in output and "The pool is paused." in output
+            assert (await pool.administrator.get_settings()).last_round == 3
+            record = await open_next_round(pool, 4)
+            assert (record.base_revision, record.best_revision) == (expected_base, expected_base)
+
+
+@pytest.mark.parametrize(("has_head_weights", "expected_base"), [(True, 2), (False, 0)])
+async def test_revision_that_a_completed_revert_discarded_is_not_restored(pool_path, has_head_weights, expected_base):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await run_command(pool_path, "revert", 0)
+            await pool.run_round(2)
+            await update_checkpoint(pool.sites["a"].pool, pool.sites["a"].store.directory)
+        if not has_head_weights:
+            (pool.sites["a"].store.work_directory / WEIGHTS_FILE_NAME).unlink()
+
+        async with restore_cluster(pool) as cluster:
+            await report_heads(pool, "a")
+            await run_command(cluster.directory, "reconcile")
+            if not has_head_weights:
+                with expect_refusal(Reason.NOT_FOUND, "no node has the revision blob"):
+                    await pool.administrator.put_settings(
+                        replace(await pool.administrator.get_settings(), revert_to=None)
+                    )
+            record = await open_next_round(pool, 3)
+            assert record.base_revision == expected_base and record.best_revision != 1
+
+
+async def test_revert_in_the_restored_pool_survives_the_reconciliation(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await pool.run_round(1)
+
+        async with restore_cluster(pool) as cluster:
+            await run_command(cluster.directory, "revert", 0)
+            await report_heads(pool, "a")
+            await attempt_reconciliation(pool.administrator)
+            assert (await open_next_round(pool, 2)).base_revision == 0
+
+
 async def test_best_revision_of_the_backup_stays_the_best_if_no_lost_round_beat_it(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
@@ -163,8 +233,7 @@ async def test_best_revision_of_the_backup_stays_the_best_if_no_lost_round_beat_
         async with restore_cluster(pool):
             await report_heads(pool, "a")
             await attempt_reconciliation(pool.administrator)
-            await pool.allow_rounds(2)
-            record = (await pool.administrator.get_round(after=1, wait_ms=20_000)).record.message
+            record = await open_next_round(pool, 2)
             assert (record.parent_revision, record.best_revision) == (1, 0)
 
 
@@ -239,11 +308,14 @@ async def test_checkpoint_that_no_site_supplies_stops_the_reconciliation(pool_pa
             await pool.run_round(1)
         (pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME).unlink()
 
-        async with restore_cluster(pool):
+        async with restore_cluster(pool) as cluster:
             await report_heads(pool, "a")
             with pytest.raises(CoframeError, match="no site has supplied the members of round 1"):
                 await attempt_reconciliation(pool.administrator)
-            assert (await attempt_reconciliation(pool.administrator, keep_members=True)).head_revision == 1
+            await pool.allow_rounds(None)
+            output = await run_command(cluster.directory, "reconcile", "--keep-members")
+            assert "the head is 1." in output and "The pool is paused, because a `pool revert`" in output
+            assert (await pool.administrator.get_settings()).last_round == 1
 
 
 async def test_a_roster_neither_displaces_nor_replaces_a_checkpoint(pool_path):

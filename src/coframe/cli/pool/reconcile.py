@@ -18,7 +18,7 @@ POLL_INTERVAL_S = 1.0
 
 
 def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json: bool) -> None:
-    async def wait_for_reports(client: PoolClient) -> tuple[RestoreProgress, list[str]]:
+    async def wait_for_reports(client: PoolClient) -> tuple[RestoreProgress, list[str], bool]:
         deadline = time.monotonic() + wait_s
         if await client.request("GET", "/v1/restore", object) is not None:
             await send_checkpoint(client, credentials)
@@ -30,16 +30,30 @@ def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json
                     f"{progress.head_revision}; have them start `coframe site run`, or revoke them"
                 )
             await asyncio.sleep(POLL_INTERVAL_S)
-        return progress, [member.name for member in await client.list_members() if member.is_revoked]
+        last_round = (await client.get_settings()).last_round
+        is_paused = last_round is not None and last_round <= progress.round_number
+        return progress, [member.name for member in await client.list_members() if member.is_revoked], is_paused
 
-    progress, revoked_names = run_with_checkpoint(credentials, wait_for_reports)
+    progress, revoked_names, is_paused = run_with_checkpoint(credentials, wait_for_reports)
     if as_json:
         print_json(progress)
-        return
+    else:
+        _print_summary(progress, revoked_names)
+    if progress.is_roster_outdated or progress.other_administrators:
+        click.echo(
+            "The pool is paused, because a `pool revert`, `pause` or `configure` may be missing from the checkpoint of "
+            f"round {progress.members_round}. Repeat any that is missing, then run `coframe pool resume`.",
+            err=as_json,
+        )
+    elif is_paused:
+        click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
+
+
+def _print_summary(progress: RestoreProgress, revoked_names: list[str]) -> None:
     click.echo(f"The backup ended at revision {progress.backup_revision}; the head is {progress.head_revision}.")
     if progress.round_number > progress.backup_round:
         click.echo(f"The reports of rounds {progress.backup_round + 1} to {progress.round_number} are lost.")
     click.echo(f"The members and their suspensions are those of round {progress.members_round}.")
     if revoked_names:
         click.echo(f"These members are revoked: {format_names(revoked_names)}. `pool reinstate` those that you trust.")
-    click.echo(f"Round {progress.round_number + 1} can open, with the weights of revision {progress.weights_revision}.")
+    click.echo(f"Round {progress.round_number + 1} starts from the weights of revision {progress.weights_revision}.")

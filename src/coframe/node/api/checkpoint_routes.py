@@ -22,6 +22,8 @@ async def _build_checkpoint(
         best_revision=report.best_revision if report else 0,
         config=await context.records.get_config(settings.config),
         settings_generation=settings.generation or 0,
+        last_round=settings.last_round,
+        revert_to=settings.revert_to,
     )
 
 

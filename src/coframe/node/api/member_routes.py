@@ -86,6 +86,8 @@ async def put_settings(call: Call, _: Member) -> PoolSettings:
             raise RefusalError(Reason.NOT_FOUND, f"revert_to is {settings.revert_to}, but the head is {head.number}")
         # Retention may have deleted the weights, and a round that starts from them could never end.
         await call.context.runtime.blobs.get((await call.context.ledger.get_revision(settings.revert_to)).weights)
+    elif (await call.context.ledger.get_settings()).revert_to is not None:
+        await call.context.runtime.blobs.get(head.weights)  # A restore may have lost them.
     if (settings.config.kind, settings.config.round_number) != (BlobKind.RECORD, 0):
         raise RefusalError(Reason.MALFORMED_REQUEST, "config must be a reference that PUT /v1/admin/config returned")
     await _validate_config(call, await call.context.records.get_config(settings.config))

@@ -4,7 +4,7 @@ Sites supply only messages that the pool itself had signed, so a site can hide w
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
@@ -70,6 +70,29 @@ class RestoreState(Message, frozen=True):
     def members_round(self) -> int:
         """The newest round that had opened when the restored members were read."""
         return max(self.backup_opened_round, self.checkpoint_round or 0)
+
+    @property
+    def is_checkpoint_outdated(self) -> bool:
+        """Neither the backup nor a checkpoint is of the newest round. Up to format version 2, a roster suffices."""
+        if self.record is None or self.record.round_number <= self.members_round:
+            return False
+        return self.record.version >= 3 or self.record.roster != self.roster
+
+
+def _has_current_settings(state: RestoreState, checkpoint: Checkpoint) -> bool:
+    backup = state.backup_settings
+    return backup is not UNSET and checkpoint.settings_generation >= (backup.generation or 0)
+
+
+def _recover_pending_revert(state: RestoreState, settings: PoolSettings, checkpoint: Checkpoint | None) -> int | None:
+    """Return the target of the administrator's latest revert, unless a later round is known to have completed it."""
+    if state.backup_settings is not UNSET and settings.revert_to != state.backup_settings.revert_to:
+        return settings.revert_to  # It was requested or cancelled in the restored pool.
+    revert_to, opened_round = settings.revert_to, state.backup_opened_round
+    if checkpoint is not None and _has_current_settings(state, checkpoint):
+        revert_to, opened_round = checkpoint.revert_to, checkpoint.opened_round
+    # A round that had already opened may have ignored the revert.
+    return revert_to if state.head.round_number <= opened_round else None
 
 
 class Reconciliation:
@@ -219,9 +242,7 @@ class Reconciliation:
             pending_sites=tuple(sorted(sites - reports.keys())),
             roster=roster,
             roster_round=state.get_roster_round(),
-            is_roster_outdated=state.record is not None
-            and state.record.round_number > state.members_round
-            and (state.record.version >= 3 or state.record.roster != state.roster),  # A roster has no standings.
+            is_roster_outdated=state.is_checkpoint_outdated,
             checkpoint_round=state.checkpoint_round or 0,
             other_administrators=state.other_administrators or (),
         )
@@ -253,16 +274,25 @@ class Reconciliation:
     async def _adopt_recovered_chain(self, state: RestoreState) -> None:
         """End each round after the backup as lost, and move the head. Every step is safe to repeat."""
         round_state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
-        head, base, checkpoint = state.head, state.weights_revision, await self._read_checkpoint(state)
-        updated_settings = replace(settings, config=await self._recover_config(state, settings, checkpoint))
+        head, checkpoint = state.head, await self._read_checkpoint(state)
+        base = await self._find_available_ancestor(state, round_state, head.number)
+        if (revert_to := _recover_pending_revert(state, settings, checkpoint)) is not None:
+            revert_to = (await self._find_available_ancestor(state, round_state, revert_to)).number
+        elif base != head:
+            revert_to = base.number
+        last_round = settings.last_round  # No pause is lifted.
+        if last_round is None and checkpoint is not None and _has_current_settings(state, checkpoint):
+            last_round = checkpoint.last_round
+        if state.is_checkpoint_outdated or state.other_administrators:  # A revert or a pause may be in no checkpoint.
+            last_round = state.round_number
+        config = await self._recover_config(state, settings, checkpoint)
+        updated_settings = replace(settings, config=config, last_round=last_round, revert_to=revert_to)
         if checkpoint is not None:  # The checkpoints of this pool must outrank those from before the restore.
             generation = max(settings.generation or 0, checkpoint.settings_generation) + 1
             updated_settings = replace(updated_settings, generation=generation)
-        if head != round_state.head:
-            updated_settings = replace(updated_settings, revert_to=None if base == head else base.number)
         puts = {SETTINGS_KEY: encode_message(updated_settings)}
         if lost_rounds := range(round_state.ended_round_number + 1, state.round_number + 1):
-            report = await self._build_placeholder_report(state, round_state, checkpoint)
+            report = await self._build_placeholder_report(state, round_state, checkpoint, base)
             first_number = round_state.head.number
             revisions = await self._ledger.list_revisions(first_number, head.number - first_number + 1)
 
@@ -282,6 +312,27 @@ class Reconciliation:
         expected = {RESTORE_KEY: encode_message(state), SETTINGS_KEY: encode_message(settings)}
         await self._metadata.transact(expected, puts, [RESTORE_PREFIX], [READ_ONLY_KEY])
 
+    async def _walk_ancestors(self, number: int) -> AsyncIterator[Revision]:
+        """Yield revision ``number``, its base, that one's base and so on. This omits what a revert has discarded."""
+        yield (revision := await self._ledger.get_revision(number))
+        while revision.number > 0:
+            yield (revision := await self._ledger.get_revision(revision.base_revision))
+
+    async def _find_available_ancestor(self, state: RestoreState, backup_state: RoundState, number: int) -> Revision:
+        """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""
+        async for revision in self._walk_ancestors(number):
+            if revision == state.weights_revision:
+                return revision
+            if revision.number <= backup_state.head.number:
+                try:
+                    await self._runtime.blobs.get(revision.weights)
+                except RefusalError as error:  # Retention may have deleted them before the backup.
+                    if error.reason != Reason.NOT_FOUND:
+                        raise
+                else:
+                    return revision
+        raise RefusalError(Reason.NOT_FOUND, f"no node has the weights of revision {number} or of any of its ancestors")
+
     async def _recover_config(
         self, state: RestoreState, settings: PoolSettings, checkpoint: Checkpoint | None
     ) -> BlobRef:
@@ -295,10 +346,10 @@ class Reconciliation:
         return await self._records.store_message(replace(checkpoint.config, withheld=config.withheld))
 
     async def _build_placeholder_report(
-        self, state: RestoreState, backup_state: RoundState, checkpoint: Checkpoint | None
+        self, state: RestoreState, backup_state: RoundState, checkpoint: Checkpoint | None, base: Revision
     ) -> RoundReport:
         """It carries the standings, the best revision and the gates' history on, and names only blobs that exist."""
-        previous, base = await self._records.get_latest_report(backup_state), state.weights_revision
+        previous = await self._records.get_latest_report(backup_state)
         best_revision = (
             base.number if base.number > backup_state.head.number or previous is None else previous.best_revision
         )
@@ -326,6 +377,11 @@ class Reconciliation:
             standings, history, version = checkpoint.standings, checkpoint.history, checkpoint.config.version
             if checkpoint.best_revision == (previous.best_revision if previous else 0):  # The backup has its weights.
                 best_revision = checkpoint.best_revision
+        async for ancestor in self._walk_ancestors(base.number):
+            if ancestor.number <= best_revision:
+                break
+        if ancestor.number != best_revision:  # A revert after the checkpoint has discarded it.
+            best_revision = base.number
         skip = Refusal(Reason.ROUND_LOST, message)
         report = RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
         if version is None:
