@@ -95,4 +95,8 @@ released the GIL 236 times, mostly in NumPy calls of a few microseconds. Eight t
 | Before | 236 | 196 to 248 | 3.4, 3.4, 5.0, 4.7 |
 | Short native calls keep the GIL; native sketches; the predictor's residual within its program | 85 | 115 to 126 | 5.2, 5.4, 5.4, 5.9 |
 
-A lock around the short calls also halved the sleeps, but gained at most a tenth. We did not rule out a late watch of the slots as a second cause.
+A lock around the short calls also halved the sleeps, but gained at most a tenth.
+
+On 8 CPUs of a quiet Zen 3 machine the change halved the sleeps too, but both variants got 6.4 to 7.2 cores, like threads without the GIL, at 165 to 196
+CPU ms for a delta with its audit. So the evaluators' own handoffs cost cores only when threads are preempted, and may not explain the idle cores on
+separate machines. Still open as causes: the event loop's use of the GIL, and a late watch of the slots.
