@@ -33,10 +33,10 @@ forge whole columns.
 | 2% of weights, every gradient chosen | 289 | 293 |
 | 2% of weights, 2^31 added to every gradient | 296 | 296 |
 | 2% of weights, x -4 with few false gradients | 153 | 169 |
-| 2% of weights, x -1 with few false gradients | 127 | 147 |
+| 2% of weights, x -1 with few false gradients | 131 | 147 |
 | 5% of weights, every gradient chosen | 300 |  |
-| 5% of weights, x -4 with few false gradients | 230 | 261 |
-| 5% of weights, x -1 with few false gradients | 215 | 218 |
+| 5% of weights, x -4 with few false gradients | 235 | 261 |
+| 5% of weights, x -1 with few false gradients | 217 | 218 |
 
 With few false gradients, each chosen weight follows its true ones, and the forger falsifies one only when it would otherwise miss its target.
 
@@ -74,12 +74,12 @@ The bounds for those rows are 15, 8 and 19 of 300. The next forgers use the boun
 
 | Forgery | Method | `small` | `full` | Change of the delta |
 |---|---|---|---|---|
-| 2% of weights x -1 | One decoy step, and the fewest false gradients | 13 |  | 78% |
+| 2% of weights x -1 | One decoy step, and the fewest false gradients | 11 |  | 78% |
 | 2% of weights, 2^31 added to every gradient | 10 decoy steps take the checks of very large entries | 237 |  | 53% |
-| tensor x 16 in one step | False histories hide the spike | 140 |  | 33% |
-| tensor x 8 in one step | The same | 118 |  | 30% |
+| tensor x 16 in one step | False histories hide the spike | 139 |  | 33% |
+| tensor x 8 in one step | The same | 115 |  | 30% |
 | 29 added to one input of a matmul, in every step | One false hidden unit | 72 | 3 | 88%, 110% |
-| The same | One false mixture entry | 163 | 4 | 88%, 110% |
+| The same | One false mixture entry | 162 | 4 | 88%, 110% |
 
 **So a forger can change the delta by more than its norm on `full`, and be refused in 1% of the audits.** The first row's best variant was
 refused in 22 of 1,000.
@@ -93,7 +93,7 @@ refused in 22 of 1,000.
 | matmul or elementwise output halved, high accumulator bit flipped, or input out of range | 299 | 300 | 300 | 300 |
 | activation mask omitted | 300 |  | 295 | 236 |
 | loss term omitted | 300 | 300 | 284 | 133 |
-| random weight gradient | 300 | 300 | 300 | 195 |
+| random weight gradient | 300 | 300 | 300 | 197 |
 | copied steps | 300 | 298 | 286 | 147 |
 | stale weights | 300 | 300 | 284 | 134 |
 
@@ -109,8 +109,8 @@ refused in about 1 of 8 audits.** It takes 64 false entries of the mixture, or 6
 | Whole delta: replaced, steered by false gradients, a jump in one step, or wrong starting weights | 300 | 300 |
 | One example row in 2% or 25% of the steps, or all rows in one step | 299 | 300 |
 | 2% of the units of one hidden layer, in every step | 133 | 131 |
-| Delta + 3% noise | 288 | 300 |
-| Delta × 0.9, or + 10% noise, aiming only at the rounded codes | 252 | 299 |
+| Delta + 3% noise | 292 | 300 |
+| Delta × 0.9, or + 10% noise, aiming only at the rounded codes | 253 | 299 |
 | 1 cell of each strip of one matmul, at the limit of its distance from the start | 300 | 1 |
 | 1 or 13 cells of each strip, within both range limits | 61, 284 | 1, 5 |
 

@@ -83,9 +83,37 @@ Decoy steps or larger false entries made the forger that follows the true gradie
 gradient did too, once the entry approached the decoy's: 22 of 300 for 50 steps. For 22, 28 and 33 steps, 22, 29 and 25 of 1,000 audits refused. Hiding a spike failed in a run of 40
 steps (300), where each step gets several gradient checks.
 
+## Second review
+
+Another language model, which wrote none of it, then reviewed [the AES shares, the Toeplitz hash, the repeated input checks and the verifier in C](audit-verifier.md).
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| The repeated input checks took the seed trees of outlier entries, which have one attempt. The outlier step's own draws took most. | On `small`, a lone outlier entry was checked in 103 of 300 plans, against 178 without them. A jump in one step of 1% and 2% of the weights was refused in 177 and 231. | They are drawn last: 178, 216 and 273. No forger of the catalog is that narrow and that large, so its rows had moved by only 5. |
+| With `step_draw_count = 1` no draw may be opened. The C verifier accepted, and the NumPy one raised `ValueError`. | Random policies | The NumPy verifier accepts. |
+| An answer of 1 to 3 bytes at an unaligned address raised `ValueError`. | Reading | It is refused. |
+
+Twice as many trees for those groups gave only 124 of 300: the guess that other steps took the trees was wrong. Histories can now move a repeated input check,
+but only from the rows of sampled cells. The fitted mixtures are still refused in 299 or more.
+
+Both verifiers were compared check by check, and then on these transcripts, the C one on a random instruction set. They named the same check or both accepted, apart from the fault above.
+
+| Transcripts | Count |
+|---|---|
+| Each of the catalog's 173 forgers on `small` with 40 steps, and one of each of its 19 classes on `full` with 10 | 576 |
+| Random models, policies, run lengths and histories, with a delta that follows them, or honest | 1,107 |
+| A boundary value in one of 13 stages of the prover, all but one before their digests, on `small`, `full` and random models | 1,612 |
+| A boundary value in the committed trace | 610 |
+| A false claim with the product that keeps 63 of 256 points, at one opened draw. 36 passed, and 30 are expected. | 2,000 |
+| The first four kinds again, under the address and undefined-behavior sanitizers | 692 |
+
+Read and found sound: no pair of a seed and an AES input serves twice, because the labels of tensors, tapes and products are disjoint and the secret and the key are new in each
+round. The Toeplitz hash is linear over GF(2), like the messages, and its keys follow the commitments to all wires. A repeated input has its own tree, which no closed draw discloses.
+
 ## What stays unproved
 
-- The AES shares, the Toeplitz hash of the constraints and the verifier in C [came after this review](audit-verifier.md).
+- Hiding assumes that AES with a public key is a random permutation. Without AES instructions, as on ARM, the site's table lookups depend on its seeds, which another
+  process on its machine might observe.
 - The proximity argument for three queries at rate 1/8 rests on correlated agreement up to the Johnson bound, in a field of 64 bits. It was tested with the forgers above, and not derived again.
 - A false field element can in theory fit 1.4 outputs, and choosing which entries to falsify can save a few more. No lattice search was run.
 - The circuit proof's soundness and zero knowledge were read, and not attacked beyond the existing tests. So were the native kernels of the prover.

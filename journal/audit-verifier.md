@@ -17,9 +17,9 @@ A fitted mixture of a matmul with 128 inputs and 64 outputs has half of its entr
 | `small`, refusals of 300 | One check | Three | Forged units |
 |---|---|---|---|
 | Fitted mixture in 25% of the steps, lowest of 15 variants | 289 | 299 | 300 |
-| One false mixture entry in every step | 67 | 163 | 72 |
+| One false mixture entry in every step | 67 | 162 | 72 |
 
-The price is 0.2 MB of a `small` audit. The repeats of large entries now draw their seed trees later, which moved nine other rows by up to 5, in both directions.
+The price is 0.2 MB of a `small` audit. These checks draw their seed trees last, because they [first displaced those of outliers](audit-review.md#second-review).
 
 ## The verifier
 

@@ -53,6 +53,9 @@ used to close a connection after each large body once a worker had 128 members; 
 For 500 MB on the loopback interface, the server's median CPU time of five alternated runs was 0.66 s against uvloop's 0.69 to receive for aiohttp, 0.58 against 0.59 to
 receive into a buffer, and 0.66 against 0.55 to send.
 
+A review found that TLS 1.2 defeats these bounds. OpenSSL answers each request for a renegotiation with an alert, so 10 MB of them from an anonymous client queued 72 MB
+and took 10 CPU-seconds. Sites have always required TLS 1.3, and now the nodes do. The tests of storage, kernels and rounds also passed with every buffer overwritten at its allocation and release.
+
 ## What still grows
 
 A connection holds 23 to 180 kB, and each worker keeps the members and the last two reports. The core worker keeps every slot, and etcd's log has more

@@ -41,7 +41,8 @@ etcd checksums its log, but not the values in its database. A changed byte was s
 | **Check the records before a recovery** | Chosen. The chain's links, the results' heads and the members' keys must agree, or the node does not found a cluster. |
 
 A value can still be read between its damage and the next pass, and the check before a recovery does not cover every field. A single node has no replica to compare with.
-A file system with checksums closes these gaps.
+A member that rejoins from a damaged leader before that pass copies the damage, and the two can then outvote the intact member.
+A file system with checksums closes these gaps. With a pause of 50 ms between passes, 4,581 transactions and 417 compactions in 70 s stopped no intact member.
 
 ## Evidence
 
