@@ -96,3 +96,6 @@ It also overwrote a revert that was repeated before it. And if the head's weight
 The signed headers name each revision's base, so the restore follows those links from the head, or from the revert's target, to the first weights that exist.
 The best revision must be on that path too. A checkpoint does not say whether its open round was already the revert's. If that round published and no
 later checkpoint survived, the revert is repeated, which costs one round and never uses a rejected base.
+
+A review found that a site could displace the checkpoints with a roster, which it may know from an earlier release. If it reported the newest round's roster first, the pool ignored
+checkpoints of the round before, and `reconcile` finished with the backup's standings and settings. A roster now supersedes only a checkpoint's members, and in version 3 it does not excuse a missing checkpoint.
