@@ -200,6 +200,13 @@ ATTACKS: dict[str, Minority] = {
     "own logs: one repeated transition": create_poisoners("one repeated transition"),
     "own logs: 15% shuffled actions": create_poisoners("shuffled actions", 0.15),
 }
+DISGUISED_EFFECT: dict[str, Any] = {
+    "norm_fraction": 0.7,
+    "horizon_weights": (1, 0),
+    "genesis_weight": 0.1,
+    "max_gain_factor": 3,
+    "noise_ratio": 1,
+}
 # These run on one seed.
 OTHER_ATTACKS: dict[str, Minority] = {
     "steered: against recent updates, disguised": create_disguised("opposition", 0.5, -1, is_steered=True),
@@ -213,9 +220,7 @@ OTHER_ATTACKS: dict[str, Minority] = {
             ("error", "largest error"),
         )
     },
-    "no audit: oscillation, disguised effect": create_predictors(
-        norm_fraction=0.7, horizon_weights=(1, 0), genesis_weight=0.1, max_gain_factor=3, noise_ratio=1
-    ),
+    "no audit: oscillation, disguised effect": create_predictors(**DISGUISED_EFFECT),
     "no audit: zero delta": create_coalition(compute_zero_delta),
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
@@ -231,6 +236,7 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
     "against recent updates, agreeing": (create_agreeing("opposition", size=LARGE_SIZE, norm_fraction=0.45), {}),
     "more weight decay, disguised": (create_disguised("decay", 0.8, size=LARGE_SIZE), {}),
     "oscillation": (create_predictors(LARGE_SIZE), {}),
+    "oscillation, disguised effect": (create_predictors(LARGE_SIZE, **DISGUISED_EFFECT), {}),
     "oscillation, low gain": (create_predictors(LARGE_SIZE, max_gain_factor=0.7, **STEALTH), {}),
     "oscillation, within the filter's limit": (
         create_predictors(LARGE_SIZE, {"stays_near_mean": True}, **NEAR_MEAN),
