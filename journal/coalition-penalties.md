@@ -46,9 +46,9 @@ The filter now runs on the deltas' sketches and on sketches of their effects, an
 | The instability falls by only 1/4 in a round | A push shows in the next round's gains, so one attack pushed in every second round and was never named in an unstable one. With both steps, the disguised effect left 86%. |
 | A member with less than half of the group's median reduction is spared | An imitated site lies less far out than its imitators, who add their harm. In the unit test it is named and keeps its weight. |
 | A group has at least 3 sites, and fewer than half | **Our first version penalized all three honest sites of a pool of four**: beside one outlier, the others are a group. |
-| A member's effect must resemble its group's by 11/16 | **The second version penalized the tail of the honest effects**: 14 of 69 sites with real logs after two chance halvings, which cost 2.4% at round 10, and under attack one site kept 0.29 of its weight. Their cosines were at most 0.63, and the attackers' at least 0.96. On the recorded rounds, the condition removed every honest site and no attacker. |
+| A member's effect must resemble its group's by 11/16 | **The second version penalized the tail of the honest effects**: 14 of 69 sites with real logs after two chance halvings, which cost 2.4% at round 10, and under attack one site kept 0.29 of its weight. Their cosines were at most 0.63, and the attackers' at least 0.96. On the recorded rounds, the condition removed every honest site and no attacker. **But the disguised effect fell back to 67%**; we had not recorded that attack. |
 
-A pool in which nothing is named or halved publishes the same bits as before. The price is 256 more bytes in each slot, and a second pass of the filter.
+Clean pools of 14, 20 and 70 sites reached the same ratios as before, one of them over 150 rounds with two unstable ones and no penalty. The price is 256 more bytes in each slot, and a second pass of the filter.
 
 ## One site in a small pool
 
@@ -65,6 +65,7 @@ We had guessed that the release came too late, but these sites only overfit furt
 
 ## What remains
 
-- A coalition that only slows the pool, and opposes it by less than 1/16, is named but not penalized by default. That is now the worst attack; `docs/learning.md` has the figures.
+- A coalition that only slows the pool, and opposes it by less than 1/16, is named but not penalized by default. It leaves 83% to 95% with 100 sites.
+- With 20 sites, noise in the predictions evades both filters in most rounds, and leaves 67%. Honest effects on real logs are as similar, so a lower threshold is no repair.
 - A coalition can make the pool unstable while a separate, honest group with one view is named. That group then loses weight for some rounds. We did not build this attack.
 - On real logs the median gain is negative, so the ratio has to rise further, and the calibrated variance limit is higher. We ran no attack on real logs or on `full`.
