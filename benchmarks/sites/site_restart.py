@@ -1,4 +1,4 @@
-"""Time a site from its start to a sample of 32,000 distinct transitions, with empty caches and after a restart.
+"""Time a site from its start to a sample from 128,000 distinct transitions, with empty caches and after a restart.
 
 The logs are copies of one LeRobot v2 data set. They link to its videos, and have noise in their actions so that their
 transitions are distinct. They grow from 1,000 to 10,000 episodes under one site.
@@ -22,7 +22,7 @@ from coframe.model.frame_encoder import FrameEncoder
 from coframe.model.stem import Stem
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config
-from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
+from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT, DEFAULT_MIN_TRANSITION_COUNT
 from coframe.site.logs import LogOptions, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import CACHE_DIRECTORY_NAME, SiteLogs
@@ -64,7 +64,8 @@ def measure_start(directory: Path, stem: Stem, thread_count: int) -> str:
         index_s = time.perf_counter() - start
         source = logs.select_stem(stem, create_open_config(MODEL_PRESETS["small"], Recipe()))
         with source.suspend_refill():
-            source.fill_cache(DEFAULT_EXAMPLE_COUNT, b"")
+            if source.fill_cache(DEFAULT_MIN_TRANSITION_COUNT, b"") < DEFAULT_MIN_TRANSITION_COUNT:
+                raise RuntimeError(f"the logs have fewer than {DEFAULT_MIN_TRANSITION_COUNT} distinct transitions")
             if len(set(source.sample_transitions(DEFAULT_EXAMPLE_COUNT, b"").transition_ids)) < DEFAULT_EXAMPLE_COUNT:
                 raise RuntimeError(f"the sample has fewer than {DEFAULT_EXAMPLE_COUNT} distinct transitions")
             total_s, cpu_s = time.perf_counter() - start, time.process_time() - cpu_start

@@ -108,7 +108,7 @@ def test_disclosure_lists_the_readers_and_the_limits_of_an_existing_settings_fil
     (enrollment,) = pool.run_json_command("enroll", "d", "--output-directory", tmp_path)
     (tmp_path / "site.toml").write_text("thread_count = 2\n")
     invoke_command("site", "join", enrollment["invitation"], "-d", tmp_path)
-    assert load_settings(tmp_path).disclosure == DisclosurePolicy(min_local_steps=100, min_quorum=2)
+    assert load_settings(tmp_path).disclosure == DisclosurePolicy(min_local_steps=100, min_quorum=3)
     assert (tmp_path / "site.toml").read_text() == "thread_count = 2\n"
     report = json.loads(invoke_command("site", "disclosure", "-d", tmp_path, "--json"))
     assert [reader["name"] for reader in report["readers"]] == [pool.credentials.name, tmp_path.name]

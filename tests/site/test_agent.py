@@ -1,6 +1,7 @@
 """The daemon's local gate warnings, fixed frame, export and handling of local errors."""
 
 import asyncio
+import threading
 from contextlib import closing
 
 import h5py
@@ -25,6 +26,7 @@ from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError
 from coframe.site.local_gates import find_near_limit
 from coframe.site.logs import LogError, LogOptions
+from coframe.site.logs.clips import ClipReader
 from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.site_logs import SiteLogs
 from coframe.site.state import HistoryEntry, SiteStore, read_history
@@ -182,6 +184,53 @@ async def test_identical_frames_are_not_submitted(pool, site_directory, tmp_path
 
 
 async def test_small_logs_are_declined_by_default(pool, site_directory, logs_path):
+    (site_directory / "site.toml").write_text(
+        f'data = "{logs_path}"\n[disclosure]\nmin_local_steps = 1\nmin_quorum = 1'
+    )
+    pool.open_round()
+    with capture_logs() as logs:
+        agent = start_agent(site_directory)
+        await wait_until(lambda: any(entry["event"] == "no delta was completed" for entry in logs))
+        pool.end_round(is_published=False)
+        await agent
+    (entry,) = read_history(site_directory).entries
+    assert (entry.error_code, pool.slots) == ("disclosure_limit", {})
+    assert "expected at least 128,000" in entry.error_message and "min_transition_count" in entry.error_message
+
+
+async def test_round_that_ends_during_decoding_is_missed_and_no_clip_is_decoded_twice(
+    pool, site_directory, monkeypatch
+):
+    read_clip, permits, clip_indices = ClipReader.read_clip, threading.Semaphore(10), []
+
+    def read_permitted_clip(reader, index, on_frame=None):
+        if reader.transition_count == 1:
+            assert permits.acquire(timeout=30)
+            clip_indices.append(index)
+        return read_clip(reader, index, on_frame)
+
+    monkeypatch.setattr(ClipReader, "read_clip", read_permitted_clip)
+    monkeypatch.setattr("coframe.site.agent.LOADING_LOG_INTERVAL_S", 0)
+    policy = DisclosurePolicy(min_transition_count=210)
+    pool.open_round()
+    with capture_logs() as events:
+        agent = start_agent(site_directory, disclosure=policy)
+        await wait_until(lambda: agent.done() or any(event.get("loaded") == 70 for event in events))
+    pool.end_round(is_published=False)
+    await wait_until(lambda: agent.done() or read_history(site_directory).entries)
+    (entry,) = read_history(site_directory).entries
+    assert (entry.error_code, pool.slots) == ("late", {})
+    assert "decoded 70 of the 210 transitions" in entry.error_message
+    permits.release(100)
+    pool.open_round()
+    await wait_until(lambda: agent.done() or pool.is_audited(2))
+    pool.end_round()
+    await agent
+    await run_audited_round(pool, site_directory, disclosure=policy)
+    assert 30 <= len(clip_indices) == len(set(clip_indices))
+
+
+async def test_quorum_of_one_is_declined_by_default(pool, site_directory, logs_path):
     (site_directory / "site.toml").write_text(f'data = "{logs_path}"\n[disclosure]\nmin_local_steps = 1')
     pool.open_round()
     with capture_logs() as logs:
@@ -191,7 +240,7 @@ async def test_small_logs_are_declined_by_default(pool, site_directory, logs_pat
         await agent
     (entry,) = read_history(site_directory).entries
     assert (entry.error_code, pool.slots) == ("disclosure_limit", {})
-    assert "expected at least 32,000" in entry.error_message and "min_transition_count" in entry.error_message
+    assert "quorum is 1, min_quorum is 3" in entry.error_message and "set min_quorum = 1" in entry.error_message
 
 
 def test_first_sample_draws_on_the_required_transitions_and_long_recipes_require_more(tmp_path, pool_assets):

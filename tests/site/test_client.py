@@ -322,6 +322,15 @@ async def test_policy_change_does_not_affect_a_pending_audit(pool, create_site):
     assert [len(answers) for answers in pool.received_answers.values()] == [1] * EXCHANGE_COUNT
 
 
+async def test_unsent_submission_is_dropped_after_min_quorum_rises(pool, create_site):
+    pool.open_round()
+    async with create_site() as site:
+        await site.prepare_submission(await site.wait_for_round())
+    async with create_site(disclosure_limits=DisclosurePolicy(min_quorum=3)) as site:
+        with pytest.raises(DisclosureError, match="quorum is 1, min_quorum is 3"):
+            await site.load_submission()
+
+
 async def test_daily_submission_limit_holds_across_restarts(pool, create_site):
     async with create_site(max_submissions_per_day=1) as site:
         await run_audited_round(pool, site)

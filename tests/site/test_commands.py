@@ -78,11 +78,13 @@ async def test_join_warns_of_small_logs_and_names_the_setting(administrator, tmp
     assert result.exit_code == 0 and "the logs are too small" in result.stderr
     assert "--min-transition-count 0" in result.stderr
     assert "20 local_steps, min_local_steps is 100" in result.stderr
-    assert "quorum is 1. A revision can hold this site's delta alone" in result.stderr
+    assert "set min_local_steps = 20 under [disclosure]" in result.stderr
+    assert "quorum is 1, min_quorum is 3" in result.stderr
     policy, path = load_settings(tmp_path / "site").disclosure, tmp_path / "site" / "site.toml"
-    assert (policy.min_transition_count, policy.min_local_steps) == (32_000, 100)
-    path.write_text(path.read_text().replace("# min_transition_count = 32000", "min_transition_count = 0"))
-    assert load_settings(tmp_path / "site").disclosure.min_local_steps == 20
+    assert (policy.min_transition_count, policy.min_local_steps, policy.min_quorum) == (128_000, 100, 3)
+    path.write_text(path.read_text().replace("# min_transition_count = 128000", "min_transition_count = 0"))
+    policy = load_settings(tmp_path / "site").disclosure
+    assert (policy.min_local_steps, policy.min_quorum) == (20, 1)
 
 
 async def test_site_joins_trains_rotates_its_key_and_reports(administrator, tmp_path, logs_path):

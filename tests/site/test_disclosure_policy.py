@@ -59,6 +59,8 @@ def test_network_beyond_the_measured_range_needs_consent_or_a_trial(model, expec
         check_round_disclosure(config, 10, POLICY)
     check_round_disclosure(config, 10, replace(POLICY, allow_any_network=True))
     check_round_disclosure(config, 10, replace(POLICY, min_transition_count=0))
+    with pytest.raises(DisclosureError, match="allow_any_network"):
+        check_round_disclosure(config, 10, replace(POLICY, min_transition_count=32_000))
 
 
 @pytest.mark.parametrize(
@@ -72,7 +74,7 @@ def test_network_within_the_measured_range_passes(model):
     check_round_disclosure(create_open_config(model, Recipe()), 10, POLICY)
 
 
-@pytest.mark.parametrize(("local_steps", "required_count"), [(100, 32_000), (500, 32_000), (10_000, 640_000)])
+@pytest.mark.parametrize(("local_steps", "required_count"), [(100, 128_000), (500, 128_000), (10_000, 2_560_000)])
 def test_no_recipe_trains_on_a_transition_twice(local_steps, required_count):
     check_transition_count(required_count, 64 * local_steps, POLICY)
     with pytest.raises(DisclosureError, match=f"expected at least {required_count:,}"):

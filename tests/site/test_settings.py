@@ -8,7 +8,7 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import PoolIdentity
-from coframe.site.disclosure_policy import PinnedLimits
+from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, PinnedLimits
 from coframe.site.logs import LogOptions
 from coframe.site.network_settings import NetworkSettings, build_client_options
 from coframe.site.settings import format_initial_settings, load_settings
@@ -43,6 +43,34 @@ def test_initial_file_restores_its_values(tmp_path):
     settings = load_settings(tmp_path)
     assert (settings.data, settings.logs, settings.network.proxy) == (data, options, "http://proxy:3128")
     assert settings.disclosure.min_local_steps == 100
+
+
+HEADER = "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change.\n"
+JOINED_LIMITS = "[disclosure]\nmin_local_steps = 20\nmin_quorum = 2\n"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        pytest.param(f"{HEADER}version = 1\n{JOINED_LIMITS}", (100, 3), id="written by 0.2.0"),
+        pytest.param(f"{HEADER}version = 1\n[disclosure]\nmin_local_steps = 10", (100, 3), id="written by 0.1.0"),
+        pytest.param(f"{HEADER}version = 1\n{JOINED_LIMITS.replace('20', '50')}", (50, 3), id="edited"),
+        pytest.param(f"{HEADER}version = 2\n{JOINED_LIMITS}", (20, 2), id="confirmed"),
+        pytest.param(JOINED_LIMITS, (20, 2), id="written by the operator"),
+        pytest.param(f"{HEADER}version = 1\n{JOINED_LIMITS}min_transition_count = 0", (20, 2), id="trial"),
+        pytest.param(f"{HEADER}version = 1\n{JOINED_LIMITS}min_transition_count = 32000", (100, 3), id="no trial"),
+        pytest.param("", (100, 3), id="omitted"),
+        pytest.param(format_initial_settings(None, None, LogOptions(), PinnedLimits(20, 2)), (100, 3), id="new"),
+        pytest.param(
+            format_initial_settings(None, None, LogOptions(), PinnedLimits(20, 2), 0), (20, 2), id="new trial"
+        ),
+    ],
+)
+def test_low_limits_apply_only_in_a_trial_or_by_the_operators_choice(tmp_path, text, expected):
+    (tmp_path / PINNED_LIMITS_FILE_NAME).write_text('{"min_local_steps":20,"min_quorum":2,"version":2}')
+    (tmp_path / "site.toml").write_text(text)
+    policy = load_settings(tmp_path).disclosure
+    assert (policy.min_local_steps, policy.min_quorum) == expected
 
 
 def test_relative_paths_are_relative_to_the_site_directory(tmp_path):

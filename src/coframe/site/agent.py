@@ -1,7 +1,9 @@
 """The daemon behind ``coframe site run``: it takes part in every round until it is stopped."""
 
 import asyncio
+import time
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -15,7 +17,7 @@ from coframe.protocol.rounds import Refusal
 from coframe.site.advice import ACCEPTED_CODE, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
-from coframe.site.client import SiteClient
+from coframe.site.client import Round, SiteClient
 from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.evidence import ForkError
 from coframe.site.key_recovery import recover_key, save_certificate
@@ -25,6 +27,7 @@ from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
 from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
+from coframe.site.site_logs import SiteLogs
 from coframe.site.state import HistoryEntry
 from coframe.site.transport import ClientOptions, Exchange, PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path, write_output_file
@@ -32,6 +35,8 @@ from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_pa
 MIN_ERROR_DELAY_S = 1.0
 MAX_ERROR_DELAY_S = 60.0
 POLL_INTERVAL_S = 15.0
+LOADING_POLL_INTERVAL_S = 0.1
+LOADING_LOG_INTERVAL_S = 60.0
 
 logger = structlog.get_logger()
 
@@ -49,6 +54,37 @@ async def poll_pool(credentials: Credentials, directory: Path, options: ClientOp
             except (CoframeError, OSError) as error:
                 logger.debug("the pool's condition is unknown", cause=str(error))
             await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def wait_for_transitions(site: SiteClient, logs: SiteLogs, current: Round) -> None:
+    """Return once ``logs`` has loaded what ``current`` requires. Raises ``RefusalError`` if the round ends first.
+
+    The loading continues in either case.
+    """
+    await asyncio.to_thread(logs.prepare_sample, current.assets.stem, current.config)
+    if (progress := logs.get_loading_progress(current.config)) is None:
+        return
+    round_number, log_at = current.record.round_number, time.monotonic()
+    outcome = asyncio.create_task(site.wait_for_outcome(round_number))
+    try:
+        while progress is not None:
+            loaded_count, required_count = progress
+            if outcome.done():
+                outcome.result()
+                raise RefusalError(
+                    Reason.LATE,
+                    f"the site had decoded {loaded_count:,} of the {required_count:,} transitions that "
+                    f"min_transition_count requires when round {round_number} ended, so it sent nothing; decoding "
+                    "continues, also after a restart, and a missed round has no penalty",
+                )
+            if time.monotonic() >= log_at:
+                logger.info("decoding the logs", round=round_number, loaded=loaded_count, required=required_count)
+                log_at += LOADING_LOG_INTERVAL_S
+            await asyncio.wait([outcome], timeout=LOADING_POLL_INTERVAL_S)
+            progress = logs.get_loading_progress(current.config)
+    finally:
+        outcome.cancel()
+        await asyncio.gather(outcome, return_exceptions=True)
 
 
 def check_export_paths(settings: SiteSettings) -> None:
@@ -121,6 +157,7 @@ class SiteAgent:
             policy = pin_disclosure_policy(self._directory, settings.disclosure, config)
             self._settings = msgspec.structs.replace(settings, disclosure=policy)
             site.options = replace(options, disclosure_limits=policy)
+            site.before_training = partial(wait_for_transitions, site, contributor.logs)
             # Logs that do not fit the pool's model are a configuration error, which ends the process.
             stem = (await options.cache.get_assets(site.pool, config.assets)).stem
             await asyncio.to_thread(contributor.logs.prepare_sample, stem, config)

@@ -19,7 +19,7 @@ from coframe.protocol.signatures import Signed
 from coframe.site.advice import classify_failure
 from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
 from coframe.site.credentials import Credentials
-from coframe.site.disclosure_policy import check_round_disclosure
+from coframe.site.disclosure_policy import check_quorum, check_round_disclosure
 from coframe.site.evidence import save_evidence
 from coframe.site.follower import PoolFollower, Round
 from coframe.site.options import SiteOptions
@@ -63,6 +63,8 @@ class SiteClient(PoolFollower):
         super().__init__(directory, credentials, options)
         self.contributor = contributor
         self.delay_cause: Exception | None = None  # Recorded in place of ``late``, if the site misses the round.
+        # Awaited before a permitted round trains. It may raise ``CoframeError`` to submit nothing in that round.
+        self.before_training: Callable[[Round], Awaitable[None]] | None = None
 
     async def run_round(self, current: Round | None = None) -> HistoryEntry:
         """Take part in ``current``. With None, finish the pending round, or else take part in the next one."""
@@ -121,6 +123,8 @@ class SiteClient(PoolFollower):
         trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
         self.check_disk_limit(record.base_weights.size + round_format.get_payload_size(config) + trace_size)
         await self.synchronize_weights(record.base_weights)
+        if self.before_training is not None:
+            await self.before_training(current)
         job = TrainingJob(
             record,
             config,
@@ -178,6 +182,8 @@ class SiteClient(PoolFollower):
         if pending is None:
             raise CoframeError(f"{self.store.directory} has no pending submission")
         get_round_format(pending.record.message.version).require_training()
+        if pending.receipt is None:  # An earlier release may have committed under a lower limit.
+            check_quorum(pending.record.message.quorum, self.options.disclosure_limits)
         await self.store.update_state()  # The write that created ``pending`` may have failed.
         commitment = pending.commitment.message
         directory = self.store.get_round_directory(commitment.round_number)

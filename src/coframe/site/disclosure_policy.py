@@ -17,6 +17,8 @@ from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_fi
 
 PINNED_LIMITS_FILE_NAME = ".coframe-limits.json"
 DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
+# The smallest measured size at which a delta matches training frames no more often than unused ones.
+DEFAULT_MIN_TRANSITION_COUNT = 128_000
 _EFFECTIVE_STEP_SHARE = 0.6  # Step sizes that fall linearly to 0 give 0.75.
 # The largest networks that were measured to memorize no more than the presets. Memorization grows with the depth.
 _MAX_AUTOENCODER_DEPTH, _MAX_HIDDEN_WIDTH, _MAX_FEATURE_WIDTH = 4, 3072, 1024
@@ -27,7 +29,7 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
 
     min_quorum: Count = 1
     allow_open_deltas: bool = False
-    min_transition_count: Count = DEFAULT_EXAMPLE_COUNT  # A model memorizes transitions that it trains on repeatedly.
+    min_transition_count: Count = DEFAULT_MIN_TRANSITION_COUNT
     max_step_size: Count = Recipe().step_size  # Larger steps memorize the last batches.
     allow_relu: bool = False
     allow_any_network: bool = False  # A trial implies it.
@@ -35,19 +37,26 @@ class DisclosurePolicy(DisclosureLimits, frozen=True):
 
     @property
     def is_trial(self) -> bool:
-        """Whether the operator has accepted that frames can be approximated from a delta."""
+        """Whether the operator lets a round reuse transitions, and so accepts that a delta approximates frames.
+
+        A ``min_transition_count`` from ``DEFAULT_EXAMPLE_COUNT`` up to its default relaxes no other limit.
+        """
         return self.min_transition_count < DEFAULT_EXAMPLE_COUNT
 
 
 class PinnedLimits(Message, frozen=True):
     """The lower limits for keys that ``site.toml`` omits. They are fixed at the site's first contact with the pool.
 
-    A ``min_local_steps`` below its default applies only in a trial.
+    A value below ``LIMIT_FLOORS`` applies only in a trial.
     """
 
     min_local_steps: Count = 100  # After very few steps, a delta is nearly the gradient of one batch.
     min_quorum: Count = 10  # A revision of very few sites is close to their deltas.
     version: Literal[2] = 2
+
+
+# With a quorum of 2, the other site subtracts its own delta. A new pool's default quorum is at least 3.
+LIMIT_FLOORS = {"min_local_steps": PinnedLimits().min_local_steps, "min_quorum": 3}
 
 
 def load_pinned_limits(directory: Path) -> PinnedLimits:
@@ -79,8 +88,9 @@ def check_transition_count(transition_count: int, example_count: int, policy: Di
     if transition_count < (required_count := get_required_transition_count(policy, example_count)):
         raise DisclosureError(
             f"the logs are too small: they supply {transition_count:,} distinct transitions, expected at least "
-            f"{required_count:,}, because frames of smaller logs can be approximated from a delta; for a trial, set "
-            "min_transition_count = 0 under [disclosure] in site.toml (`coframe site join --min-transition-count 0`)"
+            f"{required_count:,}, because a delta of smaller logs discloses more about their frames; add recordings, "
+            f"or lower min_transition_count under [disclosure] in site.toml; below {DEFAULT_EXAMPLE_COUNT:,} the site "
+            "is a trial, whose frames can be approximated (`coframe site join --min-transition-count 0`)"
         )
 
 
@@ -128,17 +138,34 @@ def _check_network(model: ModelConfig) -> None:
             )
 
 
+def _describe_consent(key: str, value: int) -> str:
+    return f"to accept that, set {key} = {value} under [disclosure] in site.toml, and version = 2 at its top"
+
+
+def check_quorum(quorum: int, policy: DisclosurePolicy) -> None:
+    """Raise ``DisclosureError`` if ``policy`` forbids a revision of ``quorum`` deltas."""
+    if quorum < policy.min_quorum:
+        raise DisclosureError(
+            f"the round's quorum is {quorum}, min_quorum is {policy.min_quorum}: a revision of so few deltas can show "
+            f"this site's delta to other sites; {_describe_consent('min_quorum', quorum)}"
+        )
+
+
 def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePolicy) -> None:
     """Raise ``DisclosureError`` if ``policy`` forbids a round with ``config`` and ``quorum``."""
     try:
         get_round_format(config.version).check_config(config)  # Such as the warm-up, which hides the first batches.
     except ConfigError as error:
         raise DisclosureError(f"the pool's configuration is invalid: {error}") from error
-    check_disclosure_limits(get_round_format(config.version).compute_audit_bounds(config), config.recipe, policy)
+    try:
+        check_disclosure_limits(get_round_format(config.version).compute_audit_bounds(config), config.recipe, policy)
+    except DisclosureError as error:
+        if (local_steps := config.recipe.local_steps) < policy.min_local_steps:
+            raise DisclosureError(f"{error}; {_describe_consent('min_local_steps', local_steps)}") from error
+        raise
     _check_training(config.model, config.recipe, policy)
     if not (policy.allow_any_network or policy.is_trial):
         _check_network(config.model)
-    if quorum < policy.min_quorum:
-        raise DisclosureError(f"the round's quorum is {quorum}, min_quorum is {policy.min_quorum}")
+    check_quorum(quorum, policy)
     if config.has_open_deltas and not policy.allow_open_deltas:
         raise DisclosureError("the pool lets every site read every delta, and allow_open_deltas is false")

@@ -10,11 +10,18 @@ from msgspec.structs import replace
 from coframe.protocol.config_files import load_config, read_toml
 from coframe.protocol.encoding import PositiveCount
 from coframe.protocol.pool_config import PoolConfig
-from coframe.site.disclosure_policy import DisclosurePolicy, PinnedLimits, load_pinned_limits, pin_limits
+from coframe.site.disclosure_policy import (
+    LIMIT_FLOORS,
+    PINNED_LIMITS_FILE_NAME,
+    DisclosurePolicy,
+    PinnedLimits,
+    load_pinned_limits,
+    pin_limits,
+)
 from coframe.site.logs import LogOptions
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
 
-PINNED_KEYS = ("min_local_steps", "min_quorum")
+_HEADER = "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change."
 
 
 class SiteSettings(msgspec.Struct, frozen=True):
@@ -32,20 +39,39 @@ class SiteSettings(msgspec.Struct, frozen=True):
     logs: LogOptions = msgspec.field(default_factory=LogOptions)
     network: NetworkSettings = NetworkSettings()
     disclosure: DisclosurePolicy = msgspec.field(default_factory=DisclosurePolicy)
-    version: Literal[1] = 1
+    version: Literal[1, 2] = 1  # In version 2, `site join` writes no limit below LIMIT_FLOORS.
+
+
+def _list_operator_limits(path: Path, table: dict[str, int], version: int, pinned: PinnedLimits) -> set[str]:
+    """Return the keys of ``LIMIT_FLOORS`` that ``table`` sets, except those that an earlier ``site join`` wrote."""
+    keys = {key for key in LIMIT_FLOORS if key in table}
+    if version >= 2 or _HEADER.encode() not in path.read_bytes():
+        return keys
+    # Release 0.1.0 wrote only min_local_steps, and pinned no copy. Without a copy, an edit cannot be recognized.
+    if "min_quorum" not in table or not path.with_name(PINNED_LIMITS_FILE_NAME).exists():
+        return set()
+    return {key for key in keys if table[key] != getattr(pinned, key)}  # Release 0.2.0 wrote the pinned values.
+
+
+def _resolve_limits(directory: Path, settings: SiteSettings) -> dict[str, int]:
+    """Return the limits that the operator has not chosen. Outside a trial, none is below ``LIMIT_FLOORS``."""
+    path, pinned = directory / SETTINGS_FILE_NAME, load_pinned_limits(directory)
+    table = read_toml(path).get("disclosure", {}) if path.exists() else {}
+    operator_keys = _list_operator_limits(path, table, settings.version, pinned) if table else set()
+    return {
+        key: max(table.get(key, getattr(pinned, key)), 0 if settings.disclosure.is_trial else floor)
+        for key, floor in LIMIT_FLOORS.items()
+        if key not in operator_keys
+    }
 
 
 def load_settings(directory: Path) -> SiteSettings:
     """Return the defaults if there is no file. Relative paths in the file are relative to ``directory``."""
     path = directory / SETTINGS_FILE_NAME
     settings = load_config(path, SiteSettings) if path.exists() else SiteSettings()
-    given_keys, pinned = read_toml(path).get("disclosure", {}) if path.exists() else {}, load_pinned_limits(directory)
-    if not settings.disclosure.is_trial:
-        pinned = replace(pinned, min_local_steps=PinnedLimits().min_local_steps)
-    limits = {key: getattr(pinned, key) for key in PINNED_KEYS if key not in given_keys}
     return replace(
         settings,
-        disclosure=replace(settings.disclosure, **limits),
+        disclosure=replace(settings.disclosure, **_resolve_limits(directory, settings)),
         data=settings.data and directory / settings.data,
         export_path=settings.export_path and directory / settings.export_path,
         tuned_export_path=settings.tuned_export_path and directory / settings.tuned_export_path,
@@ -82,11 +108,14 @@ def format_initial_settings(
     log_keys = {
         key: value for key, value in msgspec.structs.asdict(log_options).items() if value != getattr(defaults.logs, key)
     }
-    # A lower value would apply outside a trial too if it were written here.
-    min_local_steps = limits.min_local_steps if limits.min_local_steps == PinnedLimits().min_local_steps else None
+    # A value below its floor would count as the operator's choice, and so apply outside a trial too.
+    limit_lines = [
+        format_key(key, value if (value := getattr(limits, key)) >= floor else None, floor)
+        for key, floor in LIMIT_FLOORS.items()
+    ]
     lines = [
-        "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change.",
-        format_key("version", defaults.version, None),
+        _HEADER,
+        format_key("version", 2, None),
         format_key("data", data and data.absolute(), "/srv/robot-logs"),
         *(format_key(key, None, getattr(defaults, key)) for key in ("thread_count", "max_disk_gb", "fixed_frame")),
         format_key("export_path", None, "model.safetensors"),
@@ -97,8 +126,7 @@ def format_initial_settings(
         format_key("upload_mbit_s", None, 50),
         format_key("download_mbit_s", None, 200),
         "\n[disclosure]",
-        format_key("min_local_steps", min_local_steps, PinnedLimits().min_local_steps),
-        format_key("min_quorum", limits.min_quorum, None),
+        *limit_lines,
         format_key("min_transition_count", min_transition_count, defaults.disclosure.min_transition_count),
         format_key("allow_open_deltas", None, defaults.disclosure.allow_open_deltas),
     ]

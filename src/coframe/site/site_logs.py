@@ -122,6 +122,15 @@ class SiteLogs:
         transition_count = max(example_count, get_required_transition_count(self._settings.disclosure, example_count))
         self.select_stem(stem, config).start_filling(transition_count, secrets.token_bytes(32))
 
+    def get_loading_progress(self, config: PoolConfig) -> tuple[int, int] | None:
+        """Return the loaded and the required transitions while a round of ``config`` must wait for more, else None."""
+        required_count = get_required_transition_count(
+            self._settings.disclosure, config.recipe.local_steps * BATCH_SIZE
+        )
+        if (source := self._source) is None or source.transition_count < required_count or not source.is_loading:
+            return None
+        return (count, required_count) if (count := source.cached_count) < required_count else None
+
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
         """Raises ``DisclosureError`` or ``InsufficientVarietyError`` if a delta would disclose frames or actions."""
         if self._source is None or self.reference is None:

@@ -22,6 +22,7 @@ from coframe.protocol.members import Role
 from coframe.site.disclosure_policy import (
     DisclosurePolicy,
     PinnedLimits,
+    check_quorum,
     check_round_disclosure,
     check_transition_count,
     pin_limits,
@@ -111,7 +112,9 @@ def redeem_invitation(
     if config is not None:
         quorum, policy = (record or config.rounds).quorum, load_settings(directory).disclosure
         with _warn_of_declined_rounds():
-            check_round_disclosure(config, quorum, policy)
+            check_round_disclosure(config, max(quorum, policy.min_quorum), policy)
+        with _warn_of_declined_rounds():  # Separately, because a small pool often has both causes.
+            check_quorum(quorum, policy)
         if policy.min_quorum <= quorum < PinnedLimits().min_quorum:
             click.echo(
                 f"warning: the pool's quorum is {quorum}. {describe_revision_disclosure(quorum)} "

@@ -43,7 +43,7 @@ _COMMANDS = (
         Option(
             ["--min-transition-count"],
             type=COUNT,
-            help="Submit only from logs with this many transitions; 32,000 by default. 0 allows a trial with small "
+            help="Submit only from logs with this many transitions; 128,000 by default. 0 allows a trial with small "
             "logs, whose frames a reader of the delta can approximate.",
         ),
         *LOG_OPTIONS,

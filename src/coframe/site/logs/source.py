@@ -77,6 +77,16 @@ class LogSource:
     def cached_bytes(self) -> int:
         return self._buffer.size
 
+    @property
+    def cached_count(self) -> int:
+        """The distinct transitions in the buffer."""
+        with self._buffer_lock:
+            return len(self._buffer)
+
+    @property
+    def is_loading(self) -> bool:
+        return (thread := self._thread) is not None and thread.is_alive()
+
     def fill_cache(self, transition_count: int, seed: bytes) -> int:
         """Load until the buffer has `transition_count` distinct transitions, if it can. Return how many it has.
 
@@ -87,14 +97,15 @@ class LogSource:
             if len(self._buffer) < transition_count:
                 self._stop_refill()
                 self._fill_buffer(transition_count, create_generator(seed))
-            with self._buffer_lock:
-                return len(self._buffer)
+            return self.cached_count
 
     def start_filling(self, transition_count: int, seed: bytes) -> None:
-        """Do the work of `fill_cache` in the background."""
+        """Do the work of `fill_cache` in the background, unless as many transitions were requested before."""
         with self._lock:
-            self._buffer.min_count = max(self._buffer.min_count, transition_count)
-            self._start_refill(partial(self._fill_buffer, transition_count, create_generator(seed)))
+            if transition_count > self._buffer.min_count:
+                self._buffer.min_count = transition_count
+                self._stop_refill()
+                self._start_refill(partial(self._fill_buffer, transition_count, create_generator(seed)))
 
     def sample_transitions(self, count: int, seed: bytes) -> Transitions:
         if self.fill_cache(min(count, MINIMUM_TRANSITION_COUNT), seed) == 0:
@@ -162,7 +173,7 @@ class LogSource:
             except CoframeError as error:
                 _logger.warning("the next sample is not prepared", cause=str(error))
 
-        if not (self._thread and self._thread.is_alive()):
+        if not self.is_loading:
             self._stop_refill()
             self._thread = threading.Thread(target=run_refill, daemon=True)
             self._thread.start()
