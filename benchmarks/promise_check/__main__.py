@@ -23,6 +23,7 @@ from .mutations import MUTATIONS
 from .pieces import list_intact_pieces
 from .processes import NEW_PROGRAM, LocalPool, Program
 from .record import Record
+from .rosters import check_rosters
 from .scenarios import check_members, check_upgrade
 
 MAX_PRINTED_VIOLATIONS = 4
@@ -148,6 +149,13 @@ def run_momentum_scenario(directory: Path) -> None:
     """Check momentum and the best revision under an archive, retention, skips, aborts, reverts and restores."""
     with LocalPool(directory) as pool:
         report_violations(check_momentum(pool))
+
+
+@app.command("rosters")
+def run_rosters_scenario(directory: Path) -> None:
+    """Check the default quorum, who reads a checkpoint, and that a restore keeps revocations and suspensions."""
+    with LocalPool(directory) as pool:
+        report_violations(check_rosters(pool))
 
 
 @app.command("mistakes")

@@ -10,7 +10,15 @@ from collections.abc import Callable, Iterator
 
 from blake3 import blake3
 
-from .formats import apply_chunked_update, apply_update, derive_digest, hash_accepted, hash_message, is_signed_by
+from .formats import (
+    apply_chunked_update,
+    apply_update,
+    derive_digest,
+    derive_quorum,
+    hash_accepted,
+    hash_message,
+    is_signed_by,
+)
 from .pieces import is_recoverable_after_minority_loss
 from .record import Record, list_accepted, list_accepted_hashes, list_submission_blobs, summarize_report
 from .succession import check_starts
@@ -19,6 +27,7 @@ HONEST_BEHAVIORS = {"honest", "rotated_frame", "straggler", "duplicate", "retry_
 UNAUDITABLE_BEHAVIORS = {"poisoned_data", "steered_inputs", "constant_data", "shuffled_actions"}
 """The computation is correct, so either verdict is allowed."""
 EXCHANGE_COUNT = 3
+FIRST_SUSPENSION_ROUND_COUNT = 4
 MAX_OPENING_GAP_INTERVALS = 1.1
 
 
@@ -240,7 +249,8 @@ def check_challenges(record: Record) -> Iterator[str]:
 def check_quorum(record: Record) -> Iterator[str]:
     """A round publishes only with its quorum, and is skipped for the lack of one only without it."""
     for number, report in record.reports.items():
-        quorum, count = record.read_json(report["record"]["config"])["rounds"]["quorum"], len(list_accepted(report))
+        config, roster = (record.read_json(report["record"][name]) for name in ("config", "roster"))
+        quorum, count = derive_quorum(config["rounds"], len(roster["public_keys"])), len(list_accepted(report))
         is_skipped_for_quorum = report["skip"] is not None and report["skip"]["reason"] == "below_quorum"
         if (
             quorum != report["record"]["quorum"]
@@ -248,6 +258,18 @@ def check_quorum(record: Record) -> Iterator[str]:
             or (report["skip"] is None) == (report["revision"] is None)
         ):
             yield f"round {number}: {count} accepted, quorum {quorum}, skip {report['skip']}"
+
+
+def check_suspensions(record: Record) -> Iterator[str]:
+    """A failed audit keeps a site off the roster for 4 rounds, and each further one for twice as many."""
+    failure_counts: Counter[str] = Counter()
+    for (number, site), submission in sorted(record.index_submissions().items()):
+        if (submission["verdict"]["refusal"] or {}).get("reason") == "audit_failed":
+            round_count = FIRST_SUSPENSION_ROUND_COUNT << failure_counts[site]
+            failure_counts[site] += 1
+            for later in record.reports.keys() & range(number + 1, number + 1 + round_count):
+                if site in record.read_json(record.reports[later]["record"]["roster"])["public_keys"]:
+                    yield f"round {later}: {site} is on the roster, but failed its audit in round {number}"
 
 
 def check_privacy(record: Record) -> Iterator[str]:
@@ -315,6 +337,7 @@ CHECKS: tuple[Check, ...] = (
     check_refusals,
     check_challenges,
     check_quorum,
+    check_suspensions,
     check_privacy,
     check_anonymity,
     check_inclusion,

@@ -1,13 +1,15 @@
 """Hashes, signatures and the outer step, as ``docs/formats`` specifies them."""
 
+import base64
 import json
 import re
 from typing import Any
 
 import numpy as np
 from blake3 import blake3
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 Json = dict[str, Any]
 
@@ -64,6 +66,10 @@ def hash_accepted(commitment_hashes: list[str], version: int) -> str:
     return compute_tree_root(commitment_hashes)
 
 
+def derive_quorum(policy: Json, roster_size: int) -> int:
+    return int(max(policy["quorum"], policy.get("quorum_percent", 0) * roster_size // 100))
+
+
 def is_signed_by(type_name: str, signed: Json, public_key: str) -> bool:
     digest = bytes.fromhex(hash_message(type_name, signed["message"]))
     try:
@@ -71,6 +77,15 @@ def is_signed_by(type_name: str, signed: Json, public_key: str) -> bool:
     except InvalidSignature:
         return False
     return True
+
+
+def decrypt_checkpoint(encrypted: Json, seed: str) -> bytes | None:
+    """Return the padded encoding, or None if ``seed`` is not the pool's private key."""
+    key = bytes.fromhex(derive_from_digests("checkpoint key", seed, encrypted["tag"]))
+    try:
+        return ChaCha20Poly1305(key).decrypt(bytes(12), base64.b64decode(encrypted["ciphertext"]), None)
+    except InvalidTag:
+        return None
 
 
 def apply_update(base_weights: bytes, update: bytes, bit_count: int) -> bytes:

@@ -123,6 +123,19 @@ def publish_below_quorum(record: Record) -> None:
     report["submissions"] = list_accepted(report)[: report["record"]["quorum"] - 1]
 
 
+@register_mutation(checks.check_quorum)
+def ignore_quorum_percent(record: Record) -> None:
+    blob = get_report(record)["record"]["config"]
+    config = record.read_json(blob)
+    config["rounds"]["quorum_percent"] = 100
+    record.replaced_blobs[blob["digest"]] = encode_message(config)
+
+
+@register_mutation(checks.check_suspensions)
+def omit_suspension(record: Record) -> None:
+    get_submission(record)["verdict"]["refusal"] = {"reason": "audit_failed", "message": "mutation"}
+
+
 @register_mutation(checks.check_privacy)
 def leak_canary(record: Record) -> None:
     submission = get_submission(record)

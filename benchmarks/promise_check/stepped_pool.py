@@ -26,7 +26,7 @@ EPISODE_COUNT = 200
 POOL_FILE = """
 node_count = 3
 [rounds]
-quorum = 8
+{quorum_setting}
 interval_s = 0
 deadline_s = 300
 [recipe]
@@ -51,11 +51,12 @@ def write_logs(path: Path, seed: int) -> None:
 class SteppedPool:
     """Opens one round at a time, and has an auditor replay it. The sites keep running."""
 
-    def __init__(self, pool: LocalPool) -> None:
+    def __init__(self, pool: LocalPool, quorum_setting: str = "quorum = 8") -> None:
         self.pool, self.archive = pool, pool.directory / "archive"
         self.reverts: dict[int, int] = {}
+        self.expected_accepted_count = len(SITE_NAMES)
         self.archive.mkdir()
-        (pool.directory / "pool.toml").write_text(POOL_FILE.format(archive=self.archive))
+        (pool.directory / "pool.toml").write_text(POOL_FILE.format(archive=self.archive, quorum_setting=quorum_setting))
         pool.run_command("pool", "init", "pool", "--config", "pool.toml")
         pool.start_nodes(ALL_NODES)
         pool.wait_until_ready(ALL_NODES)
@@ -100,8 +101,8 @@ class SteppedPool:
             f"{report['best_revision']}, momentum {'previous_update' in record}, "
             f"reverts {record['history'].get('revert_count', 0)}"
         )
-        is_complete = outcome in ("round_aborted", "below_quorum") or len(list_accepted(report)) == len(SITE_NAMES)
-        if outcome not in outcomes or not is_complete:
+        is_complete = len(list_accepted(report)) == self.expected_accepted_count
+        if outcome not in outcomes or not (is_complete or outcome in ("round_aborted", "below_quorum")):
             yield f"round {number} is {outcome}: {[item['verdict']['refusal'] for item in report['submissions']]}"
         yield from check_command(self.pool, f"replay -c auditor --first-round {number}")
 
@@ -136,10 +137,9 @@ class SteppedPool:
         pool = self.pool
         head = pool.create_administrator().get_json("/v1/head")
         pool.kill_nodes(ALL_NODES)
-        pool.run_command(
-            "pool", "restore", backup_name, pool.pool_directory, "--output-directory", f"from-{backup_name}"
-        )
-        pool.pool_directory = pool.directory / f"from-{backup_name}"
+        output_directory = pool.directory / f"restored-{len(list(pool.directory.glob('restored-*')))}"
+        pool.run_command("pool", "restore", backup_name, pool.pool_directory, "--output-directory", output_directory)
+        pool.pool_directory = output_directory
         pool.start_nodes(ALL_NODES)
         pool.wait_until_ready(ALL_NODES)
         administrator = pool.create_administrator()
