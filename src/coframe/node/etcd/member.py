@@ -31,6 +31,7 @@ from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etc
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls, list_members
 from coframe.node.etcd.scrubbing import scrub_periodically
+from coframe.node.etcd.step_down import step_down_when_blocking
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
@@ -152,9 +153,11 @@ class EtcdMember:
             self._directory.etcd_socket_path.symlink_to(self._directory.etcd_member_socket_path.name)
             self._state.member = MemberStatus("running", self._state.member.run_id, last_epoch=self._epoch or UNSET)
             self._trust_disk = False
-            defragmentation = defragment_periodically(self._gateway, self._settings.node_index)
             await process.run_while_alive(
-                self._monitor_member(), defragmentation, scrub_periodically(self._state, self._gateway)
+                self._monitor_member(),
+                defragment_periodically(self._gateway, self._settings.node_index),
+                scrub_periodically(self._state, self._gateway),
+                step_down_when_blocking(self._state, self._gateway, process),
             )
 
     async def _prepare_founding(self, statuses: Statuses) -> Founding:

@@ -4,12 +4,13 @@ import asyncio
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import sys
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Iterable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import cache
 from pathlib import Path
 
@@ -151,6 +152,14 @@ class EtcdProcess:
     async def run_while_alive(self, *awaitables: Awaitable[None]) -> None:
         """Wait for the first of ``awaitables``. Raises ``EtcdExitError`` if etcd exits before that."""
         await run_until_first(self._raise_on_exit(), *awaitables)
+
+    async def pause_for(self, duration_s: float) -> None:
+        with suppress(ProcessLookupError):
+            self._process.send_signal(signal.SIGSTOP)
+            try:
+                await asyncio.sleep(duration_s)
+            finally:
+                self._process.send_signal(signal.SIGCONT)
 
     async def _raise_on_exit(self) -> None:
         await asyncio.shield(self._reader)

@@ -10,14 +10,19 @@ IDLE_POLL_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 1.0
 
 
+async def is_member_leader(gateway: EtcdGateway) -> bool:
+    """Ask only the member itself. Raises ``UnavailableError`` if it knows no leader."""
+    reply = await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S)
+    return bool(reply.get("leader") == reply["header"]["member_id"])
+
+
 async def probe_member(gateway: EtcdGateway) -> tuple[bool, bool]:
     """Return whether a linearizable read succeeds, which etcd refuses on a learner, and whether the member leads."""
     try:
         await gateway.call_once("kv/range", {"key": b"probe"}, PROBE_TIMEOUT_S)
-        reply = await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S)
+        return True, await is_member_leader(gateway)
     except UnavailableError:
         return False, False
-    return True, reply.get("leader") == reply["header"]["member_id"]
 
 
 async def wait_for_quorum(gateway: EtcdGateway) -> None:

@@ -1,0 +1,52 @@
+"""Ends the leadership of a member through which a majority cannot read.
+
+A congested link carries enough Raft heartbeats to prevent an election, but no leadership transfer. A pause of the
+leader's process needs no network, and Raft tolerates it. See journal/promise-check.md, finding 24.
+"""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+from typing import NoReturn
+
+import structlog
+
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
+from coframe.node.etcd.process import EtcdProcess
+from coframe.node.etcd.quorum import is_member_leader
+from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata.gateway import EtcdGateway
+
+POLL_INTERVAL_S = FAILURE_TIMEOUT_S / 4
+PAUSE_ELECTION_TIMEOUT_COUNT = 4  # A follower campaigns within two, once the queued heartbeats have arrived.
+
+log = structlog.get_logger()
+
+
+async def _is_blocking_majority(state: SupervisorState, gateway: EtcdGateway) -> bool:
+    """Return whether this member leads, and a majority of the nodes runs without a quorum or does not reply."""
+    with suppress(UnavailableError):
+        if state.node_set.is_stable and await is_member_leader(gateway):
+            statuses = await state.poll_nodes()
+            blocked_count = sum(item is None or (item.state == "running" and not item.has_quorum) for item in statuses)
+            return 2 * blocked_count > len(statuses)
+    return False
+
+
+async def step_down_when_blocking(state: SupervisorState, gateway: EtcdGateway, process: EtcdProcess) -> NoReturn:
+    """A saturated pool looks the same, and there an election gains nothing. So each node pauses once in a stall."""
+    started_at, blocked_at, has_paused = math.inf, -math.inf, False
+    while True:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        if not await _is_blocking_majority(state, gateway):
+            started_at = math.inf
+            continue
+        now = time.monotonic()
+        has_paused &= now - blocked_at < SLOW_NODE_EXPIRY_S
+        started_at, blocked_at = min(started_at, now), now
+        if now - started_at >= FAILURE_TIMEOUT_S and not has_paused:
+            log.warning("etcd_leader_paused", blocked_s=round(now - started_at, 1))
+            await process.pause_for(PAUSE_ELECTION_TIMEOUT_COUNT * state.settings.etcd.election_timeout_ms / 1000)
+            has_paused = True
