@@ -14,6 +14,7 @@ from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Verdict
 from coframe.protocol.signatures import verify_message
 from coframe.simulation.genesis import create_open_config
+from coframe.site import follower
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.evidence import ForkError, Violation, load_evidence
 from coframe.site.follower import ROSTER_COPY_COUNT, is_roster_replica
@@ -50,6 +51,24 @@ async def test_site_returns_to_its_first_node_for_the_outcome(pool, create_site)
         site.pool.connection.leave_node(0)
         await site.wait_for_outcome(1)
         assert site.pool.connection.node_index == 0
+
+
+async def test_delta_is_submitted_while_the_checkpoint_request_stalls(pool, create_site, monkeypatch):
+    may_reply, updated_directories = asyncio.Event(), []
+
+    async def update_checkpoint(_pool, directory):
+        await may_reply.wait()
+        updated_directories.append(directory)
+
+    monkeypatch.setattr(follower, "update_checkpoint", update_checkpoint)
+    async with create_site() as site:
+        pool.open_round()
+        running = asyncio.create_task(site.run_round())
+        await wait_until(lambda: pool.is_audited(1))
+        pool.end_round()
+        may_reply.set()
+        await running
+        assert updated_directories == [site.store.directory]
 
 
 def count_model_downloads(pool, nodes):

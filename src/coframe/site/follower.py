@@ -60,6 +60,7 @@ class PoolFollower:
         self.weights = WeightsFile(self.store.work_directory)
         self._cache = options.cache
         self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
+        self._checkpoint_update: asyncio.Task[None] | None = None
         self._last_round = self.store.state.last_committed_round
         if options.rank is not None:
             self.pool.connection.select_node(options.rank)
@@ -72,6 +73,7 @@ class PoolFollower:
         await self.close()
 
     async def close(self) -> None:
+        await self._cancel_checkpoint_update()
         await self.pool.close()
         self.store.close()
 
@@ -96,8 +98,9 @@ class PoolFollower:
         if self.pool.connection.adopt_node_urls(record.node_urls or ()):
             await asyncio.to_thread(save_node_urls, self.store.directory, self.pool.connection.node_urls)
         entry = await self._load_roster_entry(record)
-        if is_roster_replica(entry):
-            await update_checkpoint(self.pool, self.store.directory)
+        await self._cancel_checkpoint_update()
+        if is_roster_replica(entry):  # It needs a metadata quorum, which the training must not wait for.
+            self._checkpoint_update = asyncio.create_task(self._update_checkpoint())
         elif entry.public_key is not None:
             await asyncio.to_thread(remove_checkpoint, self.store.directory)
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
@@ -108,6 +111,18 @@ class PoolFollower:
             await self.synchronize_weights(record.base_weights)
         self._last_round = record.round_number
         return Round(status.record, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
+
+    async def _update_checkpoint(self) -> None:
+        try:
+            await update_checkpoint(self.pool, self.store.directory)
+        except (CoframeError, OSError) as error:
+            logger.warning("the checkpoint was not updated", cause=str(error))
+
+    async def _cancel_checkpoint_update(self) -> None:
+        if (task := self._checkpoint_update) is not None:
+            self._checkpoint_update = None
+            task.cancel()
+            await asyncio.wait([task])
 
     async def _load_roster_entry(self, record: RoundRecord) -> RosterEntry:
         if record.roster not in self._roster_entries:
@@ -137,6 +152,8 @@ class PoolFollower:
         return number > self._last_round and (known is None or number >= known.message.round_number)
 
     async def wait_for_outcome(self, round_number: int) -> RoundOutcome:
+        if self._checkpoint_update is not None:
+            await asyncio.shield(self._checkpoint_update)
         self.pool.connection.return_to_first_node()
         while (outcome := await self.pool.get_outcome(round_number, MAX_WAIT_MS)) is None:
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
