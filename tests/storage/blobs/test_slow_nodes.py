@@ -112,6 +112,15 @@ async def test_probes_find_slow_links_without_a_write(start_cluster, monkeypatch
     assert peers.health.get_slow_nodes() == expected
 
 
+@pytest.mark.parametrize("slow_index", [1, 2])
+async def test_needed_node_is_replaced_only_by_a_faster_suspected_node(start_cluster, monkeypatch, slow_index):
+    peers = (await start_cluster(3)).stores[0].peers
+    peers.health.mark_slow(1)
+    delay_probes(monkeypatch, peers, lambda node, size: 0.5 * (node == slow_index and size > 0))
+    await PeerProber(peers).find_slow_nodes(0)
+    assert peers.health.get_slow_nodes() == {slow_index}
+
+
 async def test_distant_node_is_not_slow_and_recovers(start_cluster, monkeypatch):
     peers = (await start_cluster(3)).stores[0].peers
     delay_probes(monkeypatch, peers, lambda node, _: 0.3 * (node == 2))

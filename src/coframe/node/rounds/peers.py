@@ -89,8 +89,11 @@ class Peers:
 
     def build_heartbeat(self) -> Heartbeat:
         reachable = tuple(index for index, reply in self._replies.items() if reply is not None)
-        lagging = {index for index, until in self._lagging_until.items() if time.monotonic() < until}
-        lagging |= self._get_suspected_nodes() | {index for index in self.lost_at if not self._is_available(index)}
+        lagging = {index for index in self.lost_at if not self._is_available(index)} | self._get_suspected_nodes()
+        # A node that lagged earlier may have recovered, so it is named only while the others remain a majority.
+        for index, until in sorted(self._lagging_until.items(), key=lambda item: -item[1]):
+            if time.monotonic() < until and len(self._replies) - len(lagging) >= self.majority:
+                lagging.add(index)
         return Heartbeat(
             self._view.has_contact and 1 + len(reachable) >= self.majority,
             self.is_publishing,

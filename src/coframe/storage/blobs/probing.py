@@ -54,21 +54,27 @@ class PeerProber:
             await self.find_slow_nodes(WRITE_PROBE_INDEX if pass_number % WRITE_PROBE_PERIOD == 1 else 0)
 
     async def find_slow_nodes(self, size_index: int) -> None:
-        nodes, reference_count = self._list_working_peers(), self._peers.fault_tolerance
+        peers = self._peers
+        nodes, reference_count = self._list_working_peers(), peers.fault_tolerance
         if len(nodes) <= reference_count:
-            return  # A majority needs all of them.
+            # A majority needs all of them, unless the link of a node that was slow earlier is now the faster one.
+            nodes, size_index = [index for index in peers.list_live_nodes() if index != peers.node_index], 0
+        if len(nodes) <= reference_count:
+            return
         times = {}
         for node_index in nodes:
             with suppress(RefusalError):
                 times[node_index] = await self._measure_probe(node_index, size_index)
         # With this node, the reference and the peers that are faster form a majority.
         ranking = sorted(times, key=times.__getitem__)
-        for node_index in ranking[reference_count:]:
+        for node_index in [index for index in ranking[reference_count:] if index not in peers.health.get_slow_nodes()]:
             reference_index = ranking[reference_count - 1]
             first = self._build_comparison(node_index, times[node_index], times[reference_index])
             with suppress(RefusalError):
                 if await self._confirm_slowness(node_index, reference_index, size_index, first):
-                    self._peers.health.mark_slow(node_index)
+                    peers.health.mark_slow(node_index)
+                    for replacement in peers.health.get_suspected_nodes().intersection(ranking[:reference_count]):
+                        await peers.health.mark_recovered(replacement)
 
     async def probe_slow_nodes(self) -> None:
         """A node has recovered when it has passed one probe of each size in a row."""
