@@ -69,7 +69,7 @@ def test_upgrade_from_version_2_keeps_the_weights_and_the_chosen_settings(vector
     assert derive_upgrade(config, assets_bytes, weights).config.rounds == RoundPolicy(7)
 
 
-@pytest.mark.parametrize(("site_count", "rounding_quarters"), [(99, 10), (400, 20)])
+@pytest.mark.parametrize(("site_count", "rounding_quarters"), [(99, 10), (400, 16)])
 def test_upgraded_large_model_has_the_probes_and_rounding_of_a_new_pool(vector_assets, site_count, rounding_quarters):
     model, assets_bytes = replace(MODEL_PRESETS["full"], feature_width=64), encode_assets(vector_assets)
     config = create_open_config(model, Recipe(), assets_bytes, 2)

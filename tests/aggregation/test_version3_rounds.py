@@ -18,7 +18,8 @@ from coframe.formats import get_round_format
 from coframe.formats.loading import ContextLoader, create_round_context
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.layout import split_layers
-from coframe.model.rounding import get_rounding_grid
+from coframe.model.optimizer import get_step_sizes
+from coframe.model.rounding import get_rounding_grid, round_cells
 from coframe.model.trainer import train
 from coframe.protocol.audit_policy import Version2AuditPolicy
 from coframe.protocol.blobs import BlobKind, describe_blob
@@ -249,9 +250,20 @@ def test_each_version_refuses_the_settings_of_the_other(definition):
         get_round_format(2).check_config(replace(config, version=2, audit=Version2AuditPolicy()))
 
 
-@pytest.mark.parametrize(("site_count", "format_version", "code_limit"), [(99, 3, 8), (100, 3, 4), (100, 2, 8)])
+@pytest.mark.parametrize(("site_count", "format_version", "code_limit"), [(99, 3, 8), (100, 3, 5), (100, 2, 8)])
 def test_large_pool_rounds_its_large_layers_more_coarsely(site_count, format_version, code_limit):
     config = create_open_config(MODEL_PRESETS["full"], Recipe(), b"", format_version, site_count)
     get_round_format(format_version).check_config(config)
     limits = get_rounding_grid(config.model, config.recipe).code_limits
     assert limits[1] == code_limit and limits[2] > 16
+
+
+@pytest.mark.parametrize("site_count", [1, 100])
+def test_default_rounding_does_not_shrink_a_delta(site_count):
+    """Unlike rounding noise, a bias remains in the mean of any number of sites."""
+    config = create_open_config(MODEL_PRESETS["full"], Recipe(), site_count=site_count)
+    step_size_norm = np.linalg.norm(get_step_sizes(config.model, config.recipe)[1])
+    # The encoder's honest deltas are nearly Gaussian, with an RMS of 2.2 such norms.
+    exact = np.random.default_rng(1).normal(0, 2.2 * step_size_norm, 1 << 18).astype(np.int64)
+    rounded = round_cells(config.model, config.recipe, np.ones_like(exact), exact)
+    assert rounded @ exact / (exact @ exact) == pytest.approx(1, abs=0.01)

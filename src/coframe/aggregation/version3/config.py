@@ -17,6 +17,7 @@ from coframe.protocol.gate_config import Q16_ONE, CoalitionPolicy, GateConfig, I
 from coframe.protocol.model_config import ModelConfig
 
 LARGE_POOL_SITE_COUNT = 100
+LARGE_POOL_STEP_QUARTERS = 16
 DEFAULT_MOMENTUM = Q16_ONE // 2
 ADDED_GATE_FIELDS = ("momentum", "contraction", "coalitions")
 MIN_WITHHELD_EPISODE_COUNT = 8
@@ -36,8 +37,12 @@ def get_probe_count(model: ModelConfig) -> int:
 
 
 def choose_rounding_quarters(model: ModelConfig, site_count: int) -> int:
-    """Twice the step saves over a third of the upload. Its noise costs 8 sites 1% to 2%, and averages out over more."""
-    return COARSE_STEP_QUARTERS * (2 if _is_large(model) and site_count >= LARGE_POOL_SITE_COUNT else 1)
+    """A large pool's step saves over a fifth of the payload, and its noise averages out over the sites.
+
+    A larger step rounds so many values to zero that it biases the mean; see journal/upload-rounding.md.
+    """
+    is_large_pool = _is_large(model) and site_count >= LARGE_POOL_SITE_COUNT
+    return LARGE_POOL_STEP_QUARTERS if is_large_pool else COARSE_STEP_QUARTERS
 
 
 def convert_assets(model: ModelConfig, assets: PoolAssets) -> PoolAssets:
