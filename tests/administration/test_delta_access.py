@@ -112,7 +112,11 @@ def test_disclosure_lists_the_readers_and_the_limits_of_an_existing_settings_fil
     assert (tmp_path / "site.toml").read_text() == "thread_count = 2\n"
     report = json.loads(invoke_command("site", "disclosure", "-d", tmp_path, "--json"))
     assert [reader["name"] for reader in report["readers"]] == [pool.credentials.name, tmp_path.name]
-    assert "The other site can subtract its own" in invoke_command("site", "disclosure", "-d", tmp_path)
+    output = invoke_command("site", "disclosure", "-d", tmp_path)
+    assert "The other site can subtract its own" in output and "is a trial" not in output
+    (tmp_path / "site.toml").write_text("[disclosure]\nmin_transition_count = 0\n")
+    output = invoke_command("site", "disclosure", "-d", tmp_path)
+    assert "from logs of any size" in output and "This site is a trial" in output
 
 
 def test_site_reproduces_each_hash_and_says_what_it_did_not_check(pool: LivePool, auditor_directory: Path) -> None:

@@ -4,10 +4,12 @@ import dataclasses
 import tomllib
 from pathlib import Path
 
+from click.testing import CliRunner
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import decode_assets, encode_assets
+from coframe.cli.syntax.root import ROOT_GROUP
 from coframe.protocol.pool_file import describe_config
 from coframe.simulation import recalibration
 from tests.administration.live_pool import create_definition, start_pool
@@ -25,6 +27,14 @@ def test_recipe_change_gives_the_gates_of_a_new_pool(tmp_path: Path) -> None:
         assert "gates.clip_norm from" in pool.run_command("configure", tmp_path / "pool.toml")
         chosen = {"max_coalition_penalty": 3, "regression_limit": 1, "residual_limit": 2}
         assert tomllib.loads(pool.run_command("configure"))["gates"] == expected | chosen
+
+
+def test_configure_warns_of_a_setting_that_sites_decline(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_definition(local_steps=500, quorum=1)) as pool:
+        for access, is_declined in (("open", True), ("restricted", False)):
+            arguments = ["pool", "configure", f"--credentials={pool.admin_directory}", f"--set=delta_access={access}"]
+            result = CliRunner().invoke(ROOT_GROUP, arguments, catch_exceptions=False)
+            assert ("a site with default limits declines every round" in result.stderr) == is_declined
 
 
 def test_simulated_sites_never_train_on_the_episodes_that_score_them(monkeypatch) -> None:

@@ -11,6 +11,7 @@ from coframe.model.optimizer import get_step_sizes
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import Count, Message, encode_message
+from coframe.protocol.gate_config import Q24_ONE
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
@@ -115,7 +116,11 @@ def _check_training(model: ModelConfig, recipe: Recipe, policy: DisclosurePolicy
             f"equal steps, expected {required_count:.0f} for a min_local_steps of {policy.min_local_steps}"
         )
     if recipe.step_size > policy.max_step_size:
-        raise DisclosureError(f"the pool's step_size is {recipe.step_size}, max_step_size is {policy.max_step_size}")
+        raise DisclosureError(
+            f"the pool's step_size is {recipe.step_size / Q24_ONE:.4g}, or {recipe.step_size} in Q24, but "
+            f"max_step_size is {policy.max_step_size}, because larger steps memorize the last batches; to accept that, "
+            f"set max_step_size = {recipe.step_size} under [disclosure] in site.toml"
+        )
     if model.get_architecture().activation == "relu" and not policy.allow_relu:
         raise DisclosureError(
             "the pool's activation is relu, with which single units of a delta show frames, and allow_relu is false"

@@ -55,6 +55,10 @@ def configure_pool(
     before, after = attempts[-1]
     if shortening := describe_shortening(after):
         click.echo(shortening, err=True)
+    if replace(after, rounds=before.rounds, gates=before.gates, withheld=before.withheld) != before:
+        from coframe.cli.pool.site_limits import warn_of_site_limits
+
+        warn_of_site_limits(after)
     if path and "gates" in sources[0][0] and after.recipe != before.recipe:
         click.echo(f"{path} holds the previous recipe's gates. Save it again before you apply it again.", err=True)
     if as_json:

@@ -14,6 +14,7 @@ from coframe.cli.log_options import build_log_options
 from coframe.cli.logging_setup import configure_logging
 from coframe.cli.output import print_json
 from coframe.cli.pool.plan import build_definition, load_plan
+from coframe.cli.pool.site_limits import warn_of_site_limits
 from coframe.cli.pool.storage_estimate import describe_estimate, estimate_storage
 from coframe.cli.progress import show_stages
 from coframe.formats.budget import describe_shortening
@@ -67,6 +68,7 @@ def initialize_pool(
     admin_directory = directory / ADMIN_DIRECTORY_NAME
     if shortening := describe_shortening(definition.config):
         click.echo(shortening, err=True)
+    warn_of_site_limits(definition.config)
     if as_json:
         summary = {"pool": identity.public_key, "node_urls": identity.node_urls, "credentials": admin_directory}
         print_json(summary | {"storage": estimate})

@@ -27,14 +27,18 @@ def show_disclosure(directory: Path, data: Path | None, output_directory: Path |
         if report.has_open_deltas:
             readers.append(("every site (open deltas)", "site"))
         print_table(["reader", "role"], readers, "Who can read the payload and the answers")
+        count = report.min_transition_count
+        log_limit = f"never from fewer than {count:,} transitions" if count else "from logs of any size"
         click.echo(
             f"The site submits at most {report.max_submissions_per_day} times in 24 hours, "
             f"never after fewer than {report.min_local_steps} training steps, "
-            f"never from fewer than {report.min_transition_count:,} transitions, "
+            f"{log_limit}, "
             f"and never at a quorum below {report.min_quorum}."
         )
         click.echo("No frame, action, file name or episode count is sent.")
         click.echo("A reader can still learn aggregates of the logs from one delta, such as a floor plan.")
+        if settings.disclosure.is_trial:
+            click.echo("This site is a trial: a reader of its delta can also approximate frames of small logs.")
         click.echo(f"The quorum is {report.quorum}. {report.revision_disclosure}")
         if report.exceeded_limit is not None:
             click.echo(f"The site would decline the round: {report.exceeded_limit}.")
