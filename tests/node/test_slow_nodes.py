@@ -112,3 +112,19 @@ async def test_slow_node_loses_its_sites_and_etcd_leadership_until_it_recovers(t
         assert (await site.submit_payload(commitment, payload)).receipt is not None
         while await is_left_by_site():
             pass
+
+
+def test_node_reports_full_disks_only_after_a_majority_has_been_available(monkeypatch) -> None:
+    clock, view = SimpleNamespace(now_s=0.0), SimpleNamespace(has_contact=False, is_stalled=False)
+    monkeypatch.setattr(peers, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    group = peers.Peers(SimpleNamespace(node_index=0, node_count=1, majority=1), None, view, None, frozenset)
+    for has_contact, has_capacity, expected in (
+        *(2 * [(False, False, False)]),
+        (True, False, False),
+        (True, False, True),
+        (True, True, False),
+    ):
+        view.has_contact = has_contact
+        clock.now_s += 2 * peers.FAILOVER_S
+        group.record_capacity(has_capacity)
+        assert group.is_full == expected

@@ -21,7 +21,7 @@ HEALTH_PATH = "/health"
 HEALTH_TIMEOUT_S = 2 * HEARTBEAT_TIMEOUT_S  # A busy node that its peers still count must not be shown as down.
 
 
-def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat) -> NodeHealth:
+def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) -> NodeHealth:
     """Blocks for some milliseconds. The caller is a child of the node's supervisor."""
     disk, directory = shutil.disk_usage(runtime.data_directory), NodeDirectory(runtime.directory)
     supervisor, resident_bytes = psutil.Process().parent() or psutil.Process(), 0
@@ -34,7 +34,7 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat) -> NodeHealth:
     )
     return NodeHealth(
         heartbeat.is_available,
-        heartbeat.has_capacity,
+        not is_full,
         disk.free,
         disk.total,
         resident_bytes,

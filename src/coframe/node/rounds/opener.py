@@ -3,14 +3,13 @@
 import asyncio
 import logging
 import secrets
-import time
 from collections.abc import Callable
 
 import structlog
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.concurrency.timing import FAILOVER_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
+from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.formats import get_round_format
 from coframe.formats.budget import compute_round_budget, describe_shortening
 from coframe.node.rounds.peers import Peers
@@ -56,7 +55,6 @@ class Opener:
         self._notify = notify
         self._settings: PoolSettings | None = None
         self._site_names: set[str] = set()
-        self._started_at = time.monotonic()
         self._blocking_cause: str | None = None
 
     async def run(self) -> None:
@@ -81,7 +79,7 @@ class Opener:
                     byte_count = len(self._site_names) * _get_site_bytes(
                         await self._records.get_config(self._settings.config)
                     )
-                    self._peers.has_capacity = await self._runtime.blobs.has_capacity(byte_count)
+                    self._peers.record_capacity(await self._runtime.blobs.has_capacity(byte_count))
             except (CoframeError, OSError) as error:
                 logger.warning("capacity_check_failed", error=str(error))
             await asyncio.sleep(REPORT_LIFETIME_S if self._peers.has_capacity else HEARTBEAT_INTERVAL_S)
@@ -109,8 +107,7 @@ class Opener:
             return self._report_blocking_cause(f"fewer sites than the quorum of {quorum} are enrolled")
         available = self._peers.get_available_nodes()
         if (node_count := sum(heartbeat.has_capacity for heartbeat in available.values())) < self._peers.majority:
-            # Just after a start, the nodes have not yet asked each other's disks.
-            is_full = len(available) >= self._peers.majority and time.monotonic() - self._started_at > FAILOVER_S
+            is_full = self._peers.is_full
             cause = f"{node_count} nodes have capacity for a round; {self._peers.majority} are needed"
             return self._report_blocking_cause(f"{cause}. {FULL_POOL_REMEDY}" if is_full else cause, is_full)
         return delay_s == 0

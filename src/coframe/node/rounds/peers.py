@@ -13,7 +13,13 @@ from msgspec.structs import replace
 
 from coframe.concurrency.losses import record_loss
 from coframe.concurrency.tasks import Notifier
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S, SLOW_NODE_EXPIRY_S
+from coframe.concurrency.timing import (
+    FAILOVER_S,
+    FAILURE_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
+    MIN_LAG_S,
+    SLOW_NODE_EXPIRY_S,
+)
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
@@ -74,6 +80,7 @@ class Peers:
         self.majority = settings.majority
         self.is_publishing = False
         self.has_capacity = False
+        self._lacks_capacity_since: float | None = None
         self.progress = NodeProgress()
         self.lost_at: dict[int, float] = {}  # When each other node last stopped being available.
         self.changes = Notifier()
@@ -86,6 +93,18 @@ class Peers:
         self._replies: dict[int, Heartbeat | None] = {
             index: None for index in range(settings.node_count) if index != settings.node_index
         }
+
+    def record_capacity(self, has_capacity: bool) -> None:
+        self.has_capacity = has_capacity
+        if has_capacity or len(self.get_available_nodes()) < self.majority:
+            self._lacks_capacity_since = None
+        elif self._lacks_capacity_since is None:
+            self._lacks_capacity_since = time.monotonic()
+
+    @property
+    def is_full(self) -> bool:
+        """Whether full disks explain a false ``has_capacity``. It is also false while the nodes start or are down."""
+        return self._lacks_capacity_since is not None and time.monotonic() - self._lacks_capacity_since > FAILOVER_S
 
     def build_heartbeat(self) -> Heartbeat:
         reachable = tuple(index for index, reply in self._replies.items() if reply is not None)

@@ -143,7 +143,8 @@ class CoreWorker:
         return build_reply(routing)
 
     async def _handle_health(self, _: web.Request) -> web.Response:
-        return build_reply(await asyncio.to_thread(measure_health, self._runtime, self.peers.build_heartbeat()))
+        heartbeat, is_full = self.peers.build_heartbeat(), self.peers.is_full
+        return build_reply(await asyncio.to_thread(measure_health, self._runtime, heartbeat, is_full))
 
 
 async def run_core_worker(node_directory: Path) -> None:
