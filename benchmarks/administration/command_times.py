@@ -64,6 +64,15 @@ def run_cluster(label: str, directory: str) -> Iterator[None]:
             runner.run(cluster.stop())
 
 
+@contextmanager
+def run_in_background(arguments: str) -> Iterator[None]:
+    with subprocess.Popen([COMMAND, *arguments.split()], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as child:
+        try:
+            yield
+        finally:
+            child.terminate()
+
+
 def create_pool(label: str, logs: Path, options: str) -> None:
     Path("logs").symlink_to(logs)
     time_command(label, f"pool init pool {options} {POOL_OPTIONS}")
@@ -148,6 +157,34 @@ def measure_upgrade(logs: Path, is_large: bool) -> None:
             time_command(label, arguments)
 
 
+def measure_changes(logs: Path, is_large: bool) -> None:
+    """A change of the nodes, and a restore whose checkpoint has members that the backup lacks."""
+    member_count, round_count = (5000, 50) if is_large else (5, 2)
+    label = f"{member_count} members, {round_count} rounds"
+    Path("roster.csv").write_text("name\n" + "".join(f"site-{index}\n" for index in range(member_count)))
+    create_pool(label, logs, "--nodes 3 --local-steps 100")
+    os.environ["COFRAME_CREDENTIALS"] = "pool/admin"
+    with run_in_background("cluster up pool"):
+        join_site(label)
+        for arguments in (
+            *(f"site run --rounds {round_count}", "pool pause", "pool abort", "pool add-node pool"),
+            *("pool nodes --wait", "pool remove-node pool --wait", "pool nodes", "pool backup backup"),
+            *("pool enroll --roster roster.csv", "pool revoke site-3", "pool configure --set rounds.deadline_s=200"),
+        ):
+            time_command(label, arguments)
+    time_command(label, "pool restore backup pool -o restored")
+    with run_cluster(label, "restored"), run_in_background("site run"):
+        time_command(label, "pool reconcile --wait-s 300")
+
+
+def measure_configuration(logs: Path, is_large: bool) -> None:
+    preset = "full" if is_large else "small"
+    create_pool(preset, logs, f"--preset {preset} --local-steps 20")
+    with run_cluster(preset, "pool"):
+        for arguments in ("--set recipe.local_steps=40", "--validation-logs logs"):
+            time_command(preset, f"pool configure {arguments}")
+
+
 def measure_finetuning(logs: Path, is_large: bool) -> None:
     """``logs`` needs at least 8 episodes, so that the site holds some out."""
     preset = "full" if is_large else "small"
@@ -172,6 +209,7 @@ def measure_logs(_: Path, is_large: bool) -> None:
         getattr(writers, f"write_{name}")(Path(name), [50] * episode_count)
         for check in ("none", "ends", "all"):
             time_command(f"{episode_count} episodes", f"data inspect {name} --check {check}")
+        time_command(f"{episode_count} episodes", f"data preview {name} --output-directory {name}-preview")
 
 
 def measure_simulation(_: Path, is_large: bool) -> None:
@@ -192,7 +230,7 @@ SECTIONS: dict[str, Callable[[Path, bool], None]] = {
     function.__name__.removeprefix("measure_"): function
     for function in (
         *(measure_help, measure_roster, measure_chain, measure_model, measure_upgrade, measure_finetuning),
-        *(measure_encoder, measure_logs, measure_simulation),
+        *(measure_changes, measure_configuration, measure_encoder, measure_logs, measure_simulation),
     )
 }
 
