@@ -69,13 +69,28 @@ def test_upgrade_from_version_2_keeps_the_weights_and_the_chosen_settings(vector
     assert derive_upgrade(config, assets_bytes, weights).config.rounds == RoundPolicy(7)
 
 
-@pytest.mark.parametrize(("site_count", "rounding_quarters"), [(99, 10), (400, 16)])
-def test_upgraded_large_model_has_the_probes_and_rounding_of_a_new_pool(vector_assets, site_count, rounding_quarters):
+def test_upgraded_large_model_has_the_probes_of_a_new_pool_and_the_rounding_step_of_its_gates(vector_assets):
     model, assets_bytes = replace(MODEL_PRESETS["full"], feature_width=64), encode_assets(vector_assets)
     config = create_open_config(model, Recipe(), assets_bytes, 2)
-    upgraded = derive_upgrade(config, assets_bytes, np.zeros(1, np.int32), site_count=site_count)
+    upgraded = derive_upgrade(config, assets_bytes, np.zeros(1, np.int32), site_count=400)
     check_upgrade(config, upgraded.config, decode_assets(upgraded.assets_bytes))
     assert upgraded.config.assets == describe_blob(BlobKind.RECORD, 0, upgraded.assets_bytes) != config.assets
+    assert upgraded.config.gates.clip_norm == config.gates.clip_norm
+    assert upgraded.config.recipe.rounding_quarters == 10  # The step of version 2.
+
+
+@pytest.mark.parametrize(("site_count", "rounding_quarters"), [(99, 10), (100, 16)])
+def test_converted_pool_is_calibrated_with_its_rounding_step(vector_assets, monkeypatch, site_count, rounding_quarters):
+    calibrated_recipes = []
+
+    def record_recipe(definition, *_):
+        calibrated_recipes.append(definition.config.recipe)
+        return definition.config.gates, 1, 1
+
+    monkeypatch.setattr("coframe.aggregation.version3.config._LARGE_MODEL_WEIGHT_COUNT", 0)
+    monkeypatch.setattr("coframe.simulation.upgrade.calibrate_gates", record_recipe)
+    upgraded = derive_upgrade(CONFIG, encode_assets(vector_assets), initialize_weights(MODEL, 1), site_count=site_count)
+    assert calibrated_recipes == [upgraded.config.recipe]
     assert upgraded.config.recipe.rounding_quarters == rounding_quarters
 
 

@@ -30,17 +30,16 @@ def derive_upgrade(
     """Return the new configuration and assets, and as ``genesis_weights`` what the next round starts from.
 
     The stem, the recipe's steps, a chosen quorum, the interval and the readers of deltas stay.
-    ``site_count`` selects the rounding of deltas, as in a new pool.
+    ``site_count`` selects the rounding step only if the gates are calibrated again: the clip norm depends on the step.
     """
     if config.version >= FORMAT_VERSION:
         raise CoframeError(f"the pool has format version {config.version}, expected less than {FORMAT_VERSION}")
     if get_round_format(config.version).is_trainable:
         definition = _keep_model(config, assets_bytes, head_weights)
     else:
-        definition = _convert_model(config, decode_assets(assets_bytes), head_weights, progress or (lambda *_: None))
-    quarters = get_round_format(FORMAT_VERSION).combining.choose_rounding_quarters(definition.config.model, site_count)
-    recipe = replace(definition.config.recipe, rounding_quarters=quarters)
-    upgraded = replace(definition.config, recipe=recipe, rounds=upgrade_round_policy(config))
+        assets = decode_assets(assets_bytes)
+        definition = _convert_model(config, assets, head_weights, site_count, progress or (lambda *_: None))
+    upgraded = replace(definition.config, rounds=upgrade_round_policy(config))
     return dataclasses.replace(definition, config=replace(upgraded, delta_access=config.delta_access or "restricted"))
 
 
@@ -56,7 +55,9 @@ def _keep_model(config: PoolConfig, assets_bytes: bytes, weights: Weights) -> Po
     )
 
 
-def _convert_model(config: PoolConfig, assets: PoolAssets, weights: Weights, progress: StageCallback) -> PoolDefinition:
+def _convert_model(
+    config: PoolConfig, assets: PoolAssets, weights: Weights, site_count: int, progress: StageCallback
+) -> PoolDefinition:
     """The gates are calibrated again, because their measurements change with the model."""
     thread_count = count_available_cores()
     progress("Converting the weights", 0, 1)
@@ -64,10 +65,10 @@ def _convert_model(config: PoolConfig, assets: PoolAssets, weights: Weights, pro
     progress("Converting the weights", 1, 1)
     probe_count = get_round_format(FORMAT_VERSION).combining.get_probe_count(model)
     assets_bytes = encode_assets(build_assets(model, stem, validation, weights, probe_count=probe_count))
-    upgraded = create_open_config(model, config.recipe, assets_bytes, FORMAT_VERSION)
+    upgraded = create_open_config(model, config.recipe, assets_bytes, FORMAT_VERSION, site_count)
     definition = PoolDefinition(upgraded, assets_bytes, weights)
 
-    site_count, round_count = choose_calibration_size(upgraded)
-    sites = create_calibration_sites(model, stem, episodes, site_count)
+    simulated_site_count, round_count = choose_calibration_size(upgraded)
+    sites = create_calibration_sites(model, stem, episodes, simulated_site_count)
     gates, _, _ = calibrate_gates(definition, sites, round_count, 1, thread_count, progress)
     return dataclasses.replace(definition, config=replace(upgraded, gates=gates))
