@@ -62,8 +62,8 @@ def check_momentum(pool: LocalPool) -> Iterator[str]:
 
     print_step("new withheld episodes, and a weight decay under which every result regresses")
     write_logs(pool.directory / "withheld.hdf5", 99)
-    # Three halvings of the rate and two of the update would leave a decay of 3%, under which a result can improve.
-    settings = "--set gates.weight_decay=0.9 --set gates.max_halving_count=1"
+    # After all halvings the decay is 3%, which the gain of unclipped deltas can outweigh.
+    settings = "--set gates.weight_decay=0.9 --set gates.clip_norm=0.001"
     yield from check_command(pool, f"pool configure --validation-logs withheld.hdf5 {settings}")
     best = stepped.get_report(stepped.count_ended_rounds())["best_revision"]
     for index in range(MAX_REGRESSING_ROUND_COUNT):
