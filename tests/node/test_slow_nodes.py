@@ -81,7 +81,7 @@ async def test_node_lags_only_behind_a_majority(monkeypatch, delays_s, expected)
     assert group.build_heartbeat().lagging_nodes == expected
 
 
-async def test_earlier_lag_is_no_vote_if_the_suspected_nodes_are_already_the_largest_minority(monkeypatch):
+async def test_only_recent_lag_is_a_vote_beyond_the_largest_minority(monkeypatch):
     monkeypatch.setattr(peers, "MIN_LAG_S", 0.01)
     settings, suspected = SimpleNamespace(node_index=0, node_count=3, majority=2), set()
     group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, suspected.copy)
@@ -89,7 +89,11 @@ async def test_earlier_lag_is_no_vote_if_the_suspected_nodes_are_already_the_lar
     await group.detect_lag(tasks, tolerance_s=0)
     tasks[2].cancel()
     suspected.add(1)
+    assert group.build_heartbeat().lagging_nodes == (1, 2)
+    monkeypatch.setattr(peers, "RECENT_LAG_S", 0)
     assert group.build_heartbeat().lagging_nodes == (1,)
+    suspected.clear()
+    assert group.build_heartbeat().lagging_nodes == (2,)
 
 
 async def test_slow_node_loses_its_sites_and_etcd_leadership_until_it_recovers(tmp_path):

@@ -29,6 +29,8 @@ from coframe.protocol.errors import RefusalError, UnavailableError
 HEARTBEAT_PATH = "/heartbeat"
 HEARTBEAT_TIMEOUT_S = FAILURE_TIMEOUT_S
 LAG_FACTOR = 2  # A node lags if it is behind a majority by this many times what that majority needed.
+# A node that lagged longer ago may have recovered, so it is named only while the others remain a majority.
+RECENT_LAG_S = SLOW_NODE_EXPIRY_S / 3
 
 logger = structlog.get_logger()
 
@@ -109,9 +111,9 @@ class Peers:
     def build_heartbeat(self) -> Heartbeat:
         reachable = tuple(index for index, reply in self._replies.items() if reply is not None)
         lagging = {index for index in self.lost_at if not self._is_available(index)} | self._get_suspected_nodes()
-        # A node that lagged earlier may have recovered, so it is named only while the others remain a majority.
         for index, until in sorted(self._lagging_until.items(), key=lambda item: -item[1]):
-            if time.monotonic() < until and len(self._replies) - len(lagging) >= self.majority:
+            remaining_s, has_spare_node = until - time.monotonic(), len(self._replies) - len(lagging) >= self.majority
+            if remaining_s > (0 if has_spare_node else SLOW_NODE_EXPIRY_S - RECENT_LAG_S):
                 lagging.add(index)
         return Heartbeat(
             self._view.has_contact and 1 + len(reachable) >= self.majority,
