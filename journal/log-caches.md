@@ -47,6 +47,21 @@ With ResNet-18:
 
 The first starts used only 1.3 and 2.4 cores of 8. The load and Python's lock may both contribute; an idle machine was not measured.
 
+Those runs loaded 32,000 transitions. With the [default of 128,000](site-limit-defaults.md), 4 threads and the pixel stem:
+
+| Episodes | Start | Index, s | To the sample, s | CPU, s | Peak RSS, MB | Cache, MB |
+|---|---|---|---|---|---|---|
+| 1,023 | First | 0.86 | 660.5 | 621.1 | 377 | 58 |
+| 1,023 | Restart | 0.24 | 3.6 | 2.2 | 298 | 58 |
+| 1,023 | Restart | 0.17 | 3.0 | 2.3 | 297 | 58 |
+| 1,023 | Restart | 0.12 | 3.3 | 2.4 | 299 | 58 |
+| 10,044 | New recordings | 6.70 | 115.8 | 99.5 | 390 | 59 |
+| 10,044 | Restart | 0.89 | 5.9 | 5.6 | 298 | 59 |
+| 10,044 | Restart | 1.03 | 7.3 | 6.9 | 295 | 59 |
+| 10,044 | Restart | 0.94 | 7.5 | 6.9 | 297 | 59 |
+
+ResNet-18 was not run again. The 9,021 new episodes now cost 11 ms each, probably because the held-out split decodes each first frame.
+
 `python -m benchmarks.sites.log_indexing` gives the first and the cached indexing, for three runs:
 
 | Container | 100 recordings | 1,000 recordings |

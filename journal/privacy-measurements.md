@@ -5,7 +5,7 @@
 
 ## Frames
 
-A round trains on 32,000 examples. By default a site [submits](../docs/access.md#a-sites-limits) only if it samples them from as many distinct
+A round trains on 32,000 examples. By default a site [submits](../docs/access.md#a-sites-limits) only if it samples them from 128,000 distinct
 transitions, also in its first round after a start.
 
 Each attacked site has training episodes, and equally many unused ones of the same scene. A decoder proposes candidates. One *matches* a
@@ -40,7 +40,7 @@ The strips after the first move and the exact batch means gave no match. By this
 
 The excess falls about as the inverse of the transitions, and no minimum makes it zero. From 32,000 on, a round uses each transition once, and a larger minimum
 only adds frames that it did not train on. Four times the minimum would hide the excess of matches from this test, and quadruple the decoding before a site's first
-round. We kept 32,000.
+round. We first kept 32,000, and then [raised it](site-limit-defaults.md).
 
 On 93 episodes of a Unitree G1, no candidate matches at any size. The autoencoder's excess correlation in thousandths, over 50 `small` deltas a seed:
 

@@ -18,9 +18,9 @@ from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import RoundReport
-from coframe.simulation.warehouse import TRANSITIONS_PER_EPISODE, generate_raw_episodes
+from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.credentials import load_credentials
-from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT, DEFAULT_MIN_TRANSITION_COUNT
 from coframe.site.evidence import load_evidence
 from coframe.site.state import read_history
 from coframe.site.transport import ClientOptions, PoolClient
@@ -29,7 +29,10 @@ from tests.release.previous_release import build_release
 OLD_RELEASE = "0.2.0"
 NODE_COUNT = 3
 SITE_NAMES = ("east", "north", "west")
-EPISODES_PER_RECORDING = 100  # The readers take longer for many short recordings.
+# To save decoding time, the other sites get the lowest min_transition_count that is not a trial.
+DEFAULT_SETTINGS_SITE = "east"
+EPISODES_PER_RECORDING = 100
+TRANSITIONS_PER_EPISODE = 64  # The readers take longer for many short episodes.
 ROUND_TIMEOUT_S = 240
 # No round closes before every site has a verdict, so a site that an upgrade blocks fails the test.
 POOL_FILE = f"""
@@ -47,12 +50,11 @@ evaluator_thread_count = 1
 """
 
 
-def write_logs(path, site_seed):
-    """Write at least as many transitions as a site's default minimum."""
-    recording_count = -(-DisclosurePolicy().min_transition_count // (EPISODES_PER_RECORDING * TRANSITIONS_PER_EPISODE))
+def write_logs(path, site_seed, min_transition_count):
+    recording_count = -(-min_transition_count // (EPISODES_PER_RECORDING * TRANSITIONS_PER_EPISODE))
     with h5py.File(path, "w") as file:
         for index in range(recording_count + 1):
-            raw = generate_raw_episodes(site_seed, EPISODES_PER_RECORDING, index)
+            raw = generate_raw_episodes(site_seed, EPISODES_PER_RECORDING, index, TRANSITIONS_PER_EPISODE)
             for offset, (frames, actions) in enumerate(zip(raw.frames, raw.actions, strict=True)):
                 group = file.create_group(f"data/demo_{index * EPISODES_PER_RECORDING + offset}")
                 group["obs/front_image"] = frames
@@ -99,7 +101,8 @@ class MixedPool:
 
     async def create_sites(self):
         for seed, name in enumerate(SITE_NAMES, 100):
-            await asyncio.to_thread(write_logs, self.directory / f"{name}.hdf5", seed)
+            count = DEFAULT_MIN_TRANSITION_COUNT if name == DEFAULT_SETTINGS_SITE else DEFAULT_EXAMPLE_COUNT
+            await asyncio.to_thread(write_logs, self.directory / f"{name}.hdf5", seed, count)
             (entry,) = json.loads(await self.run_pool_command(OLD_RELEASE, "enroll", name, "--json"))
             arguments = entry["invitation"], "--directory", name, "--data", f"{name}.hdf5"
             await self.run_program(OLD_RELEASE, "site", "join", *arguments)
@@ -176,6 +179,9 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
         for index, name in enumerate(SITE_NAMES):
             refusal = await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
             assert f"Sites with release {OLD_RELEASE}: {', '.join(SITE_NAMES[index:])}\n" in refusal
+            if name != DEFAULT_SETTINGS_SITE:
+                with (tmp_path / name / "site.toml").open("a") as file:
+                    file.write(f"min_transition_count = {DEFAULT_EXAMPLE_COUNT}\n")
             async with run_rounds(client):
                 pool.restart_site(name, RELEASE)
         assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [RELEASE] * len(SITE_NAMES))

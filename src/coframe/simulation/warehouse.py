@@ -139,11 +139,13 @@ def create_stem(model: ModelConfig) -> Stem:
     )
 
 
-def generate_raw_episodes(site_seed: int, episode_count: int, episode_seed: int = 0) -> RawEpisodes:
+def generate_raw_episodes(
+    site_seed: int, episode_count: int, episode_seed: int = 0, transition_count: int = TRANSITIONS_PER_EPISODE
+) -> RawEpisodes:
     warehouse, generator = Warehouse(site_seed), np.random.default_rng([2, site_seed, episode_seed])
     states = [warehouse.sample_states(episode_count, generator)]
-    actions = warehouse.sample_actions(episode_count, TRANSITIONS_PER_EPISODE, generator)
-    for step in range(TRANSITIONS_PER_EPISODE):
+    actions = warehouse.sample_actions(episode_count, transition_count, generator)
+    for step in range(transition_count):
         states.append(warehouse.apply_actions(states[-1], actions[:, step]))
     frames = np.stack([warehouse.render_frames(state, generator) for state in states], axis=1)
     return RawEpisodes(frames, actions, np.stack([state.flatten() for state in states], axis=1))
