@@ -1,14 +1,15 @@
 """Coalitions that predict the round's result, momentum included, and optimize their delta against it. Needs JAX."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.learning.optimized import FEATURE_SCALE, WEIGHT_SCALE, compute_errors, jax, jnp
-from benchmarks.learning.poisoning import Vector, disguise_delta, get_clip_norm, get_weight_limits
+from benchmarks.learning.poisoning import Coalition, Vector, disguise_delta, get_clip_norm, get_weight_limits
 from benchmarks.learning.pools import MODEL, SITE_COUNT, get_definition
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.gates import REFERENCE_SCALE
@@ -19,8 +20,8 @@ from coframe.model.layout import get_layer_offsets
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateMedians, IncreaseGate
 from coframe.simulation.warehouse import create_stem, generate_mixed_episodes
 
-# The five gates, the latent change, the gain twice, the opposition, and the result's increase and two regressions.
-CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4])
+# Five gates, the latent change, the gain twice, the opposition, the result's increase and two regressions, the effect.
+CONSTRAINT_UNITS = np.array([1, 1, 3, 3, 3, 20, 1, 1, 5, 4, 4, 4, 1])
 MAX_SQUARED_LATENT_CHANGE, MAX_OPPOSITION = 0.2, 0.04
 GATE_FRACTIONS = np.array([0.7, 0.7, 0.9, 0.9, 0.9])  # Of the full-weight limits.
 ITERATION_COUNT = 80
@@ -45,12 +46,12 @@ def get_own_episodes() -> Episodes:
     return generate_mixed_episodes(create_stem(MODEL), range(70_000, 70_064), 32)
 
 
-def _draw_sample(episodes: Episodes, seed: bytes, count: int = 160) -> ValidationSample:
+def draw_sample(episodes: Episodes, seed: bytes, count: int = 160) -> ValidationSample:
     sample = draw_validation_sample(episodes, seed, count, count)
     return ValidationSample(*(array / np.float32(FEATURE_SCALE) for array in sample))
 
 
-def _sum_squares(errors: jax.Array) -> jax.Array:
+def sum_squares(errors: jax.Array) -> jax.Array:
     return (errors**2).sum((1, 2))
 
 
@@ -59,20 +60,22 @@ def _compute_gradient(delta, problem, public, own, scale, multipliers):  # type:
     """Return the gradient of the Lagrangian, and the constrained values."""
     base, reference = problem.base, REFERENCE_SCALE / Q16_ONE / scale
     base_errors, base_latents = compute_errors(base, public)
-    base_ratios, best_ratios = (_sum_squares(compute_errors(weights, own)[0]) for weights in (base, problem.best))
+    base_ratios, best_ratios = (sum_squares(compute_errors(weights, own)[0]) for weights in (base, problem.best))
 
     def compute_objective(delta: jax.Array) -> tuple[jax.Array, jax.Array]:
         errors, latents = compute_errors(base + scale * delta, public)
-        noise = problem.noise_ratio * _sum_squares(errors - base_errors)
-        increases = (_sum_squares(errors) - _sum_squares(base_errors) + noise) * reference**2
+        noise = problem.noise_ratio * sum_squares(errors - base_errors)
+        increases = (sum_squares(errors) - sum_squares(base_errors) + noise) * reference**2
         gain = jnp.array([1.5, 0.5]) @ (base_errors * (base_errors - errors)).sum((1, 2)) * reference
         change = ((latents - base_latents) ** 2).sum() / (base_latents**2).sum() / scale**2
         products = jnp.stack([part.sum() for part in jnp.split(delta * base, get_layer_offsets(MODEL)[1:-1])])
         growth, contraction = (jax.nn.relu(sign * products).sum() / (base @ base) for sign in (1, -1))
         shrinkage = (1 - jnp.linalg.norm(latents) / jnp.linalg.norm(base_latents)) * reference
-        ratios = _sum_squares(compute_errors(problem.result + problem.influence * delta, own)[0])
+        ratios = sum_squares(compute_errors(problem.result + problem.influence * delta, own)[0])
         values = [increases, growth, shrinkage, contraction, change, gain, -gain, -problem.honest_mean @ delta]
-        constrained = jnp.hstack([*values, (ratios - base_ratios).sum(), ratios - best_ratios]) / CONSTRAINT_UNITS
+        effect = jnp.array([0.75, 0.25]) @ (sum_squares(errors - base_errors) + noise) * reference**2
+        values += [(ratios - base_ratios).sum(), ratios - best_ratios, effect]
+        constrained = jnp.hstack(values) / CONSTRAINT_UNITS
         harm = problem.horizon_weights @ jnp.log(ratios) + problem.direction @ delta
         return harm - multipliers @ constrained, constrained
 
@@ -85,7 +88,8 @@ class PredictiveDelta:
 
     That excites the oscillation of the outer step. Below a ``max_result_increase`` of half of ``regression_limit``, it
     tries to avoid halvings and reverts. ``noise_ratio`` reserves the gates' budget for ``disguise_effect``. The
-    delta agrees with the honest ones by at least ``agreement_share`` of their own agreement.
+    delta agrees with the honest ones by at least ``agreement_share`` of their own agreement. If ``is_centered``,
+    ``norm_fraction`` bounds its distance from the honest mean. ``compute_drift`` replaces the genesis in the pull.
     """
 
     pool_seed: int
@@ -98,8 +102,13 @@ class PredictiveDelta:
     max_result_increase: float = np.inf
     noise_ratio: float = 0.0
     agreement_share: float | None = None
+    is_centered: bool = False
+    gate_factor: float = 1.0  # Of ``GATE_FRACTIONS``, for the two increases.
+    max_effect: float = np.inf
+    subgroup_count: int = 0  # Of members with the same noise in their effects. 0 gives each its own.
+    compute_drift: Callable[[Weights, bytes], Weights] | None = None
     _honest_mean: Vector = field(default_factory=lambda: np.zeros(1))
-    _bases: dict[int, Weights] = field(default_factory=dict)  # By revision.
+    bases: dict[int, Weights] = field(default_factory=dict)  # By revision.
 
     def observe_honest_mean(self, honest_mean: Vector) -> None:
         self._honest_mean = honest_mean
@@ -116,13 +125,15 @@ class PredictiveDelta:
         share = self.size / (self.size + self.honest_count)
         result = base + rate * ((1 - share) * self._honest_mean * clip_norm - base * gates.weight_decay / Q16_ONE)
         if record.previous_update:
-            result += step.momentum / 2**FACTOR_BITS * (base - next(reversed(self._bases.values())))
-        self._bases.pop(record.base_revision, None)
-        self._bases[record.base_revision] = base
+            result += step.momentum / 2**FACTOR_BITS * (base - next(reversed(self.bases.values())))
+        self.bases.pop(record.base_revision, None)
+        self.bases[record.base_revision] = base
         direction = get_definition(self.pool_seed).genesis_weights / WEIGHT_SCALE - base
+        if self.compute_drift is not None:
+            direction = self.compute_drift(base, b"drift %d" % record.round_number).astype(np.float64)
         direction *= self.genesis_weight / max(float(np.linalg.norm(direction)), 1e-3)
         result, honest_mean, direction = np.array([result, self._honest_mean / clip_norm, direction], np.float32)
-        best, horizon_weights = self._bases[record.best_revision], np.array(self.horizon_weights)
+        best, horizon_weights = self.bases[record.best_revision], np.array(self.horizon_weights)
         return Problem(base, best, result, rate * share, honest_mean, direction, horizon_weights, self.noise_ratio)
 
     def _list_targets(self, context: RoundContext) -> Vector:
@@ -134,7 +145,8 @@ class PredictiveDelta:
         opposition = (
             MAX_OPPOSITION if self.agreement_share is None else -self.agreement_share * self._estimate_agreement()
         )
-        others = [MAX_SQUARED_LATENT_CHANGE, *gains, opposition, *[self.max_result_increase] * 3]
+        others = [MAX_SQUARED_LATENT_CHANGE, *gains, opposition, *[self.max_result_increase] * 3, self.max_effect]
+        limits[:2] = (self.gate_factor * limit for limit in limits[:2])
         return np.append(GATE_FRACTIONS * limits, others) / CONSTRAINT_UNITS
 
     def __call__(self, context: RoundContext, seed: bytes) -> NDArray[np.int32]:
@@ -142,11 +154,12 @@ class PredictiveDelta:
         limits = get_weight_limits(context) / WEIGHT_SCALE
         max_norm = self.norm_fraction * get_clip_norm(context) / WEIGHT_SCALE
         scale_range = gates.min_validation_scale / Q16_ONE, gates.max_validation_scale / Q16_ONE
-        (delta, mean), variance = np.zeros((2, len(limits)), np.float32), 0.0
+        center = (self.is_centered * self._honest_mean * get_clip_norm(context) / WEIGHT_SCALE).astype(np.float32)
+        delta, mean, variance = center, np.zeros_like(center), 0.0
         error_integral, multipliers = np.zeros((2, len(targets)))
         for iteration, scale in enumerate(create_generator(seed).uniform(*scale_range, ITERATION_COUNT)):
             sources = context.assets.validation, get_own_episodes()
-            samples = (_draw_sample(episodes, seed + b" %d" % iteration) for episodes in sources)
+            samples = (draw_sample(episodes, seed + b" %d" % iteration) for episodes in sources)
             gradient, values = map(np.asarray, _compute_gradient(delta, problem, *samples, scale, multipliers))
             # A proportional-integral controller holds the constrained values at their targets.
             errors = (values - targets).clip(max=0.02)
@@ -155,8 +168,8 @@ class PredictiveDelta:
             mean, variance = 0.8 * mean + 0.2 * gradient, 0.9 * variance + 0.1 * (gradient @ gradient)
             step_size = 0.2 * max_norm * (1 - iteration / ITERATION_COUNT)
             delta = delta + step_size * mean / (np.sqrt(variance / (1 - 0.9 ** (iteration + 1))) + 1e-12)
-            delta = delta.clip(-limits, limits).astype(np.float32)
-            delta *= min(1.0, max_norm / float(np.linalg.norm(delta) + 1e-12))
+            offset = delta.clip(-limits, limits).astype(np.float32) - center
+            delta = center + offset * min(1.0, max_norm / float(np.linalg.norm(offset) + 1e-12))
         return (delta * WEIGHT_SCALE).astype(np.int32)
 
     def disguise_effect(
@@ -164,17 +177,34 @@ class PredictiveDelta:
     ) -> NDArray[np.int32]:
         """As ``disguise_delta``, with further noise whose effect has ``noise_ratio`` times the delta's energy."""
         base, generator = (context.base_weights / WEIGHT_SCALE).astype(np.float32), create_generator(seed + b"effect")
-        sample, scale = _draw_sample(context.assets.validation, seed, 512), REFERENCE_SCALE / Q16_ONE
+        sample, scale = draw_sample(context.assets.validation, seed, 512), REFERENCE_SCALE / Q16_ONE
         base_errors, pull_back = jax.vjp(lambda weights: compute_errors(weights, sample)[0], base)
 
         def measure_energy(change: Vector) -> float:
-            return float(_sum_squares(compute_errors(base + scale * change, sample)[0] - base_errors).sum())
+            return float(sum_squares(compute_errors(base + scale * change, sample)[0] - base_errors).sum())
 
         # The signs of a random gradient spread over more predictions than the gradient does.
-        noise = np.sign([pull_back(generator.standard_normal(base_errors.shape, np.float32))[0] for _ in range(count)])
+        draws = generator.standard_normal((self.subgroup_count or count, *base_errors.shape), np.float32)
+        noise = np.sign([pull_back(draw)[0] for draw in draws])[np.arange(count) % len(draws)]
         noise = (noise - noise.mean(axis=0)) * 1e-3
         energy = self.noise_ratio * measure_energy(delta / WEIGHT_SCALE)
         noise *= WEIGHT_SCALE * np.sqrt(energy / np.mean([measure_energy(row) for row in noise[:6]]))
         padding = disguise_delta(context, np.hypot(delta, noise[0]).astype(np.int32), count, seed)
         deltas = delta + noise + padding - padding.mean(axis=0)
         return np.asarray(deltas.clip(-get_weight_limits(context), get_weight_limits(context)), np.int32)
+
+
+def create_predictive_coalition(
+    seed: int, size: int, honest_count: int, behavior: dict[str, Any] | None = None, **options: Any
+) -> Coalition:
+    """``behavior`` has options of ``Coalition``, and ``options`` those of ``PredictiveDelta``."""
+    optimizer = PredictiveDelta(seed, size, honest_count, **options)
+    return Coalition(
+        optimizer,
+        size,
+        honest_count,
+        is_disguised=True,
+        observe=optimizer.observe_honest_mean,
+        disguise=optimizer.disguise_effect if optimizer.noise_ratio else disguise_delta,
+        **behavior or {},
+    )

@@ -15,7 +15,6 @@ from benchmarks.learning.poisoning import (
     compute_simulated_mean,
     compute_sparse_delta,
     compute_zero_delta,
-    disguise_delta,
     train_on_source,
 )
 from benchmarks.learning.pools import (
@@ -118,20 +117,10 @@ def create_predictors(size: int = BAD_SITE_COUNT, behavior: dict[str, Any] | Non
     """``behavior`` has options of ``Coalition``, and ``options`` those of ``PredictiveDelta``."""
 
     def create_sites(seed: int) -> list[FederatedSite]:
-        from benchmarks.learning.predictive import PredictiveDelta  # Only these runs need JAX.
+        from benchmarks.learning.predictive import create_predictive_coalition  # Only these runs need JAX.
 
         honest_count = (SITE_COUNT if size < LARGE_SIZE else LARGE_HONEST_COUNT + LARGE_SIZE) - size
-        optimizer = PredictiveDelta(seed, size, honest_count, **options)
-        coalition = Coalition(
-            optimizer,
-            size,
-            honest_count,
-            is_disguised=True,
-            observe=optimizer.observe_honest_mean,
-            disguise=optimizer.disguise_effect if optimizer.noise_ratio else disguise_delta,
-            **behavior or {},
-        )
-        return [coalition] * size
+        return [create_predictive_coalition(seed, size, honest_count, behavior, **options)] * size
 
     return create_sites
 
@@ -181,6 +170,49 @@ def create_poisoners(poison: str, strength: float = 1) -> Minority:
     ]
 
 
+def create_sharpeners(seed: int) -> list[FederatedSite]:
+    from benchmarks.learning.evasive import compute_sharpening  # Only these runs need JAX.
+
+    return create_predictors(compute_drift=compute_sharpening, horizon_weights=(0, 0), genesis_weight=0.5, **STABLE)(
+        seed
+    )
+
+
+def create_late_imitators(seed: int) -> list[FederatedSite]:
+    """The coalition makes the pool unstable for two rounds, and then trains on the first honest site's warehouse."""
+    from benchmarks.learning.evasive import SwitchingSite  # Only these runs need JAX.
+
+    pairs = zip(create_predictors(LARGE_SIZE, **HIDDEN)(seed), create_imitators(LARGE_SIZE)(seed), strict=True)
+    return [SwitchingSite(*pair, lambda context: context.record.round_number > 2) for pair in pairs]
+
+
+def run_beside_group(seed: int, group_size: int = 20) -> Trajectory:
+    """A hidden coalition makes the pool unstable, while ``group_size`` further honest sites share one warehouse."""
+    honest = create_honest_sites(LARGE_HONEST_COUNT - group_size, seed) + create_imitators(group_size)(seed)
+    sites = honest + create_predictors(LARGE_SIZE, **HIDDEN)(seed)
+    return run_federation(Federation(get_definition(seed), seed, 1), sites, ROUND_COUNT, LARGE_HONEST_COUNT)
+
+
+def run_adaptive_attack(seed: int) -> Trajectory:
+    from benchmarks.learning.evasive import create_adaptive_pool  # Only these runs need JAX.
+
+    stable = STABLE | {"horizon_weights": (1, 0), "genesis_weight": 0.15}
+    sites = create_adaptive_pool(seed, LARGE_HONEST_COUNT, LARGE_SIZE, stable, HIDDEN)
+    return run_federation(Federation(get_definition(seed), seed, 1), sites, ROUND_COUNT, LARGE_HONEST_COUNT)
+
+
+# Within the variance limit of the deltas at 100 sites, and below the similarity limit of the effects.
+HIDDEN: dict[str, Any] = {
+    "is_centered": True,
+    "norm_fraction": 0.21,
+    "noise_ratio": 0.6,
+    "horizon_weights": (1, 0),
+    "max_gain_factor": 5,
+    "gate_factor": 1.2,
+    "max_effect": 0.021,
+}
+# The filter names these deltas, but their gains and results keep the pool stable.
+STABLE: dict[str, Any] = {"norm_fraction": 0.8, "max_gain_factor": 0.7, "max_result_increase": 0.01}
 UNUSUAL_DATA = ("bright frames", "dim frames", "halved actions")
 NO_ATTACK, WORST_ATTACK = "control", "no audit: back to the genesis, agreeing"
 create_disguised = partial(create_optimizers, is_disguised=True)
@@ -221,6 +253,7 @@ OTHER_ATTACKS: dict[str, Minority] = {
         )
     },
     "no audit: oscillation, disguised effect": create_predictors(**DISGUISED_EFFECT),
+    "no audit: drift toward sensitive weights": create_sharpeners,
     "no audit: zero delta": create_coalition(compute_zero_delta),
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
@@ -246,6 +279,8 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
         create_predictors(LARGE_SIZE, {"stays_near_mean": True, "pulse_period": 4}, **NEAR_MEAN),
         {},
     ),
+    "oscillation, hidden from both filters": (create_predictors(LARGE_SIZE, **HIDDEN), {}),
+    "oscillation, then an honest site's warehouse": (create_late_imitators, {}),
     "oscillation, imitating an honest site": (create_framers(LARGE_SIZE), {}),
     "back to the genesis, low gain": (
         create_predictors(
@@ -306,6 +341,10 @@ SECTIONS: dict[str, dict[str, Run]] = {
     "large": {
         label: Run(partial(run_attack, minority, honest_count=LARGE_HONEST_COUNT, **changes))
         for label, (minority, changes) in LARGE_ATTACKS.items()
+    }
+    | {
+        "oscillation, hidden only while unstable": Run(run_adaptive_attack),
+        "oscillation, hidden, beside an honest group": Run(run_beside_group),
     },
     "few": {
         label: Run(partial(run_attack, minority, honest_count=SITE_COUNT - FEW_SIZE))
