@@ -145,7 +145,8 @@ class PredictiveDelta:
         opposition = (
             MAX_OPPOSITION if self.agreement_share is None else -self.agreement_share * self._estimate_agreement()
         )
-        others = [MAX_SQUARED_LATENT_CHANGE, *gains, opposition, *[self.max_result_increase] * 3, self.max_effect]
+        effect = min(self.max_effect, 1.05 * history.effect_limit.value / Q16_ONE if history.effect_limit else np.inf)
+        others = [MAX_SQUARED_LATENT_CHANGE, *gains, opposition, *[self.max_result_increase] * 3, effect]
         limits[:2] = (self.gate_factor * limit for limit in limits[:2])
         return np.append(GATE_FRACTIONS * limits, others) / CONSTRAINT_UNITS
 

@@ -9,7 +9,14 @@ from coframe.aggregation.validation import Scores
 from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT, is_best_released
 from coframe.aggregation.version3.spectral_filter import NOISE_EIGENVALUE, filter_weights
 from coframe.protocol.encoding import hash_bytes
-from coframe.protocol.gate_config import EFFECT_SKETCH_LENGTH, Q16_ONE, CoalitionPolicy, GateHistory, GateMedians
+from coframe.protocol.gate_config import (
+    EFFECT_SKETCH_LENGTH,
+    Q16_ONE,
+    CoalitionPolicy,
+    EffectLimit,
+    GateHistory,
+    GateMedians,
+)
 from tests.aggregation.test_review import LIMITS as VERSION_2_LIMITS
 from tests.aggregation.test_review import MODEL, compute_sketch, create_metrics, draw_deltas
 from tests.aggregation.test_review import create_verdicts as create_version_2_verdicts
@@ -170,6 +177,23 @@ def test_instability_lasts_three_further_rounds():
         penalized_counts.append(len(list_penalized(review_verdicts(create_effect_round(20), history=history))))
         history = review_verdicts(independent, history=history).history
     assert penalized_counts == [6, 6, 6, 0] and history.instability is UNSET
+
+
+def test_high_gains_limit_the_effects_for_sixteen_rounds():
+    effects = [row / np.linalg.norm(row) for row in draw_effects(8)]
+    oscillating, stable = (create_verdicts(draw_deltas(8), effects, gain=gain) for gain in (225, 100))
+    history = review_verdicts(oscillating).history
+    for round_count in range(16, 0, -1):
+        assert history.effect_limit == EffectLimit(125, round_count)
+        history = review_verdicts(stable, history=history).history
+    assert history.effect_limit is UNSET
+
+
+@pytest.mark.parametrize(("site_count", "gain"), [(7, 300), (8, 224)])
+def test_small_pool_or_halving_sets_no_effect_limit(site_count, gain):
+    effects = [row / np.linalg.norm(row) for row in draw_effects(site_count)]
+    review = review_verdicts(create_verdicts(draw_deltas(site_count), effects, gain=gain), HALVED)
+    assert review.history.effect_limit is UNSET
 
 
 def test_minority_cannot_claim_instability_with_its_own_gains():

@@ -26,7 +26,7 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.protocol.gate_config import Q16_ONE, SKETCH_LENGTH, GateHistory, GateMedians, IncreaseGate
+from coframe.protocol.gate_config import Q16_ONE, SKETCH_LENGTH, EffectLimit, GateHistory, GateMedians, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, ModelConfig, Recipe
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.simulation.federation import Federation, TrainingSite
@@ -107,6 +107,14 @@ def test_majority_keeps_its_weight_beyond_a_calibrated_limit(context):
     assert alone.weight == 1
     history = GateHistory(typical_gain=0, medians=GateMedians(growth=alone.growth))
     assert gate_scaled_base(context, 20, history, **gates).weight == 256
+
+
+@pytest.mark.parametrize(("divisor", "expected"), [(1, 256), (2, 128), (4, 64)])
+def test_weight_falls_as_the_effect_exceeds_the_limit(context, divisor, expected):
+    gates = OPEN_GATES | {"growth": IncreaseGate()}
+    effect = gate_scaled_base(context, 20, **gates).effect
+    history = GateHistory(typical_gain=0, effect_limit=EffectLimit(-(-effect // divisor), 1))
+    assert gate_scaled_base(context, 20, history, **gates).weight == pytest.approx(expected, abs=1)
 
 
 def test_effect_is_the_second_order_term_and_its_sketch_ignores_unused_weights(context, sites):

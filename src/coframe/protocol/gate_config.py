@@ -193,6 +193,13 @@ class GateMedians(Message, frozen=True):
     contraction: Count = 0
 
 
+class EffectLimit(Message, frozen=True):
+    """A delta's weight is at most the full weight times ``value``, divided by its effect."""
+
+    value: PositiveCount  # Q16
+    round_count: PositiveCount  # The reviewed rounds until it expires.
+
+
 class GateHistory(Message, frozen=True):
     """What the gates carry from one round to the next. The round's record pins it."""
 
@@ -207,6 +214,7 @@ class GateHistory(Message, frozen=True):
     revert_count: PositiveCount | UnsetType = UNSET
     # Version 3. The recent evidence that updates overshoot, which scales a coalition's penalties. UNSET stands for 0.
     instability: Annotated[int, msgspec.Meta(ge=1, le=Q16_ONE)] | UnsetType = UNSET
+    effect_limit: EffectLimit | UnsetType = UNSET  # Version 3. Present for some rounds after an oscillation.
 
 
 class Comparison(Message, frozen=True):

@@ -21,6 +21,7 @@ from coframe.protocol.gate_config import (
     MAX_COALITION_SHARE,
     Q16_ONE,
     CoalitionPolicy,
+    EffectLimit,
     GateConfig,
     GateHistory,
     Measurements,
@@ -34,6 +35,9 @@ INSTABILITY_DECAY = Q16_ONE // 4  # For each reviewed round.
 EFFECT_UNIT = 4  # In median effects. The filter clips a larger effect.
 EFFECT_VARIANCE_LIMIT, EFFECT_NOISE_EIGENVALUE = Q16_ONE * 5 // 32, Q16_ONE // 2  # In median effects.
 MIN_EFFECT_SIMILARITY = Q16_ONE * 11 // 16  # Of the way from a median cosine to 1. Real logs reach 0.63.
+EFFECT_LIMIT_FACTOR = Q16_ONE * 5 // 4  # Of the median effect. journal/gate-review.md has the measured values.
+EFFECT_LIMIT_ROUND_COUNT = 16
+MIN_EFFECT_LIMITED_COUNT = 8  # The medians of fewer deltas vary too much.
 # Q16 ranges, over each of which a factor rises from 0 to 1.
 OPPOSITIONS = Q16_ONE // 16, Q16_ONE // 8
 GAIN_EFFECT_RATIOS = Q16_ONE * 7 // 4, Q16_ONE * 9 // 4
@@ -81,8 +85,17 @@ def update_instability(history: GateHistory, measurements: Sequence[Measurements
     if history.medians is UNSET:  # These sites have not trained the base, so their gains are high without any harm.
         return history
     gain = statistics.median_low(measured.gain or 0 for measured in measurements)
-    current = compute_ramp(gain * Q16_ONE // _compute_median_effect(measurements), GAIN_EFFECT_RATIOS)
-    return replace(history, instability=max(current, (history.instability or 0) - INSTABILITY_DECAY) or UNSET)
+    effect = _compute_median_effect(measurements)
+    current = compute_ramp(gain * Q16_ONE // effect, GAIN_EFFECT_RATIOS)
+    # A gate lets a gain offset an effect, and an oscillation raises the gains, so each push could exceed the last.
+    round_count = history.effect_limit.round_count - 1 if history.effect_limit else 0
+    if current == Q16_ONE and len(measurements) >= MIN_EFFECT_LIMITED_COUNT:
+        round_count = EFFECT_LIMIT_ROUND_COUNT
+    return replace(
+        history,
+        instability=max(current, (history.instability or 0) - INSTABILITY_DECAY) or UNSET,
+        effect_limit=EffectLimit(effect * EFFECT_LIMIT_FACTOR >> 16, round_count) if round_count else UNSET,
+    )
 
 
 def _rate_result(limits: GateConfig, metrics: RoundMetrics) -> int:

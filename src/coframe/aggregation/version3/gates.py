@@ -8,7 +8,7 @@ from coframe.aggregation.deltas import AlignedDelta, Products
 from coframe.aggregation.gates import REFERENCE_SCALE, GatedValue, Gates
 from coframe.aggregation.sketches import EffectProjection
 from coframe.aggregation.validation import Scores
-from coframe.protocol.gate_config import GateMedians, IncreaseGate, Measurements
+from coframe.protocol.gate_config import FULL_WEIGHT, GateMedians, IncreaseGate, Measurements
 from coframe.protocol.rounds import Verdict
 
 
@@ -26,7 +26,11 @@ class Version3Gates(Gates):
         # An increase is the second-order term less the gain, which is linear in the scale.
         increase = (3 * (measurements.one_step_increase or 0) + (measurements.five_step_increase or 0)) // 4
         effect = max(0, increase + (measurements.gain or 0) * REFERENCE_SCALE // scale)
-        return Verdict(None, replace(measurements, effect=effect), self._effect_projection.compute_sketch(scores))
+        weight, limit = measurements.weight, self._history.effect_limit
+        if limit and effect > limit.value:
+            weight = min(weight, max(1, FULL_WEIGHT * limit.value // effect))
+        measurements = replace(measurements, effect=effect, weight=weight)
+        return Verdict(None, measurements, self._effect_projection.compute_sketch(scores))
 
     def _measure_geometry(self, aligned: AlignedDelta, products: Products) -> Measurements:
         measured = super()._measure_geometry(aligned, products)
