@@ -103,6 +103,8 @@ The first would double the download. The second raises the peak step above `step
 We had expected the loss to fall with the number of sites, and it does not. The likely cause is the clip: rounding noise makes a delta 4.7% longer, and both pools had the clip norm of step 2.5, as
 after `pool upgrade`. Four of five coarse deltas were clipped, against two. `pool init` and `pool configure` calibrate with the step in use; we did not repeat the run with such gates.
 
+The clip explained only the 1-step loss. [The rounding step of large pools](upload-rounding.md) has the other cause, and the benchmark's current form.
+
 ## A change of the recipe
 
 `pool configure` kept the gates of the first recipe. Eight sites, six rounds, one seed:
