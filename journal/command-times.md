@@ -85,3 +85,30 @@ three cores of a busy AMD EPYC, which other jobs shared. The upgrades are from f
 | | `full`, filled caches | 555 | 436 | 798 |
 
 Decoding the video dominates the first `small` run, and training both `full` runs. No upgrade was timed with many active sites.
+
+### Changes, restore and preview
+
+`--sections changes configuration logs`, with six episodes of a Unitree G1. Each cell is one run, as wall seconds (CPU seconds of the command), at a load average of 38 to 95 on 32 cores.
+The pools have three nodes and one active site. The second table's `configure` rows ran on three cores.
+
+| Command | 5 members, 2 rounds | 5,000 members, 50 rounds |
+|---|---|---|
+| `pool abort` | 2.8 (0.7) | 1.1 (0.7) |
+| `pool add-node`, from 3 to 5 | 2.2 (1.2) | 1.8 (1.4) |
+| `pool nodes --wait` after it | 10.9 (1.3) | 45.8 (1.5) |
+| `pool remove-node --wait` | 11.9 (1.4) | 39.4 (1.7) |
+| `pool nodes` | 1.4 (1.0) | 1.4 (1.4) |
+| `pool revoke`, with its checkpoint | 1.2 (0.6) | 1.6 (0.8) |
+| `pool configure --set rounds.deadline_s` | 1.3 (0.8) | 1.8 (1.3) |
+| `pool restore` | 1.8 (1.1) | 7.5 (6.8) |
+| `pool reconcile`, with the site's start | 4.0 (0.5) | 4.7 (0.9) |
+
+The members were enrolled after the changes of the nodes and after the backup, so the restore takes them from the checkpoint, and only the rounds affect the first five rows.
+
+| Command | Small input | Large input |
+|---|---|---|
+| `pool configure --set recipe.local_steps=40`, `small` and `full` | 6.1 (6.8), 149 MiB | 19.3 (23.0), 1,567 MiB |
+| `pool configure --validation-logs`, `small` and `full` | 9.0 (8.6) | 12.6 (8.1) |
+| `data preview`, 10 and 1,000 episodes in five formats | 0.9 to 1.4 (0.9 to 1.3) | 1.3 to 2.4 (1.3 to 1.6; ALOHA 15.2) |
+
+The calibration trains with the new recipe, so a longer one takes longer. `full` with 500 steps was not timed.
