@@ -111,4 +111,4 @@ The members were enrolled after the changes of the nodes and after the backup, s
 | `pool configure --validation-logs`, `small` and `full` | 9.0 (8.6) | 12.6 (8.1) |
 | `data preview`, 10 and 1,000 episodes in five formats | 0.9 to 1.4 (0.9 to 1.3) | 1.3 to 2.4 (1.3 to 1.6; ALOHA 15.2) |
 
-The calibration trains with the new recipe, so a longer one takes longer. `full` with 500 steps was not timed.
+ALOHA has one file an episode, and several processes index those. The calibration trains with the new recipe, so a longer one takes longer. `full` with 500 steps was not timed.
