@@ -62,8 +62,8 @@ def check_momentum(pool: LocalPool) -> Iterator[str]:
 
     print_step("new withheld episodes, and a weight decay under which every result regresses")
     write_logs(pool.directory / "withheld.hdf5", 99)
-    # After all halvings the decay is 3%, which the gain of unclipped deltas can outweigh.
-    settings = "--set gates.weight_decay=0.9 --set gates.clip_norm=0.001"
+    # Under the calibrated limit, five halvings leave a decay of 3%, which can improve. This limit stops after four.
+    settings = "--set gates.weight_decay=0.9 --set gates.regression_limit=0.18"
     yield from check_command(pool, f"pool configure --validation-logs withheld.hdf5 {settings}")
     best = stepped.get_report(stepped.count_ended_rounds())["best_revision"]
     for index in range(MAX_REGRESSING_ROUND_COUNT):
