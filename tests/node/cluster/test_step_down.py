@@ -23,5 +23,7 @@ async def test_leader_that_hears_from_no_majority_of_the_supervisors_loses_its_l
         for index in followers:
             os.kill(cluster.get_process_id(index), signal.SIGSTOP)  # Only the supervisor; its etcd keeps running.
         await wait_until(lambda: list_leaders(followers))
+        for index in followers:
+            cluster.resume_node(index)
         assert await cluster.read_record(leader, "key") == b"value"
         assert cluster.get_log_path(leader).read_text().count("etcd_leader_paused") == 1

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 import pytest
 
 from coframe.protocol.blobs import BlobKind
+from coframe.protocol.errors import UnavailableError
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.messages import Ping, ProbeWrite
 from coframe.storage.blobs.probing import PROBE_SIZES, WRITE_PROBE_INDEX, PeerProber
@@ -145,6 +146,27 @@ async def test_writes_of_every_process_avoid_an_elected_node_without_voting_agai
         assert not health.get_suspected_nodes()
         await core_worker.peers.health.set_elected_nodes(set())
     await wait_until(lambda: not health.get_slow_nodes())
+
+
+async def test_node_that_failed_a_write_once_replaces_one_that_hangs(start_cluster, monkeypatch):
+    cluster = await start_cluster(3)
+    peers, failed_nodes = cluster.stores[0].peers, []
+    send_request = peers.send_request
+
+    async def fail_first_peer_and_hang_second(node_index, request, body=EMPTY_BODY):
+        if node_index != 0 and len(body):
+            if not failed_nodes:
+                failed_nodes.append(node_index)
+                raise UnavailableError("the connection was reset")
+            if node_index not in failed_nodes:
+                await asyncio.Event().wait()
+        return await send_request(node_index, request, body)
+
+    monkeypatch.setattr(peers, "send_request", fail_first_peer_and_hang_second)
+    await peers.health.set_elected_nodes({1, 2})
+    blob, data = create_blob(100_000)
+    await asyncio.wait_for(cluster.stores[0].put(blob, data), 30)
+    assert cluster.get_holdings(blob).keys() == {0, *failed_nodes}
 
 
 async def test_node_that_is_lost_twice_is_slow(start_cluster):

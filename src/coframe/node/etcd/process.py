@@ -9,8 +9,8 @@ import socket
 import subprocess
 import sys
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Iterable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
@@ -153,12 +153,14 @@ class EtcdProcess:
         """Wait for the first of ``awaitables``. Raises ``EtcdExitError`` if etcd exits before that."""
         await run_until_first(self._raise_on_exit(), *awaitables)
 
-    async def pause_for(self, duration_s: float) -> None:
+    @contextmanager
+    def pause_execution(self) -> Iterator[None]:
         with suppress(ProcessLookupError):
             self._process.send_signal(signal.SIGSTOP)
-            try:
-                await asyncio.sleep(duration_s)
-            finally:
+        try:
+            yield
+        finally:
+            with suppress(ProcessLookupError):
                 self._process.send_signal(signal.SIGCONT)
 
     async def _raise_on_exit(self) -> None:

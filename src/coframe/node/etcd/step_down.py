@@ -20,7 +20,8 @@ from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
 
 POLL_INTERVAL_S = FAILURE_TIMEOUT_S / 4
-PAUSE_ELECTION_TIMEOUT_COUNT = 4  # A follower campaigns within two, once the queued heartbeats have arrived.
+# A follower campaigns within two, but the heartbeats that the kernel has queued keep arriving for seconds.
+MAX_PAUSE_ELECTION_TIMEOUT_COUNT = 16
 
 log = structlog.get_logger()
 
@@ -35,18 +36,31 @@ async def _is_blocking_majority(state: SupervisorState, gateway: EtcdGateway) ->
     return False
 
 
+async def _wait_for_successor(state: SupervisorState) -> None:
+    timeout_s = MAX_PAUSE_ELECTION_TIMEOUT_COUNT * state.settings.etcd.election_timeout_ms / 1000
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while True:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                statuses = enumerate(await state.poll_nodes())
+                if any(item and item.is_leader and index != state.settings.node_index for index, item in statuses):
+                    return
+
+
 async def step_down_when_blocking(state: SupervisorState, gateway: EtcdGateway, process: EtcdProcess) -> NoReturn:
     """A saturated pool looks the same, and there an election gains nothing. So each node pauses once in a stall."""
     started_at, blocked_at, has_paused = math.inf, -math.inf, False
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
+        polled_at = time.monotonic()
         if not await _is_blocking_majority(state, gateway):
             started_at = math.inf
             continue
         now = time.monotonic()
         has_paused &= now - blocked_at < SLOW_NODE_EXPIRY_S
-        started_at, blocked_at = min(started_at, now), now
+        started_at, blocked_at = min(started_at, polled_at), now
         if now - started_at >= FAILURE_TIMEOUT_S and not has_paused:
             log.warning("etcd_leader_paused", blocked_s=round(now - started_at, 1))
-            await process.pause_for(PAUSE_ELECTION_TIMEOUT_COUNT * state.settings.etcd.election_timeout_ms / 1000)
+            with process.pause_execution():
+                await _wait_for_successor(state)
             has_paused = True

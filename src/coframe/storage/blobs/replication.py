@@ -139,11 +139,13 @@ class Replication:
         candidates = await self._wait_for_candidates()
         health = self._peers.health
         # Under saturation, one node's suspicion is often wrong or outdated. It counts only while the peer lags.
-        suspected_nodes = health.get_suspected_nodes().union(self._errors).intersection(health.list_lagging_nodes())
+        lagging_nodes = health.list_lagging_nodes()
+        suspected_nodes = health.get_suspected_nodes().union(self._errors).intersection(lagging_nodes)
+        suspected_nodes |= health.get_suspected_nodes().intersection(self._errors)  # Or once it has failed this write.
         avoided_nodes = set(candidates) & (health.elected_nodes | suspected_nodes)
         # Each further absent node costs the others more bytes, so a short lag excludes only one node.
         if len(candidates) - len(avoided_nodes) == self._peers.node_count:
-            avoided_nodes = set(health.list_lagging_nodes()[:1])
+            avoided_nodes = set(lagging_nodes[:1])
         piece = Piece(
             self._blob,
             max(FULL_COPY, min(self._max_data_shard_count, len(candidates) - len(avoided_nodes) - fault_tolerance)),
@@ -154,6 +156,7 @@ class Replication:
             key=lambda node: (
                 node in avoided_nodes,
                 node in avoided_nodes and node in self._errors,
+                node in self._errors and node in lagging_nodes,
                 health.is_avoided(node),
                 node not in self._transfers,
                 node != self._peers.node_index,
@@ -168,15 +171,18 @@ class Replication:
             self._transfers[node] = Transfer(node, piece)
             self._replicator.transfer_counts[node] += 1
 
+    def _list_excluded_nodes(self) -> set[int]:
+        return {
+            node
+            for node, errors in self._errors.items()
+            if len(errors) >= MAX_FAILURES_PER_NODE or errors[-1].reason is Reason.STORAGE_FULL
+        }
+
     async def _wait_for_candidates(self) -> list[int]:
         required_count = self._peers.fault_tolerance + 1
         errors = [error for node_errors in self._errors.values() for error in node_errors]
         full_error = next((error for error in errors if error.reason is Reason.STORAGE_FULL), None)
-        excluded_nodes = {
-            node
-            for node, node_errors in self._errors.items()
-            if len(node_errors) >= MAX_FAILURES_PER_NODE or node_errors[-1].reason is Reason.STORAGE_FULL
-        }
+        excluded_nodes = self._list_excluded_nodes()
         for _ in range(MAJORITY_WAIT_TICK_COUNT):
             candidates = [node for node in self._peers.list_live_nodes() if node not in excluded_nodes]
             if len(candidates) >= required_count:
@@ -228,7 +234,7 @@ class Replication:
         peers, holder_count = self._peers, len(self._transfers)
 
         def can_replace(nodes: set[int]) -> bool:
-            return len(set(peers.list_live_nodes()) - nodes - self._errors.keys()) > peers.fault_tolerance
+            return len(set(peers.list_live_nodes()) - nodes - self._list_excluded_nodes()) > peers.fault_tolerance
 
         async def run_request(transfer: Transfer) -> None:
             transfer.is_requested = True
