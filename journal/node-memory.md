@@ -76,6 +76,10 @@ simulated sites held 40 GB: each keeps its prover's state from the first answer 
 Over 14 rounds of 24 `full` sites, a node's peak rose from 1.16 GB in the first round to 1.32 GB. Of that, 100 MB was the core worker, in steps of about 40 MB,
 probably whenever more evaluations overlapped than before. Eight at once are its bound. The API workers grew by 5 MB over the last ten rounds.
 
+It is no leak. In 39 rounds of 24 `full` sites on 3 nodes, with 8 evaluator threads, an archive and retention, we sampled node 0 every 5 s. From round 7 to round 39,
+the core worker went from 668 to 670 MiB, the two API workers from 264 to 270 and maintenance from 152 to 161. Open files stayed constant. etcd rose from 48 to
+68 MiB and had not levelled off; its log in memory is bounded by a count of entries.
+
 ## Not built
 
 - **A socket BIO** needs no copy, but Python then makes one system call for each record that it sends, and two for each that it receives.
