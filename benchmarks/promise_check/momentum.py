@@ -8,7 +8,7 @@ from .scenarios import check_command
 from .stepped_pool import SITE_NAMES, SteppedPool, write_logs
 
 MAX_REVERT_COUNT = 8
-MAX_REGRESSING_ROUND_COUNT = 24
+MAX_REGRESSING_ROUND_COUNT = 40  # A revert takes up to four rounds.
 
 
 def check_momentum(pool: LocalPool) -> Iterator[str]:
