@@ -122,6 +122,23 @@ async def test_needed_node_is_replaced_only_by_a_faster_suspected_node(start_clu
     assert peers.health.get_slow_nodes() == {slow_index}
 
 
+async def test_slow_links_are_probed_concurrently(start_cluster, monkeypatch):
+    peers = (await start_cluster(5)).stores[0].peers
+    send_request, both_probed = peers.send_request, asyncio.Barrier(2)
+
+    async def send_paired_request(node_index, request, body=EMPTY_BODY):
+        if node_index >= 3 and len(body):
+            await both_probed.wait()
+            paired_nodes.append(node_index)
+            await asyncio.sleep(0.5)
+        return await send_request(node_index, request, body)
+
+    paired_nodes = []
+    monkeypatch.setattr(peers, "send_request", send_paired_request)
+    await PeerProber(peers).find_slow_nodes(0)
+    assert peers.health.get_slow_nodes() == {3, 4} and paired_nodes.count(3) >= 2
+
+
 async def test_distant_node_is_not_slow_and_recovers(start_cluster, monkeypatch):
     peers = (await start_cluster(3)).stores[0].peers
     delay_probes(monkeypatch, peers, lambda node, _: 0.3 * (node == 2))

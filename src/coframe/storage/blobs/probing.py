@@ -11,7 +11,8 @@ from collections import defaultdict
 from contextlib import suppress
 from typing import NamedTuple
 
-from coframe.concurrency.timing import PROBE_INTERVAL_S, SLOW_NODE_EXPIRY_S
+from coframe.concurrency.tasks import map_concurrently
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, PROBE_INTERVAL_S, SLOW_NODE_EXPIRY_S
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
@@ -61,13 +62,18 @@ class PeerProber:
             nodes, size_index = [index for index in peers.list_live_nodes() if index != peers.node_index], 0
         if len(nodes) <= reference_count:
             return
-        times = {}
-        for node_index in nodes:
+        times: dict[int, float] = {}
+
+        async def measure_node(node_index: int) -> None:
             with suppress(RefusalError):
                 times[node_index] = await self._measure_probe(node_index, size_index)
+
+        # Larger probes would share this node's link, but the smallest need not wait for those to other slow nodes.
+        await map_concurrently(measure_node, nodes, 1 if size_index else len(nodes))
         # With this node, the reference and the peers that are faster form a majority.
         ranking = sorted(times, key=times.__getitem__)
-        for node_index in [index for index in ranking[reference_count:] if index not in peers.health.get_slow_nodes()]:
+
+        async def check_node(node_index: int) -> None:
             reference_index = ranking[reference_count - 1]
             first = self._build_comparison(node_index, times[node_index], times[reference_index])
             with suppress(RefusalError):
@@ -75,6 +81,9 @@ class PeerProber:
                     peers.health.mark_slow(node_index)
                     for replacement in peers.health.get_suspected_nodes().intersection(ranking[:reference_count]):
                         await peers.health.mark_recovered(replacement)
+
+        candidates = [index for index in ranking[reference_count:] if index not in peers.health.get_slow_nodes()]
+        await map_concurrently(check_node, candidates, 1 if size_index else len(nodes))
 
     async def probe_slow_nodes(self) -> None:
         """A node has recovered when it has passed one probe of each size in a row."""
@@ -125,12 +134,13 @@ class PeerProber:
         return Comparison(math.inf if is_timed_out else time_s - SLOW_START_ROUND_TRIPS * round_trip_s, reference_s)
 
     async def _measure_probe(self, node_index: int, size_index: int) -> float:
-        """Return the duration, or ``MAX_PROBE_TIME_S`` after that timeout."""
+        """Return the duration, or the timeout if the probe reaches it."""
         size, loop = PROBE_SIZES[size_index], asyncio.get_running_loop()
         body, request = allocate_buffer(min(size, STRIPE_SIZE)), ProbeWrite() if size_index else Ping()
         body[:] = bytes(len(body))
+        timeout_s = MAX_PROBE_TIME_S if size_index else min(FAILURE_TIMEOUT_S, MAX_PROBE_TIME_S)
         with suppress(TimeoutError):
-            async with asyncio.timeout(MAX_PROBE_TIME_S):
+            async with asyncio.timeout(timeout_s):
                 started_at = loop.time()
                 await self._peers.send_request(node_index, Ping())
                 self._round_trip_s[node_index] = min(self._round_trip_s[node_index], loop.time() - started_at)
@@ -138,4 +148,4 @@ class PeerProber:
                 for _ in range(size // len(body)):
                     await self._peers.send_request(node_index, request, body)
                 return loop.time() - started_at
-        return MAX_PROBE_TIME_S
+        return timeout_s
