@@ -31,3 +31,5 @@ The runner used 1.3% of a core while a pool was idle, and 0.16 core-seconds for 
   the round. Test rounds of a few deltas now open that gate.
 - `stale_parent` has nothing stale to send in round 1, and never gets a verdict, so each of its rounds lasts until the deadline. Re-signing the
   old delta for the new round would close the round early, but the failed audit suspends the site, and then it never sends a stale commitment.
+- A shard exited with status 0 before its shard 0 had started. We suspected the connection timeout, but a shard that started 65 s early waited correctly. In consecutive runs
+  of one workload, it reached the previous shard 0, which listens until its replay ends, and found every counter complete. A worker now waits while the barrier already counts all sites as created.

@@ -22,6 +22,7 @@ from coframe.testbed.workload import Workload
 
 LONG_POLL_S = 20
 CONNECT_TIMEOUT_S = 900  # The runner may still be starting on another machine.
+RETRY_INTERVAL_S = 0.2
 CLOCK_SAMPLE_COUNT = 8
 MAX_HISTORY_PART_BYTES = 1 << 30
 TOKEN_HEADER = "Barrier-Token"
@@ -144,6 +145,17 @@ class BarrierClient:
             self._waiters[name, minimum] = asyncio.create_task(self._poll_total(name, minimum))
         return await asyncio.shield(self._waiters[name, minimum])
 
+    async def wait_for_new_run(self, name: str, final_total: int) -> None:
+        """Return once ``name`` is below ``final_total``, which it cannot reach without this worker.
+
+        The runner of an earlier run with the same token keeps listening while it replays its rounds.
+        """
+        deadline = time.monotonic() + CONNECT_TIMEOUT_S
+        while await self._poll_total(name, 0) >= final_total:
+            if time.monotonic() > deadline:
+                raise CoframeError(f"the barrier at {self._url} still serves another run after {CONNECT_TIMEOUT_S} s")
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
     async def send_history(self, part: int, lines: bytes) -> None:
         await self._send_request("PUT", f"/workers/{self._worker_name}/history/{part}", lines)
 
@@ -176,4 +188,4 @@ class BarrierClient:
             except (aiohttp.ClientError, TimeoutError) as error:
                 if time.monotonic() > deadline:
                     raise CoframeError(f"the barrier at {self._url} is unreachable: {error!r}") from error
-                await asyncio.sleep(0.2)
+                await asyncio.sleep(RETRY_INTERVAL_S)

@@ -228,6 +228,7 @@ async def run_worker(spec: WorkerSpec) -> None:
     async with aiohttp.ClientSession() as session, asyncio.TaskGroup() as tasks:
         barrier = BarrierClient(session, spec.barrier_url, token, spec.name)
         sender = tasks.create_task(barrier.send_counters())
+        await barrier.wait_for_new_run(Stage.CREATED, spec.workload.run.participant_count)
         first_round = await barrier.wait_for_total(Stage.FIRST_ROUND, 1)
         recorder = HistoryRecorder(await barrier.estimate_epoch())
         await SiteWorker(spec, barrier, recorder, first_round).run_rounds(administrator)
