@@ -44,6 +44,17 @@ A value can still be read between its damage and the next pass, and the check be
 A member that rejoins from a damaged leader before that pass copies the damage, and the two can then outvote the intact member.
 A file system with checksums closes these gaps. With a pause of 50 ms between passes, 4,581 transactions and 417 compactions in 70 s stopped no intact member.
 
+Our first vote could itself lose data. A member that rejoins may receive the leader's database file, so a damaged leader and its copy outvoted the intact member, whose log the next rejoin deleted.
+
+| Option | Outcome |
+|---|---|
+| Compare before each rejoin | Delays every restart by a pass, and two members that differ cannot tell which is intact. |
+| Publish a verified flag for each member | Earlier releases refuse a new status field. |
+| **A newer member votes only after one pass has found its records equal to this member's** | Chosen. It needs only a set of member IDs in memory, but each page is now compared with every member. Without a majority, the member logs an error and keeps running. |
+| **Never delete a log that differed without a majority on its side** | Chosen too, since a lagging member also receives the leader's file, and keeps its ID. Each such log costs disk space until the operator deletes it. |
+
+Restarts of all intact members between the damage and the next pass still copy it to every node. No command restores from a retained log.
+
 ## Evidence
 
 `python -m benchmarks.faults.operator_mistakes` starts node 0 of a running pool of three with one of 45 wrong values or volumes: ports, hosts, storage settings, and another node's,

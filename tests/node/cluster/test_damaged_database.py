@@ -1,13 +1,18 @@
 """Damage inside etcd's database file, which has no checksums."""
 
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 from msgspec.structs import replace
 
+from coframe.node.etcd.scrubbing import Scrubber
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH
 from coframe.node.state import ledger
 from coframe.node.state.record_checks import check_records
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
+from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.release import vectors
 
@@ -36,6 +41,48 @@ async def test_member_with_a_damaged_value_rejoins_and_no_other_does(pool_path, 
         await wait_for_log(cluster, 1, "differs from the majority's")
         assert await cluster.read_record(1, "key") == b"intact value"
         assert not any("differs from" in cluster.get_log_path(index).read_text() for index in (0, 2))
+        await cluster.stop_node(1)
+        cluster.start_node(1)
+        await cluster.wait_until_ready()
+        [database_path] = cluster.directory.rglob(f"retained-*/{DATABASE_PATH}")
+        assert database_path.is_relative_to(cluster.get_data_directory(1))
+        assert b"intact valud" in database_path.read_bytes()
+
+
+class FakeMember:
+    """The gateway of a member with one record."""
+
+    def __init__(self, member_id: str, value: str) -> None:
+        self.member_id, self.value, self.aclose = member_id, value, AsyncMock()
+
+    async def call_once(self, _method: str, _request: dict) -> dict:
+        return {"header": {"cluster_id": "1", "member_id": self.member_id, "revision": "1"}, "kvs": [self.value]}
+
+    async def call(self, _method: str, _request: dict) -> dict:
+        return {"members": [{"ID": member_id, "peerURLs": [""]} for member_id in ("0", "1", "2")]}
+
+
+async def test_rejoined_member_votes_only_after_its_records_were_equal(monkeypatch):
+    members = [FakeMember(str(index), "intact") for index in range(3)]
+    monkeypatch.setattr(EtcdGateway, "connect_tls", lambda index, _: members[index])
+    node_set = SimpleNamespace(nodes=[SimpleNamespace(supervisor_url=index) for index in range(3)])
+    state = SimpleNamespace(node_set=node_set, settings=SimpleNamespace(node_index=0), ssl_context=None)
+    scrubber = Scrubber(state, members[0], retain_log := Mock())
+    await scrubber.trust_current_members()
+
+    members[1].value = "damaged"
+    await scrubber.compare_records()
+    retain_log.assert_not_called()
+    members[2] = FakeMember("copy of 1", "damaged")
+    for _ in range(2):
+        await scrubber.compare_records()
+    retain_log.assert_called()
+
+    members[1:] = FakeMember("3", "intact"), FakeMember("4", "intact")
+    await scrubber.compare_records()
+    members[0].value = "damaged"
+    with pytest.raises(IntegrityError, match="differs from the majority's"):
+        await scrubber.compare_records()
 
 
 async def test_recovery_does_not_spread_a_damaged_record(pool_path):

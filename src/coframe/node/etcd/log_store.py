@@ -36,6 +36,8 @@ SUPERVISOR_PREFIX = "supervisor/"  # Records that do not outlive their epoch.
 EPOCH_KEY = f"{SUPERVISOR_PREFIX}epoch"  # In decimal, and written after all other records. Absent in epoch 0.
 EPOCH_FILE_NAME = "epoch.json"
 DISCARDED_PREFIX = "discarded-"
+RETAINED_PREFIX = "retained-"
+RETENTION_FILE_NAME = "retain"
 LOG_ENTRY_PATTERN = re.compile(
     r"""\.?epoch\.json(\.\w+\.tmp)? | member
     | member/wal(\.tmp)? (/([-0-9a-f]{33}\.wal(\.broken)? | [01]\.tmp))?
@@ -94,7 +96,7 @@ def _delete_database(path: Path) -> None:
 
 
 class LogStore:
-    """Except for ``complete_log`` and ``delete_database``, the methods require that etcd is stopped."""
+    """Except for ``complete_log``, ``retain_log`` and ``delete_database``, the methods require that etcd is stopped."""
 
     def __init__(self, directory: NodeDirectory, settings: NodeSettings) -> None:
         self._directory = directory
@@ -141,8 +143,9 @@ class LogStore:
 
     def _delete_log(self, path: Path) -> None:
         """The rename ensures that a crash leaves all of the log or none. An operator's files in it are kept."""
+        prefix = RETAINED_PREFIX if (path / RETENTION_FILE_NAME).exists() else DISCARDED_PREFIX
         with suppress(FileNotFoundError):
-            path.rename(path.with_name(f"{DISCARDED_PREFIX}{secrets.token_hex(8)}"))
+            path.rename(path.with_name(f"{prefix}{secrets.token_hex(8)}"))
             fsync_directory(path.parent)
         for directory in list(path.parent.glob(DISCARDED_PREFIX + 16 * "[0-9a-f]")):
             for entry in sorted(directory.rglob("*"), reverse=True):
@@ -169,6 +172,10 @@ class LogStore:
 
     def complete_log(self, epoch: int) -> None:
         _write_epoch_file(self._current_path, EpochFile(epoch))
+
+    def retain_log(self) -> None:
+        """Have the current log renamed instead of deleted, since it may be the only intact copy of a record."""
+        write_file_atomically(self._current_path / RETENTION_FILE_NAME, b"")
 
     def delete_database(self) -> None:
         _delete_database(self._directory.database_path)

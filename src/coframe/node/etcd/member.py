@@ -30,7 +30,7 @@ from coframe.node.etcd.membership import plan_rejoin
 from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etcd
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
 from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls, list_members
-from coframe.node.etcd.scrubbing import scrub_periodically
+from coframe.node.etcd.scrubbing import Scrubber
 from coframe.node.etcd.step_down import step_down_when_blocking
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
@@ -156,7 +156,7 @@ class EtcdMember:
             await process.run_while_alive(
                 self._monitor_member(),
                 defragment_periodically(self._gateway, self._settings.node_index),
-                scrub_periodically(self._state, self._gateway),
+                Scrubber(self._state, self._gateway, self._logs.retain_log).run(),
                 step_down_when_blocking(self._state, self._gateway, process),
             )
 
