@@ -158,6 +158,7 @@ class SiteClient(PoolFollower):
             last_committed_round=record.round_number,
             commitment_times_ms=(*commitment_times_ms, get_unix_time_ms()),
         )
+        self.pool.connection.return_to_first_node()  # A node that was slow before the training may have recovered.
         return submission
 
     def _check_commitment_limits(self, current: Round) -> list[int]:

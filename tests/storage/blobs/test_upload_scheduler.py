@@ -75,3 +75,14 @@ async def test_only_the_last_sites_that_have_not_begun_are_shed(scheduler, paylo
         assert permit.is_held
         permit.release()
     assert not last.is_held
+
+
+async def test_site_that_has_moved_is_shed_again_after_the_new_sites(scheduler, payloads):
+    moved = await queue_permit(scheduler, Priority.STARTED_PAYLOAD)
+    moved.can_move = True
+    new = await queue_permit(scheduler, Priority.NEW_PAYLOAD)
+    for permit, waiter_count in ((new, 1), (moved, 0)):
+        scheduler.shed_waiters(1, min_wait_s=0)
+        assert scheduler.waiter_count == waiter_count
+        with pytest.raises(RefusalError):
+            await permit.acquisition

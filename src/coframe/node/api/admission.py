@@ -75,7 +75,7 @@ class Admission:
         state, slot, is_new = await self._slots.pin_commitment(signed)
         if not slot.is_saved:
             with self._track_upload(slot.participant):
-                await self._reserve_permit(signed.message, Priority.NEW_PAYLOAD if is_new else Priority.STARTED_PAYLOAD)
+                await self._reserve_permit(signed.message, is_new)
         if is_new:
             return SubmissionStatus(hash_message(signed.message), 0, None, None, None)
         return await self._build_status(state, slot)
@@ -177,11 +177,13 @@ class Admission:
         is_excess = site.permit_count > MAX_PERMIT_COUNT
         return Permit(self.scheduler, Priority.EXCESS_REQUEST if is_excess else priority, body_size)
 
-    async def _reserve_permit(self, commitment: Commitment, priority: Priority) -> None:
+    async def _reserve_permit(self, commitment: Commitment, is_new: bool) -> None:
         """Repeated commitments share one reservation. It expires unless the payload follows."""
+        can_move = is_new or await self._runtime.blobs.get_upload_offset(hash_message(commitment)) == 0
+        priority = Priority.NEW_PAYLOAD if is_new else Priority.STARTED_PAYLOAD
         site = self._get_site(commitment.participant)
         permit = site.reservation or self._create_permit(commitment.participant, priority, commitment.payload_size)
-        site.reservation = permit
+        permit.can_move, site.reservation = can_move, permit
         try:
             await permit.acquire()
         finally:

@@ -7,7 +7,7 @@ so a burst holds little memory, a node's death repeats few bytes, and a waiting 
 import asyncio
 from collections import OrderedDict
 from enum import IntEnum
-from itertools import islice
+from itertools import chain, islice
 
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
@@ -39,6 +39,7 @@ class Permit:
         self.priority = priority
         self.byte_count = min(max(body_size, MIN_PERMIT_BYTES), MAX_PERMIT_BYTES)
         self.is_held = False
+        self.can_move = priority is Priority.NEW_PAYLOAD  # The site would lose no sent byte on another node.
         self.queued_at = 0.0
         self.waiters: list[asyncio.Future[None]] = []
         self._scheduler = scheduler
@@ -103,10 +104,11 @@ class UploadScheduler:
 
     def shed_waiters(self, max_count: int, min_wait_s: float) -> None:
         """Send the last ``max_count`` of the sites that have not begun to send to other nodes."""
-        queue, now = self._queues[Priority.NEW_PAYLOAD], asyncio.get_running_loop().time()
-        for permit in list(islice(reversed(queue), max_count)):
+        now = asyncio.get_running_loop().time()
+        waiters = chain(reversed(self._queues[Priority.NEW_PAYLOAD]), reversed(self._queues[Priority.STARTED_PAYLOAD]))
+        for permit in list(islice((waiter for waiter in waiters if waiter.can_move), max_count)):
             if (waited_s := now - permit.queued_at) >= min_wait_s:
-                del queue[permit]
+                del self._queues[permit.priority][permit]
                 permit.wake_waiters(
                     f"the upload has waited {waited_s:.1f} s for this node, and other nodes have shorter queues"
                 )
@@ -119,7 +121,7 @@ class UploadScheduler:
                     return
                 del queue[permit]
                 self._used_bytes += permit.byte_count
-                permit.is_held = True
+                permit.is_held, permit.can_move = True, False
                 if permit.priority is Priority.NEW_PAYLOAD:
                     permit.priority = Priority.STARTED_PAYLOAD
                 permit.wake_waiters()
