@@ -53,6 +53,15 @@ async def test_site_returns_to_its_first_node_for_the_outcome(pool, create_site)
         assert site.pool.connection.node_index == 0
 
 
+async def test_site_returns_to_its_first_node_after_training(pool, create_site):
+    async with create_site(rank=0) as site:
+        pool.open_round()
+        current = await site.wait_for_round()
+        site.pool.connection.leave_node(0)
+        await site.prepare_submission(current)
+        assert site.pool.connection.node_index == 0
+
+
 async def test_delta_is_submitted_while_the_checkpoint_request_stalls(pool, create_site, monkeypatch):
     may_reply, updated_directories = asyncio.Event(), []
 
