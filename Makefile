@@ -22,7 +22,7 @@ demo: .venv/runtime.stamp
 	"$(BIN)/coframe" demo
 
 test: setup lint test-sanitized
-	"$(BIN)/pytest" --numprocesses=$(shell nproc) --maxprocesses=8 --dist=loadgroup --durations=10 $(PYTEST_ARGUMENTS)
+	"$(BIN)/pytest" --numprocesses=$(shell nproc) --maxprocesses=8 --dist=loadgroup --no-loadscope-reorder --durations=10 $(PYTEST_ARGUMENTS)
 
 # The C code that reads what sites and other nodes send, under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-sanitized: .venv/development.stamp

@@ -99,13 +99,15 @@ class MixedPool:
             process.terminate()
             process.wait()
 
-    async def create_sites(self):
+    def write_site_logs(self):
         for seed, name in enumerate(SITE_NAMES, 100):
             count = DEFAULT_MIN_TRANSITION_COUNT if name == DEFAULT_SETTINGS_SITE else DEFAULT_EXAMPLE_COUNT
-            await asyncio.to_thread(write_logs, self.directory / f"{name}.hdf5", seed, count)
-            (entry,) = json.loads(await self.run_pool_command(OLD_RELEASE, "enroll", name, "--json"))
-            arguments = entry["invitation"], "--directory", name, "--data", f"{name}.hdf5"
-            await self.run_program(OLD_RELEASE, "site", "join", *arguments)
+            write_logs(self.directory / f"{name}.hdf5", seed, count)
+
+    async def create_site(self, name):
+        (entry,) = json.loads(await self.run_pool_command(OLD_RELEASE, "enroll", name, "--json"))
+        arguments = entry["invitation"], "--directory", name, "--data", f"{name}.hdf5"
+        await self.run_program(OLD_RELEASE, "site", "join", *arguments)
 
     async def get_releases(self):
         nodes = json.loads(await self.run_pool_command(RELEASE, "status", "--json"))["nodes"]
@@ -144,12 +146,16 @@ async def run_rounds(client):
     await wait_for_outcome(client, last_round)
 
 
+@pytest.mark.runs_first
 @pytest.mark.timeout(900)
 async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
     pool = MixedPool(tmp_path)
     assert (await pool.run_program(OLD_RELEASE, "--version")).strip() == OLD_RELEASE
     (tmp_path / "pool.toml").write_text(POOL_FILE)
-    await pool.run_program(OLD_RELEASE, "pool", "init", "pool", "--config", "pool.toml")
+    await asyncio.gather(
+        pool.run_program(OLD_RELEASE, "pool", "init", "pool", "--config", "pool.toml"),
+        asyncio.to_thread(pool.write_site_logs),
+    )
     cluster = LocalCluster(tmp_path / "pool")
     async with AsyncExitStack() as stack:
         stack.push_async_callback(cluster.stop)
@@ -159,7 +165,7 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
             cluster.start_node(index, pool.environments[OLD_RELEASE])
         await cluster.wait_until_ready()
         await set_last_round(client, 1)
-        await pool.create_sites()
+        await asyncio.gather(*map(pool.create_site, SITE_NAMES))
         for name in SITE_NAMES:
             stack.callback(pool.stop_site, name)
             pool.restart_site(name, OLD_RELEASE)
@@ -195,7 +201,9 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
         reports = [
             await client.download_message(item.message.report, RoundReport) for item in await client.list_results()
         ]
-        replays = [await pool.run_program(RELEASE, "replay", "--json", "-c", name) for name in ("pool/admin", "east")]
+        replays = await asyncio.gather(
+            *(pool.run_program(RELEASE, "replay", "--json", "-c", name) for name in ("pool/admin", "east"))
+        )
         for replay in replays:
             assert len(json.loads(replay)["revision_hashes"]) == len(reports) + 1
 
