@@ -3,7 +3,7 @@
 Pools of 100 sites or more rounded their large layers with a step of 5 in place of 2.5. The condition for that was that learning loses nothing, but
 [one round kept 96% / 94%](small-pools.md#the-coarser-upload-with-100-full-sites) of its 1-step / 5-step improvement, with any number of sites. **The step is now 4.**
 
-All runs below use the same 64 `full` deltas of 500 steps, from a base with held-out ratios of 0.3896 / 0.3601. Lower is better. No delta was refused.
+Unless stated, the runs use the same 64 `full` deltas of 500 steps, from a base with held-out ratios of 0.3896 / 0.3601. Lower is better. No delta was refused.
 
 ## The clip was half of the cause
 
@@ -52,6 +52,9 @@ Steps 2.5, 4 and 5 have calibrated gates. The other two rows have those of 2.5, 
 - **A finer input layer** looked like a cheap fix, since that layer causes most of the 5-step loss with 4% of the weights. But the two layers' biases have opposite effects on the
   1-step ratio, so it only moves the loss there.
 - **Stochastic rounding** would allow step 5, but the audit must repeat the rounding, and [dither weakened the gates](update-and-momentum.md). We did not build it.
+
+Over 8 rounds of nine sites from the genesis (one seed), step 2.5 reached 0.2893 / 0.2901 and step 4 reached 0.2891 / 0.2889, which keeps 100.1% / 100.5%.
+The order of the two changed between rounds. The verifier passed all 20 audits of one honest delta with step 4; the forgeries were measured only with 2.5 and 5.
 
 Real logs were not measured. A recipe or data whose deltas have a smaller RMS would have more bias.
 
