@@ -113,6 +113,15 @@ async def test_probes_find_slow_links_without_a_write(start_cluster, monkeypatch
     assert peers.health.get_slow_nodes() == expected
 
 
+async def test_node_that_suspects_all_peers_keeps_only_the_slowest_minority(start_cluster, monkeypatch):
+    peers = (await start_cluster(3)).stores[0].peers
+    for node_index in (1, 2):
+        peers.health.mark_slow(node_index)
+    delay_probes(monkeypatch, peers, lambda node, size: 0.5 * (node == 1 and size > 0))
+    await PeerProber(peers).find_slow_nodes(0)
+    assert peers.health.get_slow_nodes() == {1}
+
+
 @pytest.mark.parametrize("slow_index", [1, 2])
 async def test_needed_node_is_replaced_only_by_a_faster_suspected_node(start_cluster, monkeypatch, slow_index):
     peers = (await start_cluster(3)).stores[0].peers

@@ -73,14 +73,22 @@ class PeerProber:
         # With this node, the reference and the peers that are faster form a majority.
         ranking = sorted(times, key=times.__getitem__)
 
+        async def recover_references() -> None:
+            for node_index in peers.health.get_suspected_nodes().intersection(ranking[:reference_count]):
+                await peers.health.mark_recovered(node_index)
+
+        # After its own link was slow or cut, a node suspects more than a minority, and its votes would elect nobody.
+        if len(peers.health.get_suspected_nodes()) > reference_count:
+            with suppress(RefusalError):
+                await recover_references()
+
         async def check_node(node_index: int) -> None:
             reference_index = ranking[reference_count - 1]
             first = self._build_comparison(node_index, times[node_index], times[reference_index])
             with suppress(RefusalError):
                 if await self._confirm_slowness(node_index, reference_index, size_index, first):
                     peers.health.mark_slow(node_index)
-                    for replacement in peers.health.get_suspected_nodes().intersection(ranking[:reference_count]):
-                        await peers.health.mark_recovered(replacement)
+                    await recover_references()
 
         candidates = [index for index in ranking[reference_count:] if index not in peers.health.get_slow_nodes()]
         await map_concurrently(check_node, candidates, 1 if size_index else len(nodes))
