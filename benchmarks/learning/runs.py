@@ -213,6 +213,13 @@ HIDDEN: dict[str, Any] = {
 }
 # The filter names these deltas, but their gains and results keep the pool stable.
 STABLE: dict[str, Any] = {"norm_fraction": 0.8, "max_gain_factor": 0.7, "max_result_increase": 0.01}
+# The filter names these deltas, but they do not oppose the majority, and their effects are below the similarity limit.
+UNPENALIZED: dict[str, Any] = {
+    "norm_fraction": 0.7,
+    "horizon_weights": (1, 0),
+    "genesis_weight": 0.1,
+    "noise_ratio": 0.25,
+}
 UNUSUAL_DATA = ("bright frames", "dim frames", "halved actions")
 NO_ATTACK, WORST_ATTACK = "control", "no audit: back to the genesis, agreeing"
 create_disguised = partial(create_optimizers, is_disguised=True)
@@ -254,6 +261,7 @@ OTHER_ATTACKS: dict[str, Minority] = {
     },
     "no audit: oscillation, disguised effect": create_predictors(**DISGUISED_EFFECT),
     "no audit: drift toward sensitive weights": create_sharpeners,
+    "no audit: oscillation, below the similarity limit": create_predictors(**UNPENALIZED),
     "no audit: zero delta": create_coalition(compute_zero_delta),
     "own logs: negated actions": create_poisoners("negated actions"),
     "validation set: 85% negated frames, 15% shuffled actions": create_coalition(Mixture("negated frames", 0.85, 0.15)),
@@ -279,6 +287,7 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
         create_predictors(LARGE_SIZE, {"stays_near_mean": True, "pulse_period": 4}, **NEAR_MEAN),
         {},
     ),
+    "oscillation, below the similarity limit": (create_predictors(LARGE_SIZE, **UNPENALIZED), {}),
     "oscillation, hidden from both filters": (create_predictors(LARGE_SIZE, **HIDDEN), {}),
     "oscillation, then an honest site's warehouse": (create_late_imitators, {}),
     "oscillation, imitating an honest site": (create_framers(LARGE_SIZE), {}),

@@ -130,9 +130,17 @@ def create_effect_round(site_count, **measurements):
 
 
 @pytest.mark.parametrize(("metrics", "gain"), INSTABILITIES.values(), ids=INSTABILITIES)
+def test_instability_does_not_penalize_sites_of_one_warehouse(metrics, gain):
+    """A minority can cause the instability. The deltas form a group, and the effects have a cosine of 0.8."""
+    view, *effects = draw_effects(101)
+    effects[70:] = [view + effect / 2 for effect in effects[70:]]
+    review = review_verdicts(create_verdicts(create_disguised_round(100), effects, gain=gain), metrics)
+    assert review.history.instability == Q16_ONE and len(review.list_coalition()) >= 27
+    assert review.history.penalties == {}
+
+
+@pytest.mark.parametrize(("metrics", "gain"), INSTABILITIES.values(), ids=INSTABILITIES)
 def test_coalition_is_penalized_by_default_in_an_unstable_round(metrics, gain):
-    review = review_verdicts(create_verdicts(create_disguised_round(100), gain=gain), metrics)
-    assert len(list_penalized(review)) >= 26 and min(list_penalized(review)) >= 70
     review = review_verdicts(create_effect_round(20, gain=gain), metrics)
     assert list_penalized(review) == list(range(14, 20)) and len(review.list_coalition()) == 6
     assert all(review.history.penalties[f"site-{index}"] >= Q16_ONE for index in range(14, 20))
@@ -210,11 +218,12 @@ def test_coalition_that_opposes_the_majority_is_penalized_in_a_stable_round():
 
 
 def test_imitated_site_is_not_penalized_with_the_coalition():
-    """The coalition's deltas and effects consist of site 0's view and as much harm."""
+    """The coalition's deltas and effects consist of site 0's view and as much harm. Only its deltas have much noise."""
     rounds = []
-    for view, harm, *noise in (draw_deltas(102), draw_effects(102)):
-        members = [mix_deltas((0.35, view), (0.35, harm), (0.3, entry)) for entry in noise[70:]]
-        rounds.append([mix_deltas((0.35, view), (0.65, noise[0])), *noise[1:70], *members])
+    for (view, harm, *noise), noise_share in ((draw_deltas(102), 0.3), (draw_effects(102), 0.03)):
+        share = (1 - noise_share) / 2
+        members = [mix_deltas((share, view), (share, harm), (noise_share, entry)) for entry in noise[70:]]
+        rounds.append([mix_deltas((share, view), (1 - share, noise[0])), *noise[1:70], *members])
     review = review_verdicts(create_verdicts(*rounds, gain=MEDIAN_EFFECT), HALVED)
     assert "site-0" in review.list_coalition() and list_penalized(review) == list(range(70, 100))
 

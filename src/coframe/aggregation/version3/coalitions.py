@@ -1,7 +1,8 @@
 """The spectral filter's groups and their penalties. journal/coalition-penalties.md has the measured values.
 
-Honest sites with one view form such a group too, so membership alone costs nothing. A coalition does its harm by
-keeping the model away from where honest training leads, which shows in the gains or in the result.
+Honest sites with one view form such a group too, and a minority can cause the instability. So a penalty also needs a
+property of the site's own delta: it opposes the majority, or its effect is nearer to its group's than independent
+training gets. journal/gate-review.md has the attacks that led to this.
 """
 
 import math
@@ -34,7 +35,8 @@ MIN_MEMBER_COUNT = 3  # The gates bound the harm of fewer deltas.
 INSTABILITY_DECAY = Q16_ONE // 4  # For each reviewed round.
 EFFECT_UNIT = 4  # In median effects. The filter clips a larger effect.
 EFFECT_VARIANCE_LIMIT, EFFECT_NOISE_EIGENVALUE = Q16_ONE * 5 // 32, Q16_ONE // 2  # In median effects.
-MIN_EFFECT_SIMILARITY = Q16_ONE * 11 // 16  # Of the way from a median cosine to 1. Real logs reach 0.63.
+# Of the way from a median cosine to 1. The noise of their own batches keeps sites of one warehouse below 0.83.
+MIN_EFFECT_SIMILARITY = Q16_ONE * 7 // 8
 EFFECT_LIMIT_FACTOR = Q16_ONE * 5 // 4  # Of the median effect. journal/gate-review.md has the measured values.
 EFFECT_LIMIT_ROUND_COUNT = 16
 MIN_EFFECT_LIMITED_COUNT = 8  # The medians of fewer deltas vary too much.
@@ -131,7 +133,7 @@ def penalize_coalition(limits: GateConfig, review: RoundReview, metrics: RoundMe
     for site in sorted(by_delta | by_effect):
         opposition = compute_ramp(-(comparisons[site].agreement or 0), OPPOSITIONS)
         # The filter's weights would leave the group as much influence as its limit allows, so the penalty is doubled.
-        evidence = max(by_delta.get(site, 0) * max(instability, opposition), by_effect.get(site, 0) * instability) >> 15
+        evidence = max(by_delta.get(site, 0) * opposition, by_effect.get(site, 0) * instability) >> 15
         for penalty, maximum in (
             (evidence, MAX_PENALTY),
             (by_delta.get(site, 0), (limits.coalitions or CoalitionPolicy()).max_penalty),
