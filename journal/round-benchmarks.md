@@ -187,7 +187,7 @@ The audit's answers have 7.4 MB, which take 20 s at 3 Mbit/s.
 
 ## Release 0.3.0 at `c2fbc45`
 
-`docs/performance.md` has the three runs, which alternated with 0.2.0 (`6a3b266`) and Flower. `baseline` (`f22e456`) was not rerun.
+`round_s` was 3.7, 3.6 and 3.4 s, alternated with 0.2.0 (`6a3b266`; 6.2, 5.9, 5.4) and Flower (22.7, 15.0, 15.1). `baseline` was not rerun.
 
 | Target | Measured | Result |
 |---|---|---|
@@ -224,3 +224,38 @@ times (`replay.md`); it was not rerun.
 One step, one cold round, 3 nodes and all sites on 32 virtual CPUs, without replay: `round_s` was 9.6, 8.8 and 8.1 s. A site cost the nodes 0.22, 0.22
 and 0.21 core-seconds, uploaded 1.17 MB and downloaded 73 kB. The paired runs of 4,000 sites failed before they started, in the disk
 measurement, which was set to write 100 GB. It now writes at most 10 GB; the pair was not repeated.
+
+## Release 0.3.0 at `6114343`
+
+`docs/performance.md` has the three runs, which alternated with 0.2.0 (`6a3b266`, without replay) and Flower. Later commits were not timed.
+
+| Target | Measured | Result |
+|---|---|---|
+| `round_s` a sixth of Flower's at 80 MB | 0.13, 0.21 and 0.22 of it; the first is against a slow Flower run | Missed |
+| `burst_s` within twice the roofline | 2.4, 2.6 and 2.8 times | Missed |
+| 0.3 core-seconds a delta, set for separate machines | 0.36 to 0.40 during `round_s` | Missed here |
+| 1.5 GB of RSS a node | 1.14 GB | Met |
+| Answers in 1 CPU-second, verified in 25 ms, with 500 steps | 0.49 to 0.57 s; 18 to 23 ms | Met |
+| Training and committing 500 `full` steps cost at most 15% more than in 0.2.0 | 2% more (medians) | Met |
+
+A sixth of Flower's usual 13.7 s is 2.3 s. Nodes and sites use 37 to 40 core-seconds, which is already 2.3 to 2.5 s of the 16 CPUs, so the target needs
+less CPU time as well as less idling.
+
+| System | `overhead_s` | `publish_s` | Core-seconds a delta, training time included | Fall in the machine's `MemAvailable`, GB |
+|---|---|---|---|---|
+| `6114343` | 1.64, 1.92, 1.86 | 0.33, 0.30, 0.34 | 0.77, 0.61, 0.68 | 52 |
+| 0.2.0 | 4.02, 5.16, 4.01 | 0.38, 0.34, 0.37 | 1.00, 0.96, 0.81 | 36 |
+
+### Training and committing
+
+CPU-seconds from each commit's `benchmarks/audit/costs.py`, with 7 processes on 32 otherwise idle CPUs. The six `full` runs of 500 steps ran at the same
+time. The others ran in sequence beside them, `6114343` first, and did not alternate.
+
+| Setting | `6114343` | 0.2.0 | Answers after a restart | 0.2.0's answers |
+|---|---|---|---|---|
+| `full`, 500 steps | 90.3, 90.1, 90.8 | 86.4, 88.6, 89.6 | 13.3, 14.0, 13.9 | 13.9, 14.6, 14.2 |
+| `full`, 40 steps | 8.9, 9.3, 8.8 | 7.9, 6.9, 6.9 | 1.3, 1.3, 1.4 | 0.4, 0.5, 0.4 |
+| `small`, 500 steps | 2.3, 1.8, 1.8 | 1.3, 1.2, 1.2 | 1.8, 1.1, 1.1 | 1.5, 1.2, 1.2 |
+
+The two short settings cost 29% and 50% more than in 0.2.0, above the 15% that was set for `full` with 500 steps. Page faults of the new in-memory
+trace are one suspect; the cause was not isolated.
