@@ -7,9 +7,10 @@ synthetic logs. `tests/system/test_promise_check.py` runs `workloads/short.toml`
 ```sh
 coframe simulate benchmarks/promise_check/workloads/local-faults.toml -o run --keep-pool
 python -m benchmarks.promise_check check run     # One line for each check
-python -m benchmarks.promise_check mutate run    # 25 changes to the record, each of which must be reported
+python -m benchmarks.promise_check mutate run    # 27 changes to the record, each of which must be reported
 python -m benchmarks.promise_check campaign restarts run --node-count 5   # Or resizing, margins, links, pairs, upgrade
 python -m benchmarks.promise_check momentum run                           # Archive, retention, skips, reverts, restores
+python -m benchmarks.promise_check rosters run                            # Quorum, checkpoints, suspensions in a restore
 python -m benchmarks.promise_check mistakes run                           # One wrong value in each command
 python -m benchmarks.promise_check members run LOGS                       # Access, keys, restore and aborts
 python -m benchmarks.promise_check upgrade run LOGS OLD_PROGRAM
@@ -17,7 +18,7 @@ python -m benchmarks.promise_check upgrade run LOGS OLD_PROGRAM
 
 On separate machines, run `inventory` on each node and pass the files to `check --inventory`. If a majority was down, add `--outages`.
 `links` and `pairs` run as root under `unshare --net --mount`, with `--workload benchmarks/promise_check/workloads/external-schedule.toml`
-and a `--round-count` of 7 and 11. `campaign upgrade` needs `--old-program`.
+and a `--round-count` of 7 and 11. `campaign upgrade` needs `--old-program`. It ran for 13 rounds, and `margins` for 16.
 
 ## What is promised, and what checks it
 
@@ -32,6 +33,10 @@ and a `--round-count` of 7 and 11. `campaign upgrade` needs `--old-program`.
 | Forgeries and excessive residuals are refused with a reason, and no verdict changes | Guarantee 4 | `check_refusals` |
 | No retry or failover gives a second challenge | architecture.md | `check_challenges`: derives each seed from the released secret |
 | No revision below quorum, and no skip with one | Guarantee 5 | `check_quorum` |
+| The default quorum is half of the roster | messages.md | `check_quorum`; `rosters` publishes with 4 of 8 sites, and not with 3 |
+| A failed audit suspends the site | administration.md | `check_suspensions` |
+| A restore keeps revocations, suspensions and the configuration | operations.md | `rosters`: two restores, with only the sites' checkpoints in the first |
+| No site reads a checkpoint | backup.md | `check_checkpoint`: decrypts it with the pool's key, fails with the site's, and searches the site's files |
 | No private row leaves a site | Guarantee 6 | `check_privacy`: one canary for each site, in all of its blobs |
 | Receipts, records, revisions and results are signed | README | `check_signatures` |
 | A coordinator's fault never costs an honest site its slot | architecture.md | `check_inclusion` |
@@ -58,14 +63,71 @@ and a `--round-count` of 7 and 11. `campaign upgrade` needs `--old-program`.
 The audit, the alignment and the sum are recomputed only by the product's own replay, and a canary finds a verbatim row but not a
 transformed one. These promises have tests, but no check on a record:
 
-- The site's cap on what an audit discloses (the second half of guarantee 6), and suspensions.
+- The site's cap on what an audit discloses (the second half of guarantee 6), and suspensions for timeouts.
+- The coalition penalties, and the comparison of etcd's members: no campaign damages a database.
 - That no frame can be decoded from a delta, and the audit's detection rates.
 - An archive in S3, certificate rotation and `--trust-disk`.
 - The limits in api.md and the bounds on memory. No workload has a site that abuses HTTP, so findings 9 and 11 came from reading.
 
 ## Release 0.3.0
 
-A reviewer who wrote none of the code ran these on one 32-core machine. [docs/faults.md](../docs/faults.md) has the last pass. The first pass ran on
+A reviewer who wrote none of the code ran these on one 32-core machine, at load averages of 30 to 215, and then wrote the fixes below.
+[docs/faults.md](../docs/faults.md) has the figures. No run lost a saved delta, forked the chain or showed a site another's data.
+
+| Run | Earlier runs | Last run |
+|---|---|---|
+| `campaign links`, 7 nodes, seed 44 | Four of nine **failed**: one of two on `7da0bde` (findings 24, 25), one of two with their fixes (27, 28), one of two on `6114343` (29), one of three on `74e4aa5` (30) | Passed three times on `6a55cf4` |
+| `campaign pairs`, 5 nodes | **Failed** on `7da0bde` (26); then passed four times | Passed on `6a55cf4` |
+| `double-faults`, 5 nodes | Passed | Passed on `74e4aa5` |
+| `campaign restarts`, `resizing`, `margins`, `upgrade`, 3 nodes | Passed | Passed on `6114343` |
+| `members`, `rosters`, `mistakes`, `upgrade` from 0.1.0 and 0.2.0, `crash-points`, `mutate` | Passed | Passed on `6114343` |
+| `momentum` | **Failed** three times through mistakes of the check; then passed | Passed on `74e4aa5` |
+| `default-schedule` | Passed on `7da0bde` | Passed on `0b1bb6a`, before the fixes of 27 to 30 |
+| Failover | | `74e4aa5`, three runs at a time on separate cores |
+
+After `6114343`, only the probes of slow links changed in the nodes' handling of faults. Not repeated: `restarts` on 7 nodes, `degraded_burst.py`, saturated links,
+and any run after the last change of the coalition rules.
+
+### Findings of the last check
+
+All need links of 0.1 MB/s. Each fix has a test; the causes were read from the logs.
+
+| | Fault | Effect | Fix |
+|---|---|---|---|
+| 24 | etcd's leader and two more nodes get slow links (finding 15 again) | No metadata for 23 s, and an honest site was `late`. The leader needed replies from all four healthy nodes to resign, and never tried. | Its supervisor counts silent nodes too, and pauses etcd. That needs no network. |
+| 25 | The same | The site did not start to train, because it first waited 24 s for its checkpoint | It downloads that meanwhile |
+| 26 | A lost disk and a slow link, 5 s after another slow link had ended | The reduction used the slow node and not the recovered one, and took 8 s: 44.5 s between openings. A node did not probe peers that a majority needed. | It probes all peers, and replaces a suspected one that is faster |
+| 27 | As 24, with a pause of 2 s | Heartbeats that the kernel had queued outlasted the pause: no metadata for 14 s | The pause lasts until another node leads, at most 8 s |
+| 28 | The same run | An answer took 26 s on a healthy node. Probably a healthy holder had failed once, and so counted as no replacement; a unit test of that state hung. | Only three failures exclude a holder |
+| 29 | Three slow links | The third node was elected as slow after 21 s, because probes ran in turn. A site that downloaded from it was `late`. | The smallest probes are concurrent, and end after 2 s |
+| 30 | Three slow links, just after a partition of three nodes | Two healthy nodes still voted against all their peers, so nobody was elected: 47.7 s between openings | A node that suspects a majority clears its fastest peers |
+
+With the fix of 27, the leadership left a slow node 2 to 9 s after the fault began. One wrong fix: dropping every vote beyond a minority also dropped a new one
+in favor of an outdated suspicion, and gave a gap of 43.9 s. Now only votes older than 10 s are dropped.
+
+Left as found:
+
+- A node counts as slow until five probes pass, and votes have no age. Findings 23, 26 and 30 all come from that state lagging behind the network, and three runs cannot show that no
+  such case is left. An election from current link measurements would be simpler than these rules.
+- A slow node that is not elected can direct the publication, and the others then wait for it (finding 30).
+- The pause also applies to a saturated pool, once for each node and stall. Its cost there was not measured.
+
+The RSS of a `full` node [does not leak](node-memory.md#what-still-grows).
+
+**A mistake of the check.** `momentum` assumed that every result regresses under a weight decay of 0.9. After three halvings of the rate and two of the update, the decay is 3%,
+and a result improved by the specification's rule. Clipping the deltas did not help: that decay alone is neutral. A `regression_limit` of 0.18 now stops one halving sooner, and
+the scenario may take 40 rounds, not 24. It still requires the release after exactly 8 reverts.
+
+**Changed tests** since `244c7f3` were read, and none is weaker.
+
+- The false mixture entry: 8 of 16 forgeries are refused now, and 4 were before. The lower bound rose from 1 to 3. The upper one, which shows that the forgery is narrow, is as
+  far in the tail as before. The bounds alone would not notice the loss of the repeated checks; `test_plan.py` does.
+- The shedding test releases its permits in turn, since only one fits. It now also shows their order, and that the shed site gets none when all are free.
+- The simulator's mutations have new seeds, and each must still be found. The tests of the audit processes went with those, and the roster copy's became the checkpoint's.
+
+## Release 0.3.0: the first check
+
+These ran on one 32-core machine, before the work on speed and memory. The first pass ran on
 `2557a46` to `1eb428d`, at load averages of 30 to 75.
 
 | Run of the first pass | Nodes | Faults | Honest deltas accepted | Longest gap between openings | Result |
@@ -78,7 +140,7 @@ A reviewer who wrote none of the code ran these on one 32-core machine. [docs/fa
 | `members`; `mistakes` | 3 | | | | Findings 19; 20 |
 | `momentum`, `upgrade` from 0.1.0 and 0.2.0 | 3 | | | | Passed |
 
-### Findings in 0.3.0
+### Findings of the first check
 
 No run lost a saved delta, forked the chain, took a wrong previous update or best revision, or showed a site another's data.
 
@@ -156,7 +218,7 @@ No run lost a saved delta, forked the chain, or gave a site another's delta.
 | 12 | A rolling upgrade, with one new node of three | The old core workers crashed on the new heartbeat, 23 times in 48 s. `/ready` stayed 200, and no round ended. | Control paths have a version; a round then ended in each mixed state |
 | 13 | `pool abort` of an open round | It closed the round in the ordinary way, and a node ended it first, as `below_quorum`. By reading it could also publish; 0 of 10 attempts did. | The closing write records the abort |
 | 14 | 0.1 MB/s links on 2 of 5 nodes, or 3 of 7 | An answer took 21 s and 36 s on a healthy node, and its honest site got `round_timeout`. Gaps were 45.0 and 49.6 s in a 40 s interval. | A write took its reference time from a set that included a slow node; it no longer does |
-| 15 | A 0.1 MB/s link on etcd's leader | The healthy nodes lose their metadata quorum for 5 to 11 s. Once, between two rounds on 7 nodes, it was for the whole 36 s fault, and the leader logged no attempt to resign. | **Open.** In five repeats on 7 nodes, the leadership left the slow nodes after 25, 17, 1, 11 and 23 s. Untested idea: resign when a majority's heartbeats are stalled. |
+| 15 | A 0.1 MB/s link on etcd's leader | The healthy nodes lose their metadata quorum for 5 to 11 s. Once, between two rounds on 7 nodes, it was for the whole 36 s fault, and the leader logged no attempt to resign. | Fixed as finding 24. In five repeats on 7 nodes, the leadership left the slow nodes after 25, 17, 1, 11 and 23 s. Untested idea: resign when a majority's heartbeats are stalled. |
 | 16 | A report gives a site a penalty that it has not earned | The site's replay passed | It recomputes the penalty |
 | 17 | A 0.1.0 site meets a version 2 round | It logged "no node is available", with the version only in the cause | The node refuses it, and says to upgrade |
 | 18 | None: found by reading the tests' changes | Three tests of the round's time and one case of the etcd guard were gone. The forgery tests had lost a challenge and four cases. | Restored |
