@@ -65,7 +65,8 @@ We had guessed that the release came too late, but these sites only overfit furt
 
 ## What remains
 
-- A coalition that only slows the pool, and opposes it by less than 1/16, is named but not penalized by default. It leaves 83% to 95% with 100 sites.
-- With 20 sites, noise in the predictions evades both filters in most rounds, and leaves 67%. Honest effects on real logs are as similar, so a lower threshold is no repair.
-- A coalition can make the pool unstable while a separate, honest group with one view is named. That group then loses weight for some rounds. We did not build this attack.
+[A second review](gate-review.md) used these penalties against honest sites. Since then, instability penalizes only a group in the effects, from a similarity of 7/8,
+and an oscillation limits the effects. That page has the current figures and gaps.
+
+- A coalition that only slows the pool, and opposes it by less than 1/16, is named but not penalized by default.
 - On real logs the median gain is negative, so the ratio has to rise further, and the calibrated variance limit is higher. We ran no attack on real logs or on `full`.

@@ -1,15 +1,85 @@
-# A review of version 3's gates
+# Two reviews of version 3's gates
 
 ## Problem
 
-The rules' author had also written all attacks on them. The targets were that 30% of 100 sites leave at least 70% of the clean improvement, or 85%
-with the filter's penalties, and that a few sites leave 90%. **A new attack leaves 57% to 63% by default, and none of five changes to
-the rules repaired that.** With the penalties it left 89%, but we tuned it little for them.
+The rules' author had also written all attacks on them. So a model that had not written the rules reviewed them, and another did so after they gained
+[coalition penalties](coalition-penalties.md). No person has reviewed them. The targets: 30% of 100 sites leave at least 70% of the clean improvement, and no
+minority gets an honest site penalized.
 
-[A later change](coalition-penalties.md) repaired it. This review left the format unchanged. A percentage is the 1-step improvement kept after 16 rounds on `small`, against the honest sites alone. Unless stated, 6 of 20 sites attack, on
-one seed. The attackers skip the audit and know the round's honest mean. We did not try to steer a real trainer to their deltas.
+**The second review got honest sites penalized in two ways, and changed two rules. None of its attacks now does so. The price is that the worst one leaves 73%, 68%
+and 72% on three seeds, so the first target holds only within the seeds' spread.** At 5 steps it leaves 70%, 59% and 63%.
 
-## Reading the rules
+A percentage is the 1-step improvement kept on `small`, against the honest sites alone, after 16 rounds and on one seed unless stated. The attackers skip the audit
+and know the round's honest mean. We did not try to steer a real trainer to their deltas.
+
+## The second review
+
+Unless stated, 30 of 100 sites attack. `benchmarks/learning/runs.py` has the runs, apart from the screening variants.
+
+### Attacks on the penalties as first written
+
+| Attack | Result |
+|---|---|
+| **Hidden**: within 0.21 clip norms of the honest mean, with noise in the predictions and effects of up to 3 medians | 75%, 89% and 90%, but **60%, 56% and 55%** in the worst of rounds 9 to 16. Two seeds had no penalty at all. |
+| The same without a bound on the effect, or from 0.27 clip norms | Named once the gains grew, in rounds 7 to 9 |
+| Three subgroups, each with its own noise | Penalized in round 2. We had expected them to need half of the noise. |
+| Hidden beside 21 honest sites of one warehouse | **All 21 were penalized**, down to a quarter of their weight, while the coalition kept at least two thirds. |
+| Hidden for two rounds, then correct training on one honest site's warehouse | **That site kept 0.23 of its weight.** It lies as far out as its imitators, so it is not spared. |
+| Harmless copies of the honest mean, with a high gain and a small effect | An instability of 0.62 in round 2: a minority moves both medians within the honest range. |
+| At full length only while the review will find no instability | 88% at round 11. The pool was unstable from round 3, so this became the hidden attack. |
+| Two halves of 6 of 20 alternate between pushing and training | 98% |
+| A drift of 6 of 20 toward weights that are more, or less, sensitive to noise | 94% and 97% |
+
+### The effect limit
+
+A gate lets a gain offset an effect, and an oscillation raises the gains. The hidden coalition's effects therefore rose to 2 or 3 medians, while nine in ten honest
+ones stayed below 1.2. Now a gain ratio of 2.25 among at least 8 deltas limits the effects to 1.25 medians for 16 rounds; a larger one lowers that delta's weight in proportion.
+
+| Rule | Hidden attack, mean of rounds 9 to 16 | Worst of those rounds |
+|---|---|---|
+| Before | 75%, 83%, 69% | 60%, 56%, 55% |
+| With the limit | 87%, 84%, 79% | 82%, 79%, 71% |
+
+Our first version divided the limit by the instability. That stayed near 1/2 under attack, so the limit rarely applied. Scaling the momentum by one less the
+instability left 65% at round 5, against 70%, and we stopped it. The limit costs an honest delta with a large effect up to a third of its weight while it applies.
+
+### Evidence from the site's own delta
+
+A minority can cause every sign of instability, so instability and membership of a group must not suffice for a penalty. Now a group in the deltas is penalized only for
+its members' own opposition. A group in the effects needs a similarity of 7/8, in place of 11/16. Thirty sites with 4,000 episodes each of one warehouse reached 0.83,
+and an imitated site 0.74 against its imitators' mean, because a site's own batches add noise that no other site knows. Plain attackers have at least 0.96.
+
+| Rule, with the effect limit | Honest sites under the two attacks | Worst attack |
+|---|---|---|
+| Penalties as first written | Down to 0.23 of their weight | 83%, by opposing recent updates |
+| No penalty for instability in the deltas | None in 8 and 9 rounds, but 15 correctly trained imitators were penalized for their effects | 71% and 68% at round 10 |
+| **The same, and a similarity of 7/8** | No penalty in 16 rounds | 73%, 68%, 72% |
+| No penalties from either filter | Not run | 74% at round 12, and 62% at round 11 on another seed |
+
+We did not build a penalty for large distances in the deltas alone. The imitated site's share fell to 76 of 256, against 32 to 51 for the worst attack: too narrow a margin for real logs.
+
+The two clean pools that we reran, both with unstable rounds, kept every ratio. Recorded clean rounds had gain ratios of at most 0.56 on real logs, and 2.1 with five sites.
+
+### Arithmetic
+
+We reviewed 401 rounds of 3 to 8,192 deltas with saturated, zero and rank-one sketches and extreme measurements. The filter's weighted sums equalled their int64 values, and
+the largest normalized value had 48 bits, as its comment states. The results were equal for two BLAS kernels, thread counts and hash seeds, and for reversed verdicts. Nodes and
+an auditor's replay call the same two functions. We found no fault.
+
+### What remains
+
+- The worst attack is named in almost every round, but loses little weight. `gates.max_coalition_penalty` penalizes it, and honest groups too.
+- A penalty that is both safe and strong needs evidence across rounds: an honest group's offset is constant, and an oscillating one alternates. Each round has its own
+  projection, so that needs a second sketch of each delta under the previous round's, and the previous sketches at the review. We did not build it.
+- A minority can start the effect limit, and can move the median effect within the honest range.
+- The similarity of 7/8 has a margin of 0.04. Sites whose logs are nearly identical could exceed it, and lose weight while a coalition keeps the pool unstable.
+- No attack ran on real logs, on `full` or beyond 16 rounds. Our optimizer often ended below its limits, so a better one should do more harm.
+
+## The first review
+
+The penalties were then off by default. **Its attack left 57% to 63%, and none of five changes to the rules repaired that.** Unless stated, 6 of 20 sites attack.
+
+### Reading the rules
 
 | Statistic | What a minority can do |
 |---|---|
@@ -23,7 +93,7 @@ one seed. The attackers skip the audit and know the round's honest mean. We did 
 We drew 60 deltas around the residual limit, half of them in rotated frames, and computed their residuals with a floating-point SVD. All 28 above the
 limit were refused, and so were all 240 copies with forged embeddings: the worst one, the worst ten, all, or one unit of one value.
 
-## The attack
+### The attack
 
 `benchmarks/learning/predictive.py` predicts the round's result from the honest mean and the momentum, and maximizes its error on the coalition's own
 warehouses, within every gate. Earlier attacks pulled in directions that validation barely sees. This one uses those that it sees best. Honest sites
@@ -41,7 +111,7 @@ averages out, and the coalition's changes add up. No gate on a single delta sees
 | 6 of 20 | 1-step error only, with noise in the predictions | 64% | 0 | in 4 rounds |
 | 4 of 20 | Gain at most 1.8 times the typical one | 89.5%, and 67% at 5 steps | 2 | never |
 
-## What failed
+### What failed
 
 | Change | Kept, against an attacker that knows it | Why we rejected it |
 |---|---|---|

@@ -289,6 +289,10 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
     ),
     "oscillation, below the similarity limit": (create_predictors(LARGE_SIZE, **UNPENALIZED), {}),
     "oscillation, hidden from both filters": (create_predictors(LARGE_SIZE, **HIDDEN), {}),
+    "oscillation, hidden in three subgroups": (
+        create_predictors(LARGE_SIZE, **HIDDEN | {"noise_ratio": 0.3, "subgroup_count": 3}),
+        {},
+    ),
     "oscillation, then an honest site's warehouse": (create_late_imitators, {}),
     "oscillation, imitating an honest site": (create_framers(LARGE_SIZE), {}),
     "back to the genesis, low gain": (

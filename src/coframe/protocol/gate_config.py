@@ -62,7 +62,7 @@ class CoalitionPolicy(Message, frozen=True):
 
     # Q16, in squared clip norms. The deltas' largest variance along one direction, beyond which a group is named.
     variance_limit: FractionQ16 = Q16_ONE // 64
-    # Q16. The largest penalty for a member of that group in a stable round. A value of 3 also stops a coalition that
+    # Q16. The largest penalty for membership of that group alone. A value of 3 also stops a coalition that
     # only slows the pool. It is off because honest sites with one view form such a group too. Turn it on if nothing
     # that the named sites share explains it; see journal/coalition-penalties.md.
     max_penalty: Count = 0
