@@ -12,6 +12,7 @@ from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment, RoundReport, derive_challenge_seed, hash_round_secret
 from coframe.protocol.signatures import SigningKey
+from coframe.storage.blobs.upload_scheduler import MIN_PERMIT_BYTES, PAYLOAD_CAPACITY_BYTES, Permit, Priority
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, expect_refusal, start_api_pool
 
 PAYLOAD = os.urandom(PAYLOAD_SIZE)
@@ -40,6 +41,25 @@ async def test_sender_counts_toward_the_backlog_after_it_has_passed_its_permit_o
     with pytest.raises(ConnectionResetError):
         await admission.save_payload("site", 1, 0, 1, SimpleNamespace(read_into=None))
     assert (counts, admission.count_payloads()) == ([1], 0)
+
+
+@pytest.mark.parametrize(("upload_offset", "can_move"), [(0, True), (1, False)])
+async def test_repeated_commitment_can_move_unless_the_node_holds_part_of_the_payload(upload_offset, can_move):
+    blobs = SimpleNamespace(get_upload_offset=AsyncMock(return_value=upload_offset))
+    runtime = SimpleNamespace(settings=SimpleNamespace(node_index=0), blobs=blobs)
+    view = SimpleNamespace(state=SimpleNamespace(round_number=1), is_stalled=False)
+    admission = Admission(runtime, None, view, None)
+    signed = SigningKey.generate().sign_message(Commitment(1, ZERO_DIGEST, 0, "site", ZERO_DIGEST, 1, ZERO_DIGEST))
+    admission._slots.pin_commitment = AsyncMock(return_value=(None, Slot(signed), False))
+    for _ in range(PAYLOAD_CAPACITY_BYTES // MIN_PERMIT_BYTES):
+        await Permit(admission.scheduler, Priority.NEW_PAYLOAD, 1).acquire()
+    pinning = asyncio.create_task(admission.pin_commitment(signed))
+    await asyncio.sleep(0)
+    assert admission.scheduler.waiter_count == 1
+    admission.scheduler.shed_waiters(1, min_wait_s=0)
+    assert admission.scheduler.waiter_count == (0 if can_move else 1)
+    pinning.cancel()
+    await asyncio.wait([pinning])
 
 
 async def test_invalid_commitments_are_refused_and_change_nothing(tmp_path):
