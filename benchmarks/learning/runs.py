@@ -288,6 +288,7 @@ LARGE_ATTACKS: dict[str, tuple[Minority, dict[str, Any]]] = {
         {},
     ),
     "oscillation, below the similarity limit": (create_predictors(LARGE_SIZE, **UNPENALIZED), {}),
+    "oscillation, below the similarity limit / penalties": (create_predictors(LARGE_SIZE, **UNPENALIZED), PENALTIES),
     "oscillation, hidden from both filters": (create_predictors(LARGE_SIZE, **HIDDEN), {}),
     "oscillation, hidden in three subgroups": (
         create_predictors(LARGE_SIZE, **HIDDEN | {"noise_ratio": 0.3, "subgroup_count": 3}),
