@@ -156,3 +156,35 @@ A node's RSS grows with the sites, from 3.0 GB with 1,000 to 3.9 GB with 4,000. 
 At c930f3b, pools of 3 and 7 nodes each ran 16 `small` rounds through three faults: a power loss on the largest minority, one on all nodes, and the
 loss of a minority's disks together with a power loss on the others. Each accepted 240 of 240 honest deltas, replay matched, and the 15 checks of
 `benchmarks.promise_check` found no violation, with the inventories of all disks.
+
+## Format version 3, with the native verifier
+
+The section above describes the code before [the native verifier](audit-verifier.md), [the division of a burst](ingest.md), [early gates](evaluation-pipeline.md) and
+[the memory work](node-memory.md). Its rounds of 500 steps took 13.5, 11.3 and 12.1 s against 0.2.0's 25.1, 25.3 and 24.1, with 0.46 to 0.50 core-seconds a delta and 2.8 to 3.0 GB a node.
+Its uneven rounds had an `overhead_s` of 9.0, 8.3 and 8.2.
+
+| Runs in `docs/sizing.md` | Commit |
+|---|---|
+| 500 steps, even and uneven | The tree of "Let a waiting site move more than once" |
+| Healthy and slow nodes without ‡ | d780968, whose large pools rounded with a step of 5 |
+
+The order of the even runs was: new at 0b1bb6a, 0.2.0, 0.2.0, new, 0.2.0, new. So only two runs have the final upload order.
+
+**The run at 0b1bb6a took 15.0 s**, with an `overhead_s` of 5.3. Its history showed two faults:
+
+1. While the sites downloaded the genesis, three nodes were named slow. A site chose its node then, and kept it through two minutes of training, so nearly all began on two nodes.
+2. A site could be sent to another node only once. Node 3 took 104 of them, and then proved to be the slowest machine. It received until 10.3 s, and the others until 7.1 s.
+
+A site now chooses again after training, and can move until it has sent a byte. The next runs took 9.5 and 9.2 s, with the nodes' last answers within 0.7 s of each other. We did not time the
+two changes apart, nor check whether nodes were named slow before those runs. That is 0.35 and 0.34 of the preceding run of 0.2.0, against a target of a third. What remains is mostly bytes on the links.
+
+**The slow-node target of 1.5 is now missed.** The healthy burst fell from 10.7 to 7.1 s, and the degraded ones much less: they take 1.5 to 2.0 times the healthy median, in single runs. Four nodes
+with a code of two data shards must each receive 1.34 times as much, so that is the floor. In three of the four runs, node 3 received for 2 to 3.5 s longer than the others, which looks like the second
+fault above. They were not repeated after its fix. Sites sent at most 1.035 times the bytes. With exact deltas and a disk at a tenth, the burst took 2.04 times as long, with 1.06 times the bytes;
+node 3 received almost no upload there, so the pool probably treated two nodes as slow.
+
+To measure the protection's cost, we patched `wait_for_requests` to wait for every node, and `mark_slow` to do nothing. Alternated, the healthy bursts took 7.0, 7.1 and 8.7 s with the protection, and 7.3 and 8.9 s without; the
+third run without it never opened its round, because its client machines had left. All five stored 4.744 to 4.746 GB, so nothing needed recoding. The healthy run with exact deltas stored 35.3 GB
+where 28.0 are needed, so a saturated pool with that encoding does recode, and we did not measure the cost.
+
+A repeat with 1,000 and 2,000 sites failed in our own scripts, so those rows, and the memory at that size, are not current.
