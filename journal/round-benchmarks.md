@@ -246,6 +246,25 @@ less CPU time as well as less idling.
 | `6114343` | 1.64, 1.92, 1.86 | 0.33, 0.30, 0.34 | 0.77, 0.61, 0.68 | 52 |
 | 0.2.0 | 4.02, 5.16, 4.01 | 0.38, 0.34, 0.37 | 1.00, 0.96, 0.81 | 36 |
 
+### Against `baseline`
+
+Alternated with `f22e456` on a second machine of the same kind, both without replay. There are only two pairs: the benchmark's 600 s limit
+ended the third `baseline` run after 112 s.
+
+| System | `round_s` | `burst_s` | Node core-seconds a delta | Peak RSS a node, GB | Upload, MB |
+|---|---|---|---|---|---|
+| `6114343` | 2.55, 2.36 | 2.26, 2.08 | 0.33, 0.31 | 1.16, 1.13 | 8.2 |
+| `baseline` | 10.30, 10.22 | 9.74, 9.84 | 1.54, 1.49 | 2.89, 2.64 | 91.7 |
+
+These rounds of `6114343` are 17% shorter than the published ones. Both the machine and the replay differ, and Flower did not run here, so they
+do not count toward its target.
+
+### Bytes
+
+A `full` site with 500 steps uploads 8.51 MB and downloads 5.61 MB, which meets the targets of 9 and 6. With `rounding_step` 4 it uploads
+7.15 MB, which misses the aim of 6.5. The first ran at `4ecff1a`, as did `small`, and the second at `b66b98e`. A workload has no key for the step, so a
+wrapper set `rounding_quarters` to 16 in `PoolSpec.build_recipe`. The `small` upload was 2.36 MB, against 2.15 in the previous single run; the cause was not examined.
+
 ### Training and committing
 
 CPU-seconds from each commit's `benchmarks/audit/costs.py`, with 7 processes on 32 otherwise idle CPUs. The six `full` runs of 500 steps ran at the same
