@@ -188,3 +188,15 @@ third run without it never opened its round, because its client machines had lef
 where 28.0 are needed, so a saturated pool with that encoding does recode, and we did not measure the cost.
 
 A repeat with 1,000 and 2,000 sites failed in our own scripts, so those rows, and the memory at that size, are not current.
+
+### Power loss and changes of the node count
+
+Both ran on the release's source, with `small` sites, and every replay matched.
+
+Pools of 3 and 7 nodes repeated the three power losses above. Each accepted 240 of 240 honest deltas, and the 16 checks of `benchmarks.promise_check` found no violation, with the inventories of all disks.
+
+Three pools grew from 1 to 3 to 5 nodes and shrank to 3, on a schedule of 20 s. In each, one of the first three nodes and one of the last two were killed at every step that they reached, 45 to 47 times in all. In two pools, a
+node also lost its disk during each change between 3 and 5. Each pool accepted 216 of 216 deltas in 18 rounds, and `coframe simulate` found no violation.
+
+An earlier attempt killed all nodes at each step. It lost no receipt, but two pools skipped a round while a majority was up. The simulator's runner knew only the first node's address, and held the sites back while
+that node was down. It now takes the addresses from each round's record, as a site does.
