@@ -3,6 +3,8 @@
 from enum import StrEnum
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from coframe.admin.pki import KeyPair
 from coframe.admin.pool_directory import (
     AUTHORITY_DIRECTORY_NAME,
@@ -11,7 +13,7 @@ from coframe.admin.pool_directory import (
     list_node_directories,
     load_authorities,
 )
-from coframe.node.settings import read_settings
+from coframe.node.settings import read_node_set, read_settings
 from coframe.protocol.errors import CoframeError
 from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, write_file_atomically
 
@@ -46,10 +48,15 @@ def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None)
         else:
             expected_step = AuthorityStep.RETIRE if is_switched else AuthorityStep.SWITCH
             raise CoframeError(f"the step is {step}, expected {expected_step}")
+    # The node.toml of a node that ran in the pool directory during its move still has the old address.
+    node_set = max((read_node_set(directory.path) for directory in directories), key=lambda item: item.generation)
     for directory in directories:
         if trusted is not None:
             write_file_atomically(directory.node_ca_path, trusted, PRIVATE_FILE_MODE)
-        issue_node_certificates(directory, read_settings(directory.path), authorities)
+        settings = read_settings(directory.path)
+        if node_set.generation and settings.node_index < len(node_set.target):
+            settings = replace(settings, nodes=node_set.target)
+        issue_node_certificates(directory, settings, authorities)
     if step is AuthorityStep.RETIRE:
         next_path.unlink()
         fsync_directory(next_path.parent)

@@ -6,12 +6,18 @@ from contextlib import aclosing
 
 import psutil
 import pytest
+from cryptography import x509
 from cryptography.hazmat.primitives.serialization import BestAvailableEncryption, Encoding, PrivateFormat
+from msgspec.structs import replace
 
 from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
 from coframe.admin.node_changes import write_replacement_node
+from coframe.admin.pki import KeyPair
 from coframe.admin.pool_directory import create_pool, load_authorities
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
 
@@ -72,6 +78,18 @@ def test_rotation_steps_out_of_order_are_refused(pool_path):
         rotate_certificates(pool_path, AuthorityStep.RETIRE)
     with pytest.raises(CoframeError, match="the node index is 3, expected 0 to 2"):
         write_replacement_node(pool_path, 3, pool_path / "replacement")
+
+
+def test_rotation_uses_the_new_host_of_a_node_whose_settings_predate_its_move(pool_path):
+    create_pool(pool_path, build_untrained_definition(), 3)
+    first, second, third = read_node_set(pool_path / "node-0").nodes
+    nodes = (first, replace(second, host="moved.example"), third)
+    save_node_set(pool_path / "node-0", NodeSet(2, nodes, 3, nodes, 2))
+    rotate_certificates(pool_path)
+    for index, is_moved in enumerate((False, True, False)):
+        path = NodeDirectory(pool_path / f"node-{index}").node_key_pair_path
+        names = KeyPair.read_file(path).certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+        assert (x509.DNSName("moved.example") in names.value) == is_moved
 
 
 def test_an_encrypted_authority_key_is_named(pool_path):
