@@ -85,8 +85,10 @@ A reviewer who wrote none of the code ran these on one 32-core machine, at load 
 | `default-schedule` | Passed on `7da0bde` | Passed on `0b1bb6a`, before the fixes of 27 to 30 |
 | Failover | | `74e4aa5`, three runs at a time on separate cores |
 
-Between `6114343` and `6a55cf4`, the probes, the upload permits, the comparison of etcd's members and its log store changed. `restarts` and `mutate` passed again on `b03e602`. Not repeated: `restarts` on 7 nodes, `degraded_burst.py`, saturated links,
-and any other run after the last change of the coalition rules.
+Between `6114343` and `6a55cf4`, the probes, the upload permits, the comparison of etcd's members and its log store changed. `restarts` and `mutate` passed again on `b03e602`.
+`resizing`, `margins`, `upgrade`, `restarts` on 7 nodes, `double-faults`, `momentum`, `members` and `rosters` passed on `f96c357`, after which only `pool rotate-certificates` changed.
+[Power loss and resizing](separate-machines.md#power-loss-and-changes-of-the-node-count) passed on separate machines. `degraded_burst.py` was not repeated. A second reader checked the changed `momentum` scenario: it
+still requires exactly 8 reverts.
 
 ### Findings of the last check
 
