@@ -227,7 +227,7 @@ measurement, which was set to write 100 GB. It now writes at most 10 GB; the pai
 
 ## Release 0.3.0 at `6114343`
 
-`docs/performance.md` has the three runs, which alternated with 0.2.0 (`6a3b266`, without replay) and Flower. Later commits were not timed.
+`round_s` was 2.96, 2.81 and 3.07 s, alternated with 0.2.0 (`6a3b266`, without replay: 5.06, 6.35, 5.05) and Flower (80 MB: 22.4, 13.6, 13.8).
 
 | Target | Measured | Result |
 |---|---|---|
@@ -278,3 +278,18 @@ time. The others ran in sequence beside them, `6114343` first, and did not alter
 
 The two short settings cost 29% and 50% more than in 0.2.0, above the 15% that was set for `full` with 500 steps. Page faults of the new in-memory
 trace are one suspect; the cause was not isolated.
+
+## Release 0.3.0 at `9bcabdd`
+
+The upload order changed after `6114343`, so the 50 sites ran again on a fresh machine of the same kind. `docs/performance.md` has these runs. Its
+figures for Flower at 6 MB and for the machine's memory are still those of the runs at `6114343`. The time limit excluded 0.2.0's second run.
+
+| `round_s`, in the order of execution | Flower, 80 MB | 0.2.0 (`6a3b266`), without replay | `9bcabdd`, replay matched | Share of Flower's | `burst_s` over the roofline |
+|---|---|---|---|---|---|
+| First | 32.63 | 5.60 | 2.52 | 0.08 | 2.4 |
+| Second | 14.34 | Not run | 2.77 | 0.19 | 2.8 |
+| Third | 15.02 | 5.27 | 2.78 | 0.19 | 2.5 |
+
+A sixth of Flower's round is still missed, except against its first run, which was again its slowest. Twice the roofline and 0.3 core-seconds
+a delta (0.33 to 0.36) are missed too. The median is 6% below that of `6114343`, which itself differed by 17% between two runs of the benchmark,
+so this shows no effect of the upload order.
