@@ -7,6 +7,7 @@ from functools import cached_property
 from types import MappingProxyType
 
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.storage.metadata.write_conditions import commit_with_conditions
 
 MAX_OPERATION_COUNT = 4096
 MAX_TRANSACTION_BYTES = 4_000_000  # Any one record then fits a reply, which etcd before 3.4.17 limits to 4 MiB.
@@ -106,7 +107,12 @@ class MetadataStore(ABC):
         A slow request is sent again, and any copy may commit, even after this call has returned. False can therefore
         mean that another copy committed, and ``expected`` must make a late copy harmless.
         """
-        if await self._commit_transaction(Transaction({**expected, **self.fence}, puts, delete_prefixes, delete_keys)):
+
+        async def commit(conditions: Mapping[str, bytes | None]) -> bool:
+            transaction = Transaction({**conditions, **self.fence}, puts, delete_prefixes, delete_keys)
+            return await self._commit_transaction(transaction)
+
+        if await commit_with_conditions(commit, self.get, expected, puts):
             return True
         for key, value in self.fence.items():
             if (actual := await self.get(key)) != value:
