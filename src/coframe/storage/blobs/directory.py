@@ -22,10 +22,17 @@ from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.storage.blobs.erasure import MAX_SHARD_COUNT, encode_chunks
-from coframe.storage.blobs.file_io import list_names, open_descriptor, read_range, write_parts, write_range
+from coframe.storage.blobs.file_io import (
+    convert_damage_errors,
+    list_names,
+    open_descriptor,
+    read_range,
+    write_parts,
+    write_range,
+)
 from coframe.storage.blobs.layout import FULL_COPY, MAX_DATA_SHARD_COUNT, Piece, count_stripes
 from coframe.storage.blobs.options import StorageOptions
-from coframe.storage.blobs.space import SpaceMonitor, WriteClass
+from coframe.storage.blobs.space import SpaceMonitor, WriteClass, select_write_class
 from coframe.storage.blobs.stripes import get_stripe
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 from coframe.storage.files import create_directory, fsync_directory
@@ -122,13 +129,14 @@ class PieceDirectory:
 
     def begin_piece(self, piece: Piece, transfer_id: str, may_use_reserve: bool) -> None:
         """Allocates nothing: in a burst, the whole pieces and the working copies of all uploads would not fit."""
-        self.space.require_space(piece.size, WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD)
+        self.space.require_space(piece.size, select_write_class(piece.blob, may_use_reserve))
         os.close(os.open(self._get_partial_path(piece, transfer_id), os.O_WRONLY | os.O_CREAT, 0o666))
 
     def write_chunk(
         self, piece: Piece, transfer_id: str, stripe_index: int, chunk: memoryview, may_use_reserve: bool
     ) -> None:
-        self.space.claim_space(len(chunk), WriteClass.ESSENTIAL if may_use_reserve else WriteClass.STARTED_PAYLOAD)
+        write_class = min(select_write_class(piece.blob, may_use_reserve), WriteClass.STARTED_PAYLOAD)
+        self.space.claim_space(len(chunk), write_class)
         path = self._get_partial_path(piece, transfer_id)
         write_range(path, piece.get_chunk_offset(stripe_index), chunk, is_direct=True)
 
@@ -143,7 +151,7 @@ class PieceDirectory:
         self, piece: Piece, transfer_id: str, chunk: memoryview, checksum: int, may_use_reserve: bool
     ) -> None:
         """Begin, write and commit a piece of a single chunk."""
-        self.space.claim_space(piece.size, WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD)
+        self.space.claim_space(piece.size, select_write_class(piece.blob, may_use_reserve))
         partial_path = self._format_partial_path(piece, transfer_id)
         with open_descriptor(partial_path, os.O_WRONLY | os.O_CREAT) as descriptor:
             write_parts(descriptor, chunk, b"" if piece.is_full_copy else _CHECKSUM.pack(checksum), is_direct=True)
@@ -216,7 +224,8 @@ class PieceDirectory:
         if piece is None:
             return None
         try:
-            self._check_file(path, piece)
+            with convert_damage_errors():
+                self._check_file(path, piece)
         except (IntegrityError, FileNotFoundError):
             return None
         directory = self._create_round_directory(piece)
@@ -310,7 +319,8 @@ class PieceDirectory:
         try:
             inode = path.stat().st_ino
             try:
-                yield path
+                with convert_damage_errors():
+                    yield path
             except IntegrityError as error:
                 logger.warning("corrupt_piece", path=str(path), cause=str(error))
                 if path.stat().st_ino == inode:

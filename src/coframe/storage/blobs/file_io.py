@@ -18,6 +18,8 @@ MIN_DIRECT_SIZE = 1 << 18
 _DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
 _OWN_NAME = re.compile(r"(removed-)?[0-9a-f]+(-[0-9a-f]+)*(\.k[0-9])?")
 STORAGE_FULL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+# A bad sector, a failed checksum of the file system (EBADMSG on ext4 and XFS), or its corrupt metadata (EUCLEAN).
+DAMAGE_ERRORS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 
 Result = TypeVar("Result")
 Arguments = TypeVarTuple("Arguments")
@@ -57,12 +59,33 @@ async def _run_in_executor(
 
 
 @contextmanager
+def convert_damage_errors() -> Iterator[None]:
+    """Raise ``IntegrityError`` for a read that fails because the file is damaged."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in DAMAGE_ERRORS:
+            raise
+        raise IntegrityError(f"the file is unreadable: {error.strerror}") from error
+
+
+@contextmanager
 def open_descriptor(path: Path | str, flags: int) -> Iterator[int]:
     descriptor = os.open(path, flags, 0o666)
     try:
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+@contextmanager
+def open_locked_file(path: Path, flags: int, operation: int) -> Iterator[int]:
+    """Hold an ``flock`` of the file that ``path`` names. Raises ``FileNotFoundError`` if it is renamed meanwhile."""
+    with open_descriptor(path, flags) as descriptor:
+        fcntl.flock(descriptor, operation)
+        if not os.path.samestat(os.fstat(descriptor), path.stat()):
+            raise FileNotFoundError(f"{path} was replaced while its lock was awaited")
+        yield descriptor
 
 
 def write_range(path: Path, offset: int, data: memoryview, *, is_direct: bool = False) -> None:
@@ -86,8 +109,9 @@ def write_parts(descriptor: int, data: memoryview, trailer: bytes, *, is_direct:
 
 
 def read_range(path: Path, offset: int, output: memoryview, *, is_direct: bool = False) -> None:
-    """Fill ``output``. Raises ``IntegrityError`` if the file is too short."""
-    _transfer_range(os.preadv, path, os.O_RDONLY, offset, output, is_direct)
+    """Fill ``output``. Raises ``IntegrityError`` if the file is too short or unreadable."""
+    with convert_damage_errors():
+        _transfer_range(os.preadv, path, os.O_RDONLY, offset, output, is_direct)
 
 
 def _transfer_range(

@@ -120,6 +120,7 @@ class Replication:
             while True:
                 try:
                     await (self._write_single_stripe() if self._stripe_count == 1 else self._write_stripes())
+                    self._require_durable_pieces()
                     self._sent_stripe_count = self._stripe_count
                     self._notify_progress()
                     return
@@ -133,6 +134,11 @@ class Replication:
         finally:
             for transfer in self._transfers.values():
                 self._replicator.end_transfer(transfer)
+
+    def _require_durable_pieces(self) -> None:
+        counts = Counter(transfer.piece for transfer in self._transfers.values() if transfer.is_durable)
+        if not any(count >= piece.data_shard_count + self._peers.fault_tolerance for piece, count in counts.items()):
+            raise UnavailableError(f"{counts.total()} nodes have made a piece durable, expected {len(self._transfers)}")
 
     async def _choose_holders(self) -> None:
         fault_tolerance = self._peers.fault_tolerance
@@ -244,6 +250,8 @@ class Replication:
                 await coroutines[transfer.node_index]
             except RefusalError as error:
                 transfer.error = error
+            except Exception as error:  # Such as a lack of memory or of threads.
+                transfer.error = UnavailableError(f"the request to node {transfer.node_index} failed: {error!r}")
 
         requests = {node: asyncio.create_task(run_request(self._transfers[node])) for node in coroutines}
         # Any minority may be slow, so the others set the reference time.

@@ -8,6 +8,7 @@ from functools import partial
 from typing import assert_never
 
 import msgspec
+import structlog
 
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import Refusal
@@ -28,6 +29,8 @@ EMPTY_BODY = memoryview(b"")
 _HELLO_DECODER = msgspec.msgpack.Decoder(messages.Hello)
 _REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 
+logger = structlog.get_logger()
+
 
 async def handle_request(directory: PieceDirectory, request: Request, body: memoryview) -> tuple[Reply, memoryview]:
     """Serve a request of a peer or of this node itself."""
@@ -38,6 +41,9 @@ async def handle_request(directory: PieceDirectory, request: Request, body: memo
         result = await run_task(_execute_request, directory, request, body)
     except RefusalError as error:
         return Reply(refusal=Refusal(error.reason, error.message)), EMPTY_BODY
+    except Exception as error:  # Such as a lack of memory or of threads. Without a reply, the sender would wait.
+        logger.exception("blob_request_failed", request=type(request).__name__)
+        return Reply(refusal=Refusal(Reason.UNAVAILABLE, f"the request failed: {error!r}")), EMPTY_BODY
     return (Reply(), result) if isinstance(result, memoryview) else (result or Reply(), EMPTY_BODY)
 
 

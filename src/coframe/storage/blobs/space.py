@@ -8,6 +8,7 @@ from collections.abc import Callable
 from enum import IntEnum
 from pathlib import Path
 
+from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs.options import StorageOptions
 
@@ -16,11 +17,21 @@ SPACE_REQUEST_LIFETIME_S = 5.0
 
 
 class WriteClass(IntEnum):
-    """Which writes a filling disk refuses first. The value is the number of quarters of the reserve to leave free."""
+    """Which writes a filling disk refuses first. The value is the number of eighths of the reserve to leave free."""
 
-    NEW_PAYLOAD = 4  # Also every stripe of a working copy.
-    STARTED_PAYLOAD = 3  # A holder that refused a piece midway would force a code that takes more space.
-    ESSENTIAL = 1  # Answers, revisions, records and repair. The last quarter is for etcd.
+    NEW_PAYLOAD = 8  # Also every stripe of a working copy.
+    STARTED_PAYLOAD = 6  # A holder that refused a piece midway would force a code that takes more space.
+    ANSWER = 4  # Also the repair of submissions. No write that a site causes goes below this.
+    ESSENTIAL = 2  # Revisions, and the records of round 0.
+    REPORT = 1  # It ends a round, also an aborted one. The last eighth is for etcd.
+
+
+def select_write_class(blob: BlobRef, may_use_reserve: bool) -> WriteClass:
+    if not may_use_reserve:
+        return WriteClass.NEW_PAYLOAD
+    if blob.kind is BlobKind.SUBMISSION:
+        return WriteClass.ANSWER
+    return WriteClass.REPORT if blob.kind is BlobKind.RECORD and blob.round_number else WriteClass.ESSENTIAL
 
 
 class SpaceMonitor:
@@ -51,7 +62,7 @@ class SpaceMonitor:
         self._used_bytes += byte_count
 
     def require_space(self, byte_count: int, write_class: WriteClass) -> None:
-        kept_bytes = self.reserved_bytes * write_class // 4
+        kept_bytes = self.reserved_bytes * write_class // WriteClass.NEW_PAYLOAD
         while byte_count > self.measure_free_bytes() - kept_bytes:
             free_bytes = self.measure_free_bytes(use_estimate=False)  # The estimate counts no deletions.
             if byte_count > free_bytes - kept_bytes and not self.drop_cached_files():

@@ -26,7 +26,7 @@ def write_recoding_status(blobs_directory: Path, status: RecodingStatus) -> None
 
 
 def read_recoding_status(blobs_directory: Path) -> RecodingStatus | None:
-    with suppress(FileNotFoundError, IntegrityError):
+    with suppress(OSError, IntegrityError):
         return read_message_file(blobs_directory / RECODING_FILE_NAME, RecodingStatus)
     return None
 
@@ -41,5 +41,5 @@ def read_maintenance_status(blobs_directory: Path) -> MaintenanceStatus | None:
     """Return None if there is no status. The file is not fsynced, so a power loss can leave it empty."""
     try:
         return decode_message((blobs_directory / STATUS_FILE_NAME).read_bytes(), MaintenanceStatus)
-    except (FileNotFoundError, RefusalError):
+    except (OSError, RefusalError):
         return None

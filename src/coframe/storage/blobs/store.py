@@ -164,8 +164,10 @@ class BlobStore:
             return data
 
     def _read_local_blob(self, blob: BlobRef) -> memoryview | None:
-        data = self.working_copies.read_blob(blob)
-        return self.directory.read_full_copy(blob) if data is None else data
+        with suppress(OSError):  # The other nodes can serve what this disk cannot.
+            data = self.working_copies.read_blob(blob)
+            return self.directory.read_full_copy(blob) if data is None else data
+        return None
 
     async def _provide_full_copy(self, blob: BlobRef) -> Path:
         piece = Piece(blob, FULL_COPY)

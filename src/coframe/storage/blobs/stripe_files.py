@@ -5,12 +5,13 @@ allocating pages. A file belongs to the pool if it has a second link, in ``pool/
 in ``spare/``. Every other large stripe uses direct I/O, so dirty pages do not grow with the number of uploads.
 """
 
+import fcntl
 import os
 import secrets
 from contextlib import suppress
 from pathlib import Path
 
-from coframe.storage.blobs.file_io import list_names, open_descriptor, read_range, write_parts, write_range
+from coframe.storage.blobs.file_io import list_names, open_locked_file, read_range, write_parts, write_range
 from coframe.storage.blobs.layout import STRIPE_SIZE
 from coframe.storage.blobs.space import SpaceMonitor, WriteClass
 
@@ -43,17 +44,19 @@ class StripeFiles:
         write_range(path, offset, data, is_direct=_is_direct(path, stripe_size))
 
     def write_whole_file(self, path: Path, data: memoryview, trailer: bytes) -> None:
-        with open_descriptor(path, os.O_WRONLY) as descriptor:
+        """The lock keeps ``remove_file`` from passing the file to another upload during the write."""
+        with open_locked_file(path, os.O_WRONLY, fcntl.LOCK_SH) as descriptor:
             write_parts(descriptor, data, trailer, is_direct=_is_direct(path, len(data)))
 
     def read_file(self, path: Path, output: memoryview) -> None:
         read_range(path, 0, output, is_direct=_is_direct(path, len(output)))
 
     def remove_file(self, path: Path) -> None:
-        if (status := path.stat()).st_nlink > 1:
-            os.rename(path, f"{self._spare_directory}/{status.st_ino}")
-        else:
-            os.unlink(path)
+        if path.stat().st_nlink > 1:
+            with suppress(BlockingIOError), open_locked_file(path, os.O_WRONLY, fcntl.LOCK_EX | fcntl.LOCK_NB) as lock:
+                os.rename(path, f"{self._spare_directory}/{os.fstat(lock).st_ino}")
+                return
+        os.unlink(path)
 
     def delete_pool(self) -> bool:
         """Delete the free files, and let those in use be deleted later. Return whether there were any."""

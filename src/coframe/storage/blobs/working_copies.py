@@ -12,7 +12,7 @@ import shutil
 import struct
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from blake3 import blake3
@@ -21,10 +21,10 @@ from xxhash import xxh3_64
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
-from coframe.protocol.errors import IntegrityError, Reason, RefusalError
-from coframe.storage.blobs.file_io import list_names, open_descriptor
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.storage.blobs.file_io import convert_damage_errors, list_names, open_descriptor, open_locked_file
 from coframe.storage.blobs.layout import STRIPE_SIZE, count_stripes, get_stripe_size
-from coframe.storage.blobs.space import SpaceMonitor, WriteClass
+from coframe.storage.blobs.space import SpaceMonitor, select_write_class
 from coframe.storage.blobs.stripe_files import StripeFiles
 
 MAX_STATELESS_AGE_S = 60.0
@@ -61,26 +61,30 @@ class WorkingCopies:
         upload = Upload(self, directory, blob, offset, may_use_reserve)
         if offset < blob.size:
             self._space.require_space(min(STRIPE_SIZE, blob.size - offset), upload.write_class)
-        directory.mkdir(exist_ok=True)
-        with _lock_state(directory, fcntl.LOCK_EX, os.O_CREAT) as descriptor:
-            stored_offset = min(_read_state(descriptor)[2], blob.size)
-            if not 0 <= offset <= stored_offset:
-                message = f"upload starts at offset {offset}, but this node has {stored_offset} bytes"
-                raise RefusalError(Reason.OFFSET_MISMATCH, message)
-            upload.write_state(descriptor)
+        with suppress(FileExistsError):
+            directory.mkdir()
+        try:
+            with _lock_state(directory, fcntl.LOCK_EX, os.O_CREAT) as descriptor:
+                stored_offset = min(_read_state(descriptor)[2], blob.size)
+                if not 0 <= offset <= stored_offset:
+                    message = f"upload starts at offset {offset}, but this node has {stored_offset} bytes"
+                    raise RefusalError(Reason.OFFSET_MISMATCH, message)
+                upload.write_state(descriptor)
+        except FileNotFoundError as error:  # The site causes this, so it must not count as a failure of the node.
+            raise RefusalError(Reason.OFFSET_MISMATCH, "another stream has just ended this upload") from error
         return upload
 
     def store_blob(self, blob: BlobRef, data: memoryview, may_use_reserve: bool) -> None:
         """``data`` must match ``blob``. Until the file is complete, it fails its check."""
         path = self._get_file_path(blob)
-        self.stripe_files.create_file(path, blob.size, _get_write_class(may_use_reserve))
+        self.stripe_files.create_file(path, blob.size, select_write_class(blob, may_use_reserve))
         self.stripe_files.write_whole_file(path, data, self._compute_checksum(blob, data))
 
     def read_blob(self, blob: BlobRef) -> memoryview | None:
         """Return the verified content in private memory, or None if there is no intact working copy."""
         if (path := self._get_file_path(blob)).exists():
             data = allocate_buffer(blob.size + _CHECKSUM_SIZE)
-            with suppress(FileNotFoundError, IntegrityError):
+            with suppress(OSError, IntegrityError):
                 self.stripe_files.read_file(path, data)
                 if data[blob.size :] == self._compute_checksum(blob, data[: blob.size]):
                     return data[: blob.size]
@@ -88,7 +92,7 @@ class WorkingCopies:
         if not directory.exists():
             return None
         data = allocate_buffer(blob.size)
-        with suppress(FileNotFoundError, IntegrityError):
+        with suppress(OSError, IntegrityError):
             with open_descriptor(directory / _STATE_NAME, os.O_RDONLY) as descriptor:
                 token, _, offset, expected_checksum = _read_state(descriptor)
             checksum = _create_checksum(token, blob)
@@ -115,7 +119,7 @@ class WorkingCopies:
         for parent in (self._uploads_directory, self._complete_directory):
             for directory in (parent / name for name in list_names(parent)):
                 # A directory without a state is being created or removed, or a crash has left it so.
-                with suppress(OSError), _lock_state(directory, fcntl.LOCK_EX, os.O_CREAT) as descriptor:
+                with suppress(OSError), _lock_state(directory, fcntl.LOCK_EX | fcntl.LOCK_NB, os.O_CREAT) as descriptor:
                     round_number = _read_state(descriptor)[1]
                     is_abandoned = time.time() - os.fstat(descriptor).st_mtime > MAX_STATELESS_AGE_S
                     if round_number <= last_ended_round and (round_number or is_abandoned):
@@ -174,13 +178,15 @@ class Upload:
     ) -> None:
         self.offset = offset
         self.may_use_reserve = may_use_reserve
-        self.write_class = _get_write_class(may_use_reserve)
+        self.write_class = select_write_class(blob, may_use_reserve)
         self._copies = copies
         self._directory = directory
         self._blob = blob
         self._token = secrets.token_bytes(16)
         self._hasher = blake3()
         self._checksum = _create_checksum(self._token, blob)
+        self._hashed_size = 0
+        self._boundary_checksums = [self._checksum.copy()]  # Its states at offset 0 and at the end of each stripe.
 
     def write_state(self, descriptor: int) -> None:
         state = _STATE.pack(self._token, self._blob.round_number, self.offset, self._checksum.intdigest())
@@ -189,7 +195,8 @@ class Upload:
     def hash_stored_bytes(self) -> None:
         for start in range(0, self.offset, STRIPE_SIZE):
             stripe = allocate_buffer(min(STRIPE_SIZE, self.offset - start))
-            self.read_stripe(start // STRIPE_SIZE, stripe)
+            with self._lock_as_owner(fcntl.LOCK_SH):
+                self._read_file(start // STRIPE_SIZE, stripe)
             self._hash_bytes(stripe)
 
     def get_digest(self) -> str:
@@ -210,8 +217,18 @@ class Upload:
             self.write_state(descriptor)
 
     def read_stripe(self, stripe_index: int, output: memoryview) -> None:
+        """Fill ``output`` with the bytes that were hashed. A damaged file discards the upload."""
+        if not output:
+            return
         with self._lock_as_owner(fcntl.LOCK_SH):
-            self._copies.stripe_files.read_file(self._directory / str(stripe_index), output)
+            checksum = self._boundary_checksums[stripe_index].copy()
+            with suppress(IntegrityError):
+                self._read_file(stripe_index, output)
+                checksum.update(output)
+            if checksum.intdigest() != self._boundary_checksums[stripe_index + 1].intdigest():
+                (self._directory / str(stripe_index)).unlink(missing_ok=True)
+                self._copies.remove_directory(self._directory)
+                raise UnavailableError(f"stripe {stripe_index} of the upload was damaged on this node's disk")
 
     def complete(self) -> None:
         """Make the working copy readable by its blob reference, unless it was displaced. Its hash must match."""
@@ -224,8 +241,21 @@ class Upload:
             self._copies.remove_directory(self._directory)
 
     def _hash_bytes(self, data: memoryview) -> None:
-        self._checksum.update(data)
         self._hasher.update(data)
+        while data:
+            size = min(len(data), STRIPE_SIZE - self._hashed_size % STRIPE_SIZE)
+            self._checksum.update(data[:size])
+            data, self._hashed_size = data[size:], self._hashed_size + size
+            if self._hashed_size % STRIPE_SIZE == 0 or self._hashed_size == self._blob.size:
+                self._boundary_checksums.append(self._checksum.copy())
+
+    def _read_file(self, stripe_index: int, output: memoryview) -> None:
+        path = self._directory / str(stripe_index)
+        try:
+            self._copies.stripe_files.read_file(path, output)
+        except IntegrityError:
+            path.unlink(missing_ok=True)  # Recycling would pass a bad sector to the next upload.
+            raise
 
     @contextmanager
     def _lock_as_owner(self, operation: int) -> Iterator[int]:
@@ -242,22 +272,12 @@ class Upload:
             raise RefusalError(Reason.OFFSET_MISMATCH, "this node no longer has the start of this upload") from error
 
 
-@contextmanager
-def _lock_state(directory: Path, operation: int, flags: int = 0) -> Iterator[int]:
-    path = directory / _STATE_NAME
-    with open_descriptor(path, os.O_RDWR | flags) as descriptor:
-        fcntl.flock(descriptor, operation)
-        if not os.path.samestat(os.fstat(descriptor), path.stat()):
-            raise FileNotFoundError(f"{path} was replaced while its lock was awaited")
-        yield descriptor
+def _lock_state(directory: Path, operation: int, flags: int = 0) -> AbstractContextManager[int]:
+    return open_locked_file(directory / _STATE_NAME, os.O_RDWR | flags, operation)
 
 
 def _format_name(blob: BlobRef) -> str:
     return f"{blob.round_number}-{blob.digest}-{blob.size}"
-
-
-def _get_write_class(may_use_reserve: bool) -> WriteClass:
-    return WriteClass.ESSENTIAL if may_use_reserve else WriteClass.NEW_PAYLOAD
 
 
 def _create_checksum(token: bytes, blob: BlobRef) -> xxh3_64:
@@ -266,4 +286,8 @@ def _create_checksum(token: bytes, blob: BlobRef) -> xxh3_64:
 
 
 def _read_state(descriptor: int) -> tuple[bytes, int, int, int]:
-    return _STATE.unpack(os.pread(descriptor, _STATE.size, 0).ljust(_STATE.size, b"\0"))
+    """An unreadable state counts as an empty one."""
+    state = b""
+    with suppress(IntegrityError), convert_damage_errors():
+        state = os.pread(descriptor, _STATE.size, 0)
+    return _STATE.unpack(state.ljust(_STATE.size, b"\0"))
