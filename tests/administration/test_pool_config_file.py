@@ -3,6 +3,7 @@ import tomllib
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.protocol.audit_policy import Version1AuditPolicy
@@ -12,7 +13,7 @@ from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import GateConfig, IncreaseGate
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.pool_file import apply_changes, format_config, list_changes
+from coframe.protocol.pool_file import apply_changes, apply_sources, format_config, list_changes
 from coframe.simulation.genesis import create_open_config
 
 CONFIG = PoolConfig(
@@ -54,6 +55,8 @@ def test_values_are_in_seconds_and_real_units() -> None:
         ({"rounds": {"quorum": 0}}, "rounds.quorum = 0 is out of range: Expected `int` >= 1$"),
         ({"rounds": {"quorum": 10**400}}, "expected a finite number"),
         ({"rounds": {"deadline_s": 1e30}}, "expected a finite number"),
+        ({"rounds": {"deadline_s": MAX_INTEGER // 1000}}, "at most 1000000000$"),
+        ({"rounds": {"challenge_timeout_s": MAX_INTEGER // 1000}}, "at most 1000000000$"),
         ({"recipe": {"step_size": 1}}, "recipe.step_size = 1.0 is out of range: in units of 1/16777216, .* to 131072"),
         ({"rounds": {"quorum": 2.5}}, "Expected `int`.*rounds.quorum"),
         ({"rounds": {"deadline_s": "12 min"}}, "Expected `float`.*rounds.deadline_s"),
@@ -65,6 +68,20 @@ def test_values_are_in_seconds_and_real_units() -> None:
 def test_invalid_change_names_the_cause(tables: dict[str, object], expected: str) -> None:
     with pytest.raises(ConfigError, match=expected):
         apply_changes(CONFIG, tables, "file")
+
+
+@pytest.mark.parametrize(
+    ("tables", "expected_percent"),
+    [
+        ([{"quorum_percent": 50}, {"quorum": 2}], 50),
+        ([{"quorum": 2}, {"quorum_percent": 50}], 50),
+        ([{"deadline_s": 5}, {"quorum": 2}], UNSET),
+    ],
+)
+def test_given_quorum_percent_applies_in_any_order(tables: list[dict[str, int]], expected_percent: object) -> None:
+    config = replace(create_open_config(CONFIG.model, Recipe()), rounds=RoundPolicy(3, quorum_percent=50))
+    rounds = apply_sources(config, [({"rounds": table}, "--set") for table in tables]).rounds
+    assert (rounds.quorum, rounds.quorum_percent) == (2, expected_percent)
 
 
 def test_version_2_settings_round_trip() -> None:

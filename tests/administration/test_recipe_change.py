@@ -29,6 +29,14 @@ def test_recipe_change_gives_the_gates_of_a_new_pool(tmp_path: Path) -> None:
         assert tomllib.loads(pool.run_command("configure"))["gates"] == expected | chosen
 
 
+def test_recipe_change_keeps_a_given_gate_that_has_its_present_value(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_definition(local_steps=500, quorum=1)) as pool:
+        pool.run_command("configure", "--set=gates.residual_limit=2", "--set=gates.clip_norm=3")
+        (path := tmp_path / "change.toml").write_text("[recipe]\nlocal_steps = 20\n[gates]\nclip_norm = 3\n")
+        gates = pool.run_json_command("configure", path, "--set=gates.residual_limit=2")["gates"]
+        assert (gates["residual_limit"], gates["clip_norm"]) == (2, 3)
+
+
 def test_configure_warns_of_a_setting_that_sites_decline(tmp_path: Path) -> None:
     with start_pool(tmp_path, create_definition(local_steps=500, quorum=1)) as pool:
         for access, is_declined in (("open", True), ("restricted", False)):

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import reduce
 from typing import Any, NamedTuple, cast
 
@@ -14,6 +14,8 @@ from coframe.protocol.encoding import FORMAT_VERSION, MAX_INTEGER
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.model_config import DeltaEncoding
 from coframe.protocol.pool_config import DEFAULT_QUORUM_PERCENT, DeltaAccess, PoolConfig
+
+MAX_TIMEOUT_S = 10**9  # Nodes add a round's timeouts to the Unix time, and print the sum as a date.
 
 
 class Setting(NamedTuple):
@@ -117,18 +119,29 @@ def list_changes(before: PoolConfig, after: PoolConfig) -> list[str]:
 
 def apply_changes(config: PoolConfig, tables: dict[str, Any], source: str) -> PoolConfig:
     """Return ``config`` with the values in ``tables``. Raises ``ConfigError`` for an unknown key or a bad value."""
-    content = msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source))
-    _check_file_version(content, config, source)
-    values = _flatten_tables(content)
+    return apply_sources(config, [(tables, source)])
+
+
+def apply_sources(config: PoolConfig, sources: Sequence[tuple[dict[str, Any], str]]) -> PoolConfig:
+    """Like ``apply_changes``, for pairs of tables and their source. Of two values for one key, the later applies."""
+    values: dict[str, tuple[Any, str]] = {}
+    for tables, source in sources:
+        content = msgspec.to_builtins(convert_config(tables, _FILE_TYPE, source))
+        _check_file_version(content, config, source)
+        values |= {name: (value, source) for name, value in _flatten_tables(content).items()}
     if "rounds.quorum" in values and config.rounds.quorum_percent == DEFAULT_QUORUM_PERCENT:
-        values.setdefault("rounds.quorum_percent", 0)  # A chosen quorum replaces the whole default.
-    for name, value in values.items():
+        # A chosen quorum replaces the whole default.
+        values.setdefault("rounds.quorum_percent", (0, values["rounds.quorum"][1]))
+    for name, (value, source) in values.items():
         setting = _SETTINGS_BY_NAME[name]
         if _read_setting(config, setting) is None and not setting.choices:
             remedy = "; run `coframe pool upgrade` first" if config.version < FORMAT_VERSION else ""
             raise ConfigError(f"{source}: this pool of format version {config.version} has no {name}{remedy}")
         is_unlimited = value == math.inf and name.endswith(("_limit", "_norm", "_width"))
         try:
+            is_timeout = name.endswith("_s") and name != "rounds.interval_s"
+            if is_timeout and value > MAX_TIMEOUT_S and value != _read_setting(config, setting):
+                raise ValueError(f"expected a finite number of at most {MAX_TIMEOUT_S}")
             stored = value if setting.choices else MAX_INTEGER if is_unlimited else _convert_to_stored(value, setting)
             config = _write_setting(config, setting, stored)
         except ValueError as error:

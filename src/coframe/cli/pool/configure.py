@@ -7,6 +7,7 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
+from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.formats import get_round_format
@@ -15,7 +16,7 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.config_files import read_toml
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.pool_file import apply_changes, describe_config, format_config, list_changes
+from coframe.protocol.pool_file import apply_sources, describe_config, format_config, list_changes
 from coframe.site.transport import PoolClient
 
 
@@ -35,9 +36,8 @@ def configure_pool(
     attempts: list[tuple[PoolConfig, PoolConfig]] = []
 
     async def set_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
-        before = after = await client.download_message(settings.config, PoolConfig)
-        for tables, source in sources:
-            after = apply_changes(after, tables, source)
+        before = await client.download_message(settings.config, PoolConfig)
+        after = apply_sources(before, sources)
         if after.rounds.quorum > before.rounds.quorum:
             await _check_quorum(client, before.rounds.quorum, after.rounds.quorum, is_forced)
         if validation_logs is not None:
@@ -47,11 +47,17 @@ def configure_pool(
         if after.recipe != before.recipe and get_round_format(after.version).is_trainable:
             from coframe.cli.pool.recalibration import recalibrate_config
 
-            after = await recalibrate_config(client, before, after)
+            after = await recalibrate_config(client, before, after, _list_given_gates(before, sources))
         attempts.append((before, after))
         return settings if after == before else replace(settings, config=await client.put_config(after))
 
-    update_settings(credentials, set_config)
+    async def read_config(client: PoolClient) -> None:
+        await set_config(client, await client.get_settings())
+
+    if sources or validation_logs is not None:
+        update_settings(credentials, set_config)
+    else:
+        run_with_client(credentials, read_config)
     before, after = attempts[-1]
     if shortening := describe_shortening(after):
         click.echo(shortening, err=True)
@@ -69,6 +75,17 @@ def configure_pool(
         click.echo("\n  ".join(["Changed for the next round:", *changes]))
     else:
         click.echo("The pool already has these values.")
+
+
+def _list_given_gates(config: PoolConfig, sources: Sequence[tuple[dict[str, Any], str]]) -> set[str]:
+    """A saved copy of the configuration repeats every gate, so in it only a changed value counts as given."""
+    all_keys = describe_config(config)["gates"].keys()
+    return {
+        key
+        for tables, _ in sources
+        if "format_version" not in tables and not all_keys <= tables.get("gates", {}).keys()
+        for key in tables.get("gates", {})
+    }
 
 
 async def _check_quorum(client: PoolClient, current_quorum: int, quorum: int, is_forced: bool) -> None:

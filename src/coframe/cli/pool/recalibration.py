@@ -1,6 +1,7 @@
 """The part of ``pool configure`` that follows a change of the recipe."""
 
 import asyncio
+from collections.abc import Collection
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,8 +19,10 @@ from coframe.simulation.recalibration import recalibrate_gates
 from coframe.site.transport import PoolClient
 
 
-async def recalibrate_config(client: PoolClient, before: PoolConfig, after: PoolConfig) -> PoolConfig:
-    """Return ``after`` with gates for its recipe. A gate setting that differs from ``before`` takes precedence."""
+async def recalibrate_config(
+    client: PoolClient, before: PoolConfig, after: PoolConfig, given_keys: Collection[str]
+) -> PoolConfig:
+    """Return ``after`` with gates for its recipe. A gate that is given or differs from ``before`` keeps its value."""
     get_round_format(after.version).check_config(after)
     definition = PoolDefinition(
         after,
@@ -30,7 +33,7 @@ async def recalibrate_config(client: PoolClient, before: PoolConfig, after: Pool
     with show_stages() as on_progress:
         gates = await asyncio.to_thread(recalibrate_gates, definition, on_progress)
     previous, requested = (describe_config(config)["gates"] for config in (before, after))
-    overrides = {key: value for key, value in requested.items() if value != previous.get(key)}
+    overrides = {key: value for key, value in requested.items() if key in given_keys or value != previous.get(key)}
     return apply_changes(replace(after, gates=gates), {"gates": overrides}, "the gate settings")
 
 
