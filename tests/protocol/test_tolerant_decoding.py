@@ -1,4 +1,5 @@
 import pickle
+import tracemalloc
 
 import msgspec
 import pytest
@@ -69,3 +70,14 @@ def test_mismatch_names_both_releases_and_the_older_side():
     assert describe_mismatch("0.10.0").endswith(f"0.10.0 {common} this machine")
     assert describe_mismatch(None).endswith(f"0.2.0 or older {common} the nodes")
     assert parse_release("0.3.1rc1") and not parse_release("=cmd()") and not parse_release("1.2.3" * 9)
+
+
+def test_description_of_an_invalid_body_does_not_decode_it():
+    body = b"[" + b"[[[[[[[[]]]]]]]]," * 50_000 + b'{"version": 9}]'
+    tracemalloc.start()
+    try:
+        with pytest.raises(RefusalError, match="the format version is 9"):
+            decode_message(memoryview(body), Receipt)
+        assert tracemalloc.get_traced_memory()[1] < len(body)
+    finally:
+        tracemalloc.stop()

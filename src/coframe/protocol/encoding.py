@@ -3,7 +3,7 @@
 A message is JSON with sorted keys, no white space and no floating-point numbers.
 """
 
-from contextlib import suppress
+import re
 from functools import cache
 from typing import Annotated, Literal, TypeVar
 
@@ -35,6 +35,7 @@ class Message(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 _ENCODER = msgspec.json.Encoder(order="sorted")
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _get_decoder = cache(msgspec.json.Decoder)
+_UNKNOWN_VERSION_PATTERN = re.compile(rb'"version"\s*:\s*([1-9][0-9]{1,17}|[%d-9])\s*[,}]' % (FORMAT_VERSION + 1))
 
 
 def encode_message(message: object) -> bytes:
@@ -52,10 +53,12 @@ def decode_message(data: Bytes, message_type: type[T]) -> T:
 
 
 def describe_decode_error(data: Bytes, error: Exception) -> str:
-    """Name an unknown version before any other cause: a decoder stops at the first field that the version added."""
-    with suppress(*DECODE_ERRORS):
-        return describe_unknown_version(msgspec.json.decode(data)) or str(error)
-    return str(error)
+    """Name an unknown version before any other cause: a decoder stops at the first field that the version added.
+
+    Any client can send ``data``, so it is searched and not decoded: nested lists would cost 0.3 s for each MB.
+    """
+    match = _UNKNOWN_VERSION_PATTERN.search(data)
+    return (match and describe_unknown_version({"version": int(match[1])})) or str(error)
 
 
 def describe_unknown_version(value: object) -> str | None:
