@@ -2,9 +2,11 @@
 
 import asyncio
 import os
+import secrets
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
+from urllib.parse import urlencode
 
 import click
 
@@ -64,6 +66,12 @@ def run_with_checkpoint(directory: Path, operation: Callable[[PoolClient], Await
         return result
 
     return run_with_client(directory, run_operation)
+
+
+async def change_members(client: PoolClient, method: str, path: str, message: object, **parameters: str) -> None:
+    """Send the request with an ID, so that a copy which arrives after the reply changes nothing."""
+    query = urlencode(parameters | {"request": secrets.token_hex(16)})
+    await client.request(method, f"{path}?{query}", object, message)
 
 
 def choose_source(credentials: Path | None, bundle_directory: Path | None) -> Path:

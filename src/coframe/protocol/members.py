@@ -1,13 +1,14 @@
 """The identity of a pool and of its members."""
 
 import unicodedata
+from collections.abc import Iterable, Mapping
 from enum import StrEnum
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message
 
 MemberName = Annotated[str, msgspec.Meta(min_length=1, max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
 Salt = Annotated[str, msgspec.Meta(min_length=64)]
@@ -77,6 +78,23 @@ class Member(Message, frozen=True):
     @property
     def is_active_administrator(self) -> bool:
         return self.role == Role.ADMINISTRATOR and self.public_key is not None and not self.is_revoked
+
+
+def has_enrollment(current: Member | None, requested: Member) -> bool:
+    """Return whether ``current`` stems from the enrollment ``requested``. An invitation is never issued twice."""
+    if current is None or current.invitation_hash != requested.invitation_hash:
+        return False
+    states = [(member.public_key, member.role, member.is_revoked) for member in (current, requested)]
+    return requested.invitation_hash is not None or states[0] == states[1]
+
+
+def hash_replaced_members(current: Mapping[str, Member], requested: Iterable[Member]) -> str:
+    """Hash what administrators set in the records that ``requested`` replaces. A member can change its own key."""
+    replaced = [
+        current[new.name] for new in requested if new.name in current and not has_enrollment(current[new.name], new)
+    ]
+    states = [(member.name, member.role, member.invitation_hash, member.is_revoked) for member in replaced]
+    return derive_bytes("replaced members", encode_message(states)).hex()
 
 
 class Roster(Message, frozen=True):

@@ -2,6 +2,7 @@
 
 import re
 import secrets
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,12 +12,12 @@ from msgspec.structs import astuple, replace
 
 from coframe.admin.node_changes import fetch_node_status
 from coframe.cli.addresses import DEFAULT_FIRST_PORT, parse_address
-from coframe.cli.client import run_with_checkpoint
+from coframe.cli.client import change_members, run_with_checkpoint
 from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
 from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.members import Member, Role
+from coframe.protocol.members import Member, Role, hash_replaced_members
 from coframe.protocol.nodes import format_url
 from coframe.site.invitations import Invitation, save_invitations
 from coframe.site.transport import PoolClient
@@ -95,6 +96,8 @@ async def _enroll_entries(
             continue
         if entry.public_key is None:
             token, path = secrets.token_bytes(32), output_directory / _format_file_name(entry.name)
+            if (other := invitations.get(path.name)) is not None:
+                raise CoframeError(f"{entry.name!r} and {other.name!r} would share the file {path}; change one name")
             invitations[path.name] = Invitation(identity, entry.name, role, token.hex())
             invitation_hash = hash_bytes(token)
         reinstated_round = previous.reinstated_round if previous else 0
@@ -104,7 +107,8 @@ async def _enroll_entries(
     if invitations:  # The files come first: a member whose token was lost could not join.
         save_invitations(output_directory, invitations)
     if changes:
-        await client.put_members(changes)
+        previous_hash = hash_replaced_members({member.name: member for member in existing.values()}, changes)
+        await change_members(client, "PUT", "/v1/admin/members", changes, previous=previous_hash)
     return enrollments
 
 
@@ -121,5 +125,7 @@ def _check_entry(entry: RosterEntry, member: Member | None, is_reissue: bool) ->
 
 def _format_file_name(name: str) -> str:
     """Return a file name that is safe on any file system. The hash separates names with the same letters."""
-    stem = "-".join(re.findall(r"[^\W_]+", name.lower()))[:40].rstrip("-")
-    return f"{stem}-{hash_bytes(name.encode())[:8]}.json"
+    encoding = sys.getfilesystemencoding()
+    encodable_name = name.lower().encode(encoding, "replace").decode(encoding)
+    stem = "-".join(re.findall(r"[^\W_]+", encodable_name))[:40].rstrip("-") or "member"
+    return f"{stem}-{hash_bytes(name.encode())[:16]}.json"

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from coframe.cli.client import run_with_checkpoint
+from coframe.cli.client import change_members, run_with_checkpoint
 from coframe.cli.pool.roster import normalize_name
 from coframe.protocol.config_files import suggest_nearest
 from coframe.protocol.errors import CoframeError
@@ -22,9 +22,9 @@ def revoke_members(names: Sequence[str], credentials: Path) -> None:
         if client.credentials.name in revoked:
             raise CoframeError(f"{client.credentials.name!r} is the caller; another administrator must revoke it")
         config = await client.download_message((await client.get_settings()).config, PoolConfig)
-        await client.request("POST", "/v1/admin/revocations", object, revoked)
+        await change_members(client, "POST", "/v1/admin/revocations", revoked)
         click.echo(f"Revoked: {', '.join(revoked)}")
-        site_count = sum(member.is_active_site and member.name not in revoked for member in members)
+        site_count = len({member.name for member in members if member.is_active_site}.difference(revoked))
         if site_count < config.rounds.quorum:
             message = f"warning: {site_count} sites remain and the quorum is {config.rounds.quorum}; no round can open"
             click.echo(message, err=True)
@@ -36,7 +36,7 @@ def reinstate_members(names: Sequence[str], credentials: Path) -> None:
 
     async def put_reinstatements(client: PoolClient) -> None:
         reinstated = _resolve_names(await client.list_members(), names)
-        await client.request("POST", "/v1/admin/reinstatements", object, reinstated)
+        await change_members(client, "POST", "/v1/admin/reinstatements", reinstated)
         click.echo(f"Reinstated from the next round: {', '.join(reinstated)}")
 
     run_with_checkpoint(credentials, put_reinstatements)

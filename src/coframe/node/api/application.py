@@ -1,8 +1,7 @@
 """Builds the HTTP application: authentication, roles, limits and the translation of errors."""
 
-import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 import structlog
@@ -22,14 +21,16 @@ from coframe.node.api.bodies import close_bypassed_connection
 from coframe.node.api.calls import Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
+from coframe.node.api.refusal_pauses import create_pause_middleware, record_caller
 from coframe.node.control import add_release_header
 from coframe.node.http_buffers import build_reply
-from coframe.node.rate_limits import MemberLimits
+from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
+from coframe.storage.metadata.write_conditions import require_for_writes
 
 ROUTES = [
     *submission_routes.ROUTES,
@@ -59,7 +60,6 @@ STATUS_CODES = {
     Reason.STORAGE_FULL: 507,
 }
 CONFLICT_STATUS_CODE = 409
-REFUSAL_PAUSE_S = 0.5
 
 logger = structlog.get_logger()
 
@@ -75,14 +75,7 @@ async def translate_errors(
     try:
         return await handler(request)
     except RefusalError as error:
-        response = build_refusal(error.reason, error.message)
-        if error.reason in (Reason.RATE_LIMITED, Reason.UNAUTHENTICATED):
-            # A connection's requests are served in order, so this bounds the cost of a caller that ignores refusals.
-            with suppress(ConnectionError):
-                await response.prepare(request)
-                await response.write_eof()
-                await asyncio.sleep(REFUSAL_PAUSE_S)
-        return response
+        return build_refusal(error.reason, error.message)
     except (web.HTTPNotFound, web.HTTPMethodNotAllowed):
         return build_refusal(Reason.NOT_FOUND, f"there is no endpoint {request.method} {request.path[:200]!a}")
     except web.RequestPayloadError as error:
@@ -95,8 +88,6 @@ async def translate_errors(
 
 
 def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes: Iterable[Route]) -> web.Application:
-    limits = MemberLimits()
-
     def verify_request(request: web.Request) -> Call:
         header, pool = request.headers.get("Authorization", ""), context.runtime.identity.public_key
         return Call(context, request, *verify_authorization(header, pool, request.method, request.raw_path))
@@ -104,17 +95,21 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
     async def handle_route(route: Route, request: web.Request) -> web.StreamResponse:
         call = verify_request(request)
         context.view.require_contact(MAX_MEMBERSHIP_AGE_S)
-        member = await context.membership.authenticate_key(call.public_key)
+        authenticate_caller = partial(context.membership.authenticate_key, call.public_key, route.admits_revoked)
+        member = await authenticate_caller()
         guard.record_request(request, member.name)
-        with limits.admit_request(member):
+        record_caller(request, is_member=True)
+        condition = build_caller_condition(member, route.admits_revoked)
+        with context.limits.admit_request(member), require_for_writes(condition):
             if member.role not in route.roles:
                 roles = " or ".join(sorted(route.roles))
                 message = f"{route.method} {route.path} needs the role {roles}, but {member.name!r} is {member.role}"
                 raise RefusalError(Reason.FORBIDDEN, message)
-            reply = await route.handler(call, member)
+            reply = await route.handler(replace(call, check_caller=authenticate_caller), member)
             return reply if isinstance(reply, web.StreamResponse) else build_reply(reply)
 
     async def handle_unenrolled_key(handler: Callable[[Call], Awaitable[Member]], request: web.Request) -> web.Response:
+        record_caller(request, is_member=False)
         return build_reply(await handler(verify_request(request)))
 
     async def handle_health(request: web.Request) -> web.Response:
@@ -128,7 +123,7 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
             raise UnavailableError(failure)
         return web.Response(text="ready\n")
 
-    application = web.Application(middlewares=[translate_errors])
+    application = web.Application(middlewares=[create_pause_middleware(), translate_errors])
     application.on_response_prepare.extend((close_bypassed_connection, add_release_header))
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)

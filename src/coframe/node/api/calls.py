@@ -1,6 +1,7 @@
 """One authenticated request, with bounded reads of its parameters and body."""
 
 import re
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import TypeVar
@@ -8,7 +9,7 @@ from typing import TypeVar
 from aiohttp import web
 
 from coframe.node.api.admission import MAX_CONTACT_AGE_S
-from coframe.node.api.bodies import RequestBody
+from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S, InterruptedTransferError, RequestBody
 from coframe.node.api.context import ApiContext
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.buffers import allocate_buffer
@@ -18,6 +19,7 @@ from coframe.protocol.members import Member, Role
 from coframe.storage.blobs.ingest import READ_INTERVAL_S
 
 MAX_MESSAGE_SIZE = 16 << 10
+MIN_BODY_BYTES_PER_S = 2000  # The mean after ``BODY_IDLE_TIMEOUT_S``. It bounds a body's total time.
 _COUNT_PATTERN = re.compile(r"[0-9]{1,15}")
 
 T = TypeVar("T")
@@ -31,6 +33,7 @@ class Call:
     request: web.Request
     public_key: str
     body_hash: str | None
+    check_caller: Callable[[], Awaitable[object]] | None = None  # Raises if the key has lost its access.
 
     def get_count(self, name: str, default: int | None = None) -> int:
         """Return the path or query parameter ``name`` as a non-negative integer."""
@@ -67,6 +70,14 @@ class Call:
             while missing:
                 missing = missing[await source.read_into(missing, READ_INTERVAL_S) :]
                 self.context.view.require_contact(MAX_CONTACT_AGE_S)
+                wait_s = source.get_wait_time(time.monotonic())
+                if missing and wait_s > BODY_IDLE_TIMEOUT_S + source.received_size / MIN_BODY_BYTES_PER_S:
+                    raise InterruptedTransferError(
+                        f"{source.received_size} bytes of the request body arrived in {wait_s:.0f} s; "
+                        f"the minimum is {MIN_BODY_BYTES_PER_S} bytes a second after {BODY_IDLE_TIMEOUT_S:g} s"
+                    )
+        if self.check_caller is not None:
+            await self.check_caller()
         if (actual_hash := hash_bytes(body)) != expected_hash:
             message = f"the body has hash {actual_hash}, but the Authorization header signs {expected_hash}"
             raise RefusalError(Reason.UNAUTHENTICATED, message)
@@ -84,6 +95,7 @@ class Route:
     path: str
     roles: frozenset[Role]
     handler: Callable[[Call, Member], Awaitable[object]]
+    admits_revoked: bool = False  # The handler then decides what the last key of a revoked member may do.
 
 
 ANY_ROLE = frozenset(Role)

@@ -17,6 +17,7 @@ class ConnectionGuard:
 
     def __init__(self) -> None:
         self._anonymous: dict[RequestHandler, float] = {}  # To the time of the last request.
+        self._evicted: dict[RequestHandler, float] = {}  # They had no transport yet, as during a TLS handshake.
         self._by_member: dict[str, dict[RequestHandler, None]] = {}
 
     def create_protocol(self, runner: web.AppRunner) -> RequestHandler:
@@ -25,7 +26,10 @@ class ConnectionGuard:
         protocol = runner.server()
         self._anonymous[protocol] = time.monotonic()
         if len(self._anonymous) > MAX_ANONYMOUS_CONNECTIONS:
-            self._close_anonymous(next(iter(self._anonymous)))
+            oldest = next(iter(self._anonymous))
+            if oldest.transport is None:
+                self._evicted[oldest] = self._anonymous[oldest]
+            self._close_anonymous(oldest)
         return protocol
 
     def record_request(self, request: web.Request, member_name: str | None = None) -> None:
@@ -46,6 +50,9 @@ class ConnectionGuard:
             cutoff = time.monotonic() - ANONYMOUS_TIMEOUT_S
             for protocol in [protocol for protocol, used_at in self._anonymous.items() if used_at < cutoff]:
                 self._close_anonymous(protocol)
+            for protocol in self._evicted:
+                _abort_connection(protocol)
+            self._evicted = {protocol: used_at for protocol, used_at in self._evicted.items() if used_at >= cutoff}
             self._by_member = {
                 name: connections
                 for name, connections in self._by_member.items()

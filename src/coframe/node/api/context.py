@@ -6,7 +6,7 @@ from functools import cached_property
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api.admission import Admission
 from coframe.node.api.transfer_monitor import TransferMonitor
-from coframe.node.rate_limits import DownloadQueue, TokenBucket, create_error_report_buckets
+from coframe.node.rate_limits import DownloadQueue, MemberLimits, TokenBucket, create_error_report_buckets
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
@@ -28,6 +28,7 @@ class ApiContext:
     membership: Membership
     admission: Admission
     transfers: TransferMonitor
+    limits: MemberLimits = field(default_factory=MemberLimits)
     downloads: DownloadQueue = field(default_factory=DownloadQueue)
     error_report_buckets: dict[str, TokenBucket] = field(default_factory=create_error_report_buckets)
     head_update: TaskCache[BlobRef, memoryview] = field(default_factory=lambda: TaskCache(1))

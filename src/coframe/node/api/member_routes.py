@@ -1,15 +1,19 @@
 """Endpoints for a member's own record, and for the administrator."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, decode_withheld_episodes
 from coframe.aggregation.version3.config import check_withheld_episodes
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.state.completed_requests import apply_once
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.config_files import ConfigError
+from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, Member, MemberName
 from coframe.protocol.pool_config import PoolConfig
@@ -18,17 +22,17 @@ from coframe.storage.clock import get_unix_time_ms
 
 MAX_MEMBER_LIST_SIZE = 16 << 20  # About 50,000 members.
 MAX_ASSETS_SIZE = 1 << 30
+MAX_UNENROLLED_BODY_SIZE = 2 << 10  # A certificate for the longest name, with every character escaped.
 
 
 async def join_pool(call: Call) -> Member:
-    token = (await call.read_message(JoinRequest)).token
+    token = (await call.read_message(JoinRequest, MAX_UNENROLLED_BODY_SIZE)).token
     return await call.context.membership.redeem_invitation(token, call.public_key)
 
 
 async def recover_key(call: Call) -> Member:
-    certificate = verify_message(
-        await call.read_message(Signed[KeyCertificate]), call.context.runtime.identity.public_key
-    )
+    signed = await call.read_message(Signed[KeyCertificate], MAX_UNENROLLED_BODY_SIZE)
+    certificate = verify_message(signed, call.context.runtime.identity.public_key)
     if certificate.public_key != call.public_key:
         message = f"the certificate is for key {certificate.public_key}, but {call.public_key} signed the request"
         raise RefusalError(Reason.UNAUTHENTICATED, message)
@@ -63,16 +67,27 @@ async def list_members(call: Call, _: Member) -> list[Member]:
 
 async def put_members(call: Call, _: Member) -> list[Member]:
     members = await call.read_message(list[Member], MAX_MEMBER_LIST_SIZE)
-    await call.context.membership.put_members(members)
+    await _apply_once(call, partial(call.context.membership.put_members, members, call.request.query.get("previous")))
     return members
 
 
 async def revoke_members(call: Call, _: Member) -> None:
-    await call.context.membership.revoke_members(await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE))
+    names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
+    await _apply_once(call, partial(call.context.membership.revoke_members, names))
 
 
 async def reinstate_members(call: Call, _: Member) -> None:
-    await call.context.membership.reinstate_members(await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE))
+    names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
+    await _apply_once(call, partial(call.context.membership.reinstate_members, names))
+
+
+async def _apply_once(call: Call, change: Callable[[], Awaitable[None]]) -> None:
+    if "request" not in call.request.query:
+        await change()
+        return
+    parts = call.public_key, call.request.raw_path, call.require_body_hash()
+    request_id = derive_bytes("request", *(part.encode(errors="replace") for part in parts), length=16).hex()
+    await apply_once(call.context.runtime.metadata, request_id, change)
 
 
 async def get_settings(call: Call, _: Member) -> PoolSettings:

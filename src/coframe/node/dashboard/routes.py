@@ -15,6 +15,7 @@ from coframe.node.api.calls import ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.connections import ConnectionGuard
 from coframe.node.api.context import ApiContext
 from coframe.node.api.error_report_routes import read_error_reports
+from coframe.node.api.refusal_pauses import record_caller
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.health import fetch_health
 from coframe.node.dashboard.metrics import render_metrics
@@ -84,7 +85,7 @@ class Dashboard:
             application.router.add_route("GET", path, _redirect_to_overview)
         routes = [(route.method, route.resource.canonical) for route in application.router.routes() if route.resource]
         self._counters = RequestCounters(self._context.runtime.data_directory / "metrics", self._worker_index, routes)
-        application.middlewares.insert(0, self._render_errors)
+        application.middlewares.insert(1, self._render_errors)  # The first one sends a refusal before it pauses.
         application.middlewares.insert(0, self._count_request)
 
     async def run(self) -> None:
@@ -135,10 +136,14 @@ class Dashboard:
             response.headers["WWW-Authenticate"] = CHALLENGE
             return response
         guard.record_request(request, member.name)
-        if member.role not in STATUS_READER_ROLES:
-            message = f"{request.path} needs the role administrator or auditor, but {member.name!r} is {member.role}"
-            raise RefusalError(Reason.FORBIDDEN, message)
-        return await handler(request)
+        record_caller(request, is_member=True)
+        with self._context.limits.admit_request(member):
+            if member.role not in STATUS_READER_ROLES:
+                cause = f"{member.name!r} is {member.role}"
+                raise RefusalError(
+                    Reason.FORBIDDEN, f"{request.path} needs the role administrator or auditor, but {cause}"
+                )
+            return await handler(request)
 
     async def _authenticate_token(self, header: str) -> Member:
         scheme, _, token = header.partition(" ")

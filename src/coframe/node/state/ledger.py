@@ -327,6 +327,9 @@ class Ledger:
     async def get_member(self, name: str) -> Member | None:
         return await self._get_message(MEMBER_PREFIX + name, Member)
 
+    async def get_member_generation(self, name: str) -> int:
+        return int(await self._metadata.get(MEMBER_GENERATION_PREFIX + name) or 0)
+
     async def find_member(self, public_key: str) -> Member | None:
         """Return the member that holds or once held ``public_key``."""
         name = await self._metadata.get(MEMBER_KEY_PREFIX + public_key)
@@ -355,7 +358,10 @@ class Ledger:
         return await self._metadata.transact(expected, puts)
 
     async def check_keys_unused(self, public_keys: Iterable[str]) -> None:
-        owners = await self._metadata.get_prefix(MEMBER_KEY_PREFIX)
+        public_keys = list(public_keys)
+        # Every key that was ever used is stored, so read only the range that holds these.
+        start_key, end_key = min(public_keys, default=""), max(public_keys, default="") + "\0"
+        owners = await self._metadata.get_range(MEMBER_KEY_PREFIX + start_key, MEMBER_KEY_PREFIX + end_key)
         for public_key in public_keys:
             if MEMBER_KEY_PREFIX + public_key in owners:
                 owner = owners[MEMBER_KEY_PREFIX + public_key].decode()

@@ -7,15 +7,27 @@ from msgspec.structs import replace
 from coframe.aggregation.partial_sum import MAX_CONTRIBUTION_COUNT
 from coframe.concurrency.tasks import Notifier
 from coframe.node.rate_limits import TokenBucket
-from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger
+from coframe.node.state.ledger import MEMBER_PREFIX, MEMBERS_PER_TRANSACTION, Ledger
 from coframe.protocol.checkpoints import merge_members, revoke_reader
-from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import KeyCertificate, KeyChange, Member, Role, Roster, find_name_defect
+from coframe.protocol.members import (
+    KeyCertificate,
+    KeyChange,
+    Member,
+    Role,
+    Roster,
+    find_name_defect,
+    has_enrollment,
+    hash_replaced_members,
+)
 from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.metadata.write_conditions import WriteCondition
 
 UNKNOWN_CALLER_LOOKUPS_PER_S = 100
 INVITATION_TIMEOUT_S = 1.0
+MAX_WRITE_COUNT = 5000  # Of one member's record, plus one for each round, for a rotation. Each key is stored for ever.
+MAX_SINGLE_READ_COUNT = 16  # For more members, one read of all records is cheaper.
 
 
 class Membership:
@@ -48,23 +60,20 @@ class Membership:
         readers = [member for member in self._by_name.values() if member.role != Role.SITE and not member.is_revoked]
         return sorted(readers, key=lambda member: member.name)
 
-    async def authenticate_key(self, public_key: str) -> Member:
+    async def authenticate_key(self, public_key: str, admits_revoked: bool = False) -> Member:
         member = self._by_name.get(self._names_by_key.get(public_key, ""))
         if member is None or member.is_revoked or member.public_key != public_key:
             # The copy may lag behind an enrollment on another node, so only the store can justify a refusal.
             self._lookup_budget.consume_token("requests with unknown or revoked keys")
             member = await self._ledger.find_member(public_key)
-        if member is None:
-            raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} is not enrolled in this pool")
-        if member.is_revoked or member.public_key != public_key:
-            raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} of {member.name!r} was revoked or replaced")
-        return member
+        return _require_key(member, public_key, admits_revoked)
 
     async def redeem_invitation(self, token: str, public_key: str) -> Member:
         """Bind ``public_key`` to the invited member. Repeating the call with the same key is harmless."""
         invitation_hash = hash_bytes(bytes.fromhex(token))
-        if invitation_hash not in self._names_by_invitation:
-            self._lookup_budget.consume_token("requests with unknown invitations")
+        invited = self._by_name.get(self._names_by_invitation.get(invitation_hash, ""))
+        if invited is None or invited.public_key is not None:
+            self._lookup_budget.consume_token("requests with unknown or used invitations")
             await self._changes.wait_until(lambda: invitation_hash in self._names_by_invitation, INVITATION_TIMEOUT_S)
         while True:
             member = await self._ledger.get_member(self._names_by_invitation.get(invitation_hash, ""))
@@ -88,7 +97,14 @@ class Membership:
                 raise RefusalError(
                     Reason.CONFLICT, f"a site cannot rotate its key while the pool is read-only: {reason}"
                 )
-            key_change = _build_key_change(member, (await self._ledger.get_state()).round_number)
+            round_number = (await self._ledger.get_state()).round_number
+            if (write_count := await self._ledger.get_member_generation(member.name)) >= MAX_WRITE_COUNT + round_number:
+                raise RefusalError(
+                    Reason.CONFLICT,
+                    f"the record of {member.name!r} has changed {write_count} times; the limit for a key rotation is "
+                    f"{MAX_WRITE_COUNT} and one more in each round",
+                )
+            key_change = _build_key_change(member, round_number)
             await self._swap_member(member, replace(member, public_key=public_key, key_change=key_change))
 
     async def recover_key(self, certificate: KeyCertificate) -> Member:
@@ -119,8 +135,8 @@ class Membership:
                     raise
                 raise RefusalError(Reason.CONFLICT, f"public key {updated.public_key} was already registered") from None
 
-    async def put_members(self, members: Sequence[Member]) -> None:
-        """Create or replace ``members``."""
+    async def put_members(self, members: Sequence[Member], previous_hash: str | None = None) -> None:
+        """Create or replace ``members``. ``previous_hash`` is ``hash_replaced_members`` of what the caller saw."""
         if (name_count := len({member.name for member in members})) != len(members):
             message = f"the list has {len(members)} members but only {name_count} distinct names"
             raise RefusalError(Reason.MALFORMED_REQUEST, message)
@@ -131,13 +147,28 @@ class Membership:
                 if (defect := find_name_defect(member.name)) is not None:
                     raise RefusalError(Reason.MALFORMED_REQUEST, defect)
                 return member
-            if (previous.public_key, previous.invitation_hash) == (member.public_key, member.invitation_hash):
+            if (previous.public_key, previous.invitation_hash, previous.role) == (
+                member.public_key,
+                member.invitation_hash,
+                member.role,
+            ):
                 return replace(member, key_change=previous.key_change)
             return replace(member, key_change=_build_key_change(previous, round_number))
 
-        await self._update_members(
-            lambda current: [record_key_change(current.get(item.name), item) for item in members]
-        )
+        def list_updates(current: dict[str, Member]) -> list[Member]:
+            pending = members
+            if previous_hash is not None:
+                # An earlier copy of the request may have enrolled some, and they may have joined or been revoked since.
+                pending = [item for item in members if not has_enrollment(current.get(item.name), item)]
+                if pending and hash_replaced_members(current, pending) != previous_hash:
+                    message = (
+                        "a listed member has changed since the caller read it, so the request's invitations may be "
+                        "invalid; `coframe pool enroll --reissue` writes new ones"
+                    )
+                    raise RefusalError(Reason.CONFLICT, message)
+            return [record_key_change(current.get(item.name), item) for item in pending]
+
+        await self._update_members(list_updates)
 
     async def revoke_members(self, names: Sequence[str]) -> None:
         """Revoke whichever key each member holds when the write commits."""
@@ -149,13 +180,22 @@ class Membership:
             )
 
         async def revoke_member(member: Member | None) -> None:
-            # One transaction for each member: sites that keep rotating their keys could fail a shared one every time.
             while member is not None and not member.is_revoked:
                 await self._ledger.swap_members([(member, replace(member, is_revoked=True))])
                 member = await self._ledger.get_member(member.name)
 
-        for member in members:
-            await revoke_member(member)
+        async def revoke_batch(batch: Sequence[Member]) -> None:
+            """Sites that keep rotating their keys could fail a shared transaction every time, so halve a failed one."""
+            if len(batch) == 1:
+                await revoke_member(batch[0])
+            elif not await self._ledger.swap_members([(item, replace(item, is_revoked=True)) for item in batch]):
+                await revoke_batch(batch[: len(batch) // 2])
+                await revoke_batch(batch[len(batch) // 2 :])
+
+        others = {item.name: item for item in members if item.role != Role.ADMINISTRATOR and not item.is_revoked}
+        pending = [others[name] for name in sorted(others)]
+        for start in range(0, len(pending), MEMBERS_PER_TRANSACTION):
+            await revoke_batch(pending[start : start + MEMBERS_PER_TRANSACTION])
 
     async def reinstate_members(self, names: Sequence[str]) -> None:
         """Lift each member's revocation, and any suspension for a round that has ended."""
@@ -193,13 +233,16 @@ class Membership:
 
     async def _update_members(self, list_updates: Callable[[dict[str, Member]], Sequence[Member]]) -> None:
         """Write what ``list_updates`` derives from the current records. All updates are checked before any write."""
+        current = {member.name: member for member in await self._ledger.list_members()}
         while True:
-            current = {member.name: member for member in await self._ledger.list_members()}
             requested = {member.name: member for member in list_updates(current)}
             changes = [(current.get(name), member) for name, member in requested.items() if current.get(name) != member]
             if not changes:
                 return
-            if not any(member.is_active_administrator for member in (current | requested).values()):
+            administrator = next(
+                (item for item in (current | requested).values() if item.is_active_administrator), None
+            )
+            if administrator is None:
                 raise RefusalError(Reason.CONFLICT, "the change would leave the pool without an administrator key")
             site_count = sum(
                 member.role == Role.SITE and not member.is_revoked for member in (current | requested).values()
@@ -214,10 +257,47 @@ class Membership:
             )
             changes.sort(key=lambda change: not change[1].is_active_administrator)
             for start in range(0, len(changes), MEMBERS_PER_TRANSACTION):
-                if not await self._ledger.swap_members(changes[start : start + MEMBERS_PER_TRANSACTION]):
+                batch = _include_administrator(changes[start : start + MEMBERS_PER_TRANSACTION], administrator)
+                if not await self._ledger.swap_members(batch):
                     break
             else:
                 return
+            if len(changes) > MAX_SINGLE_READ_COUNT:
+                current = {member.name: member for member in await self._ledger.list_members()}
+                continue
+            # A member that keeps rotating its key would change again during each read of all records.
+            for name in dict.fromkeys([administrator.name, *(member.name for _, member in changes)]):
+                if (member := await self._ledger.get_member(name)) is not None:
+                    current[name] = member
+
+
+def build_caller_condition(caller: Member, admits_revoked: bool = False) -> WriteCondition:
+    """Return the condition that ends a request's writes once its key is revoked or replaced, or has another role."""
+
+    def check_record(value: bytes | None) -> None:
+        member = None if value is None else decode_message(value, Member)
+        if (role := _require_key(member, caller.public_key, admits_revoked).role) != caller.role:
+            raise RefusalError(Reason.FORBIDDEN, f"the role of {caller.name!r} changed from {caller.role} to {role}")
+
+    return WriteCondition(MEMBER_PREFIX + caller.name, encode_message(caller), check_record)
+
+
+def _require_key(member: Member | None, public_key: str | None, admits_revoked: bool) -> Member:
+    if member is None:
+        raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} is not enrolled in this pool")
+    if (member.is_revoked and not admits_revoked) or member.public_key != public_key:
+        raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} of {member.name!r} was revoked or replaced")
+    return member
+
+
+def _include_administrator(
+    changes: list[tuple[Member | None, Member]], administrator: Member
+) -> list[tuple[Member | None, Member]]:
+    """Make the removal of an administrator conditional on one that remains, which another request may remove."""
+    is_removal = any(old and old.is_active_administrator and not new.is_active_administrator for old, new in changes)
+    if is_removal and all(member.name != administrator.name for _, member in changes):
+        return [*changes, (administrator, administrator)]
+    return changes
 
 
 def _require_members(members: dict[str, Member], names: Sequence[str]) -> list[Member]:

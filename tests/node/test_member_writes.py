@@ -1,0 +1,184 @@
+"""A write depends on its caller's record and on what the caller saw, whenever its request arrives."""
+
+import asyncio
+import contextvars
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.node.state import membership as membership_module
+from coframe.node.state.completed_requests import apply_once
+from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger
+from coframe.node.state.membership import Membership, build_caller_condition
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Member, Role, hash_replaced_members
+from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from coframe.storage.metadata.write_conditions import require_for_writes
+from tests.node.api_pool import expect_refusal
+from tests.release.vectors import ADMINISTRATOR, GENESIS
+
+SECOND = Member("second", Role.ADMINISTRATOR, "2" * 64)
+SITE = Member("site", public_key="3" * 64)
+
+
+class InterleavingStore(SqliteStore):
+    """Runs ``before_commit`` once, in a task without the caller's conditions, before the next transaction."""
+
+    before_commit = None
+    commit_count = 0
+    read_record_count = 0
+
+    async def _commit_transaction(self, transaction):
+        self.commit_count += 1
+        action, self.before_commit = self.before_commit, None
+        if action is not None:
+            await asyncio.create_task(action(), context=contextvars.Context())
+        return await super()._commit_transaction(transaction)
+
+    async def _read_range(self, key_range):
+        records = await super()._read_range(key_range)
+        self.read_record_count += len(records)
+        return records
+
+
+@pytest.fixture
+async def store(tmp_path):
+    create_database(tmp_path / "metadata.sqlite")
+    store = InterleavingStore(tmp_path / "metadata.sqlite")
+    await Ledger(store).initialize(GENESIS, ADMINISTRATOR, None)
+    await Membership(Ledger(store)).put_members([SECOND, SITE])
+    yield store
+    await store.close()
+
+
+@pytest.fixture
+def membership(store):
+    return Membership(Ledger(store))
+
+
+async def get_members(store):
+    return {member.name: member for member in await Ledger(store).list_members()}
+
+
+async def test_revoked_administrator_cannot_reinstate_itself(store, membership):
+    await membership.revoke_members([SECOND.name])
+    with require_for_writes(build_caller_condition(SECOND)), expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+        await membership.reinstate_members([SECOND.name])
+    assert (await get_members(store))[SECOND.name].is_revoked
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ({"is_revoked": True}, Reason.UNAUTHENTICATED),
+        ({"public_key": "4" * 64}, Reason.UNAUTHENTICATED),
+        ({"role": Role.AUDITOR}, Reason.FORBIDDEN),
+    ],
+)
+async def test_write_fails_if_the_caller_loses_its_access_just_before_the_commit(store, membership, changes, reason):
+    store.before_commit = partial(membership.put_members, [replace(SECOND, **changes)])
+    with require_for_writes(build_caller_condition(SECOND)), expect_refusal(reason):
+        await store.transact({"other": None}, {"other": b"value"})
+    assert await store.get("other") is None
+
+
+async def test_harmless_change_of_the_callers_record_fails_no_write(store, membership):
+    store.before_commit = partial(membership.put_members, [replace(SITE, reinstated_round=7)])
+    with require_for_writes(build_caller_condition(SITE)):
+        assert await store.transact({"other": None}, {"other": b"value"})
+        assert not await store.transact({"other": None}, {"other": b"second value"})
+
+
+async def test_request_that_revokes_its_own_caller_completes(store, membership):
+    with require_for_writes(build_caller_condition(SECOND)):
+        await membership.revoke_members([SECOND.name, SITE.name])
+    assert [name for name, member in (await get_members(store)).items() if member.is_revoked] == ["second", "site"]
+
+
+async def test_concurrent_revocations_leave_an_administrator(store, membership):
+    store.before_commit = partial(membership.revoke_members, [SECOND.name])
+    with expect_refusal(Reason.CONFLICT, "without an administrator"):
+        await membership.revoke_members([ADMINISTRATOR.name])
+    assert (await get_members(store))[ADMINISTRATOR.name].is_active_administrator
+
+
+async def test_late_enrollment_undoes_no_join_and_no_revocation(store, membership):
+    request = [Member("joined", invitation_hash="a" * 64), Member("revoked", invitation_hash="b" * 64)]
+    enroll = partial(membership.put_members, request, hash_replaced_members(await get_members(store), request))
+    await enroll()
+    await Ledger(store).swap_members([(request[0], replace(request[0], public_key="5" * 64))])
+    await membership.revoke_members(["revoked"])
+    expected = await get_members(store)
+    await enroll()
+    assert await get_members(store) == expected
+
+
+@pytest.mark.parametrize("name", ["new", SITE.name])
+async def test_enrollment_does_not_replace_one_that_its_caller_has_not_seen(store, membership, name):
+    request = [Member(name, invitation_hash="a" * 64)]
+    previous_hash = hash_replaced_members(await get_members(store), request)
+    await membership.put_members([Member(name, invitation_hash="b" * 64)])
+    with expect_refusal(Reason.CONFLICT, "has changed"):
+        await membership.put_members(request, previous_hash)
+    assert (await get_members(store))[name].invitation_hash == "b" * 64
+
+
+async def test_interrupted_enrollment_continues(store, membership):
+    request = [Member(f"new-{index}", invitation_hash=f"{index:064x}") for index in range(3)]
+    previous_hash = hash_replaced_members(await get_members(store), request)
+    await membership.put_members(request[:1])
+    await membership.put_members(request, previous_hash)
+    assert set(request) <= set((await get_members(store)).values())
+
+
+@pytest.mark.parametrize("is_in_flight", [False, True])
+async def test_late_reinstatement_does_not_undo_a_later_revocation(store, membership, is_in_flight):
+    reinstate = partial(apply_once, store, "id", partial(membership.reinstate_members, [SITE.name]))
+
+    async def complete_and_revoke():
+        await reinstate()
+        await membership.revoke_members([SITE.name])
+
+    await membership.revoke_members([SITE.name])
+    if is_in_flight:
+        store.before_commit = complete_and_revoke
+    else:
+        await complete_and_revoke()
+    await reinstate()
+    assert (await get_members(store))[SITE.name].is_revoked
+
+
+async def test_many_revocations_share_transactions(store, membership):
+    sites = [Member(f"site-{index}", public_key=f"{index:064x}") for index in range(2 * MEMBERS_PER_TRANSACTION)]
+    await membership.put_members(sites)
+    store.commit_count, store.before_commit = 0, partial(membership.rotate_key, sites[0], "f" * 64)
+    await membership.revoke_members([site.name for site in sites])
+    members = await get_members(store)
+    assert all(members[site.name].is_revoked for site in sites)
+    assert store.commit_count < 30
+
+
+async def test_reissue_during_key_rotations_reads_no_other_record_again(store, membership):
+    await membership.put_members([Member(f"site-{index}", public_key=f"{index:064x}") for index in range(200)])
+    request = [Member(SITE.name, public_key="e" * 64)]
+    previous_hash = hash_replaced_members(members := await get_members(store), request)
+    store.read_record_count, store.before_commit = 0, partial(membership.rotate_key, SITE, "f" * 64)
+    await membership.put_members(request, previous_hash)
+    assert store.read_record_count < len(members) + 10
+    assert (await get_members(store))[SITE.name].public_key == "e" * 64
+
+
+async def test_key_rotations_of_one_member_are_limited(store, membership, monkeypatch):
+    monkeypatch.setattr(membership_module, "MAX_WRITE_COUNT", 5)
+    member = SITE
+    with pytest.raises(RefusalError, match="the limit for a key rotation is 5"):
+        for index in range(5):
+            member = await membership.rotate_key(member, f"{index:064x}")
+    assert member.public_key == f"{3:064x}"
+    await membership.put_members([Member(SITE.name, invitation_hash="a" * 64)])
+
+
+async def test_role_change_outranks_the_previous_record(store, membership):
+    await membership.put_members([replace(SITE, role=Role.AUDITOR)])
+    assert (await get_members(store))[SITE.name].get_key_change().time_ms > 0
