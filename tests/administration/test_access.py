@@ -29,6 +29,7 @@ MEMBERS = SITE | STATUS_READERS
 SIGNED_ENDPOINTS = {
     ("GET", "/v1/round"): MEMBERS,
     ("GET", "/v1/head"): MEMBERS,
+    ("GET", "/v1/next-round"): MEMBERS,
     ("GET", "/v1/revisions"): MEMBERS,
     ("GET", "/v1/results"): MEMBERS,
     ("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}"): MEMBERS,

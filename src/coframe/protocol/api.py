@@ -43,6 +43,13 @@ class RoundStatus(Message, frozen=True):
     remaining_ms: Count  # Until the deadline, as this node estimates it.
 
 
+class NextRound(Message, frozen=True):
+    """What a round would have if it opened now."""
+
+    config: BlobRef
+    quorum: Count
+
+
 class RosterEntry(Message, frozen=True):
     """The caller's part of a round's roster."""
 

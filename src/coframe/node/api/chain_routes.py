@@ -8,12 +8,13 @@ from aiohttp import web
 from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.http_buffers import send_buffer
-from coframe.protocol.api import MAX_PAGE_SIZE
+from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.members import Member
+from coframe.protocol.members import Member, Role
 from coframe.protocol.rounds import Revision, RoundResult
 from coframe.protocol.signatures import Signed
+from coframe.protocol.standings import is_suspended
 
 # A slower download of a payload or an answer is closed, and can resume with a Range header.
 MIN_DOWNLOAD_BYTES_PER_S = 1_000_000
@@ -30,6 +31,23 @@ def _get_page(call: Call) -> tuple[int, int]:
 
 async def get_head(call: Call, _: Member) -> Signed[Revision]:
     return call.context.runtime.signing_key.sign_message((await call.context.view.refresh()).head)
+
+
+async def get_next_round(call: Call, caller: Member) -> NextRound:
+    context = call.context
+    state, settings = await context.view.refresh(), await context.ledger.get_settings()
+    config, report = await context.records.get_config(settings.config), await context.records.get_latest_report(state)
+    standings = report.standings if report else {}
+    # This process's copy of the members may lag behind the join of the caller.
+    members = {member.name: member for member in (*context.membership.list_members(), caller)}
+    roster_size = sum(
+        member.role == Role.SITE
+        and member.public_key is not None
+        and not member.is_revoked
+        and not is_suspended(member, standings.get(member.name), state.round_number + 1)
+        for member in members.values()
+    )
+    return NextRound(settings.config, config.rounds.compute_quorum(roster_size))
 
 
 async def list_revisions(call: Call, _: Member) -> list[Signed[Revision]]:
@@ -73,6 +91,7 @@ async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int) -> web
 
 ROUTES = [
     Route("GET", "/v1/head", ANY_ROLE, get_head),
+    Route("GET", "/v1/next-round", ANY_ROLE, get_next_round),
     Route("GET", "/v1/revisions", ANY_ROLE, list_revisions),
     Route("GET", "/v1/results", ANY_ROLE, list_results),
     Route("GET", "/v1/blobs/{kind}/{round_number}/{digest}/{size}", ANY_ROLE, get_blob),
