@@ -31,15 +31,19 @@ class SimulatedBlobStore:
         self._disks = disks
         self._world = disks.world
         self._host = disks.world.nodes[node_index]
-        health = SimpleNamespace(get_suspected_nodes=frozenset, set_elected_nodes=lambda _: asyncio.sleep(0))
-        self.peers = SimpleNamespace(ping_majority=self._ping_majority, health=health)
+        health = SimpleNamespace(set_elected_nodes=lambda _: asyncio.sleep(0))
+        self.peers = SimpleNamespace(ping_majority=self._ping_majority, get_lagging_votes=frozenset, health=health)
 
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         verify_blob(blob, data)
         world, stored = self._world, set()
 
         def list_targets() -> list[Host]:
-            return [world.nodes[index] for index in world.list_connected_nodes(self._host.index) if index not in stored]
+            return [
+                world.nodes[index]
+                for index in world.list_connected_nodes(self._host.index)
+                if index not in stored and (index == self._host.index or world.nodes[index].has_api_worker)
+            ]
 
         while (missing_count := world.majority - len(stored)) > 0:
             if not await poll_until(lambda: len(stored) + len(list_targets()) >= world.majority, FAILURE_TIMEOUT_S):
@@ -107,6 +111,9 @@ class SimulatedBlobStore:
             reason = Reason.REQUEST_TOO_LARGE if len(data) > blob.size else Reason.PAYLOAD_HASH_MISMATCH
             data.clear()
             raise RefusalError(reason, f"the upload is not blob {blob.digest}")
+        if sum(not host.is_full for host in self._world.nodes) < self._world.majority:
+            data.clear()
+            raise RefusalError(Reason.STORAGE_FULL, f"fewer than {self._world.majority} nodes have room for {blob}")
         await self._use_disk(self._host.write_delay_s)
         await self.put(blob, data)
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from aiohttp import web
 
 from coframe.node.control import PATH_PREFIX, ControlClient, Handler, run_handler
-from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH
+from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH, UPDATE_STRIPE_PATH
 from tests.deterministic.exchanges import Exchange, Listener
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.world import World
@@ -34,7 +34,11 @@ def listen_for_control(world: World, routes: dict[str, Handler]) -> Listener:
             if (pattern := next((item for item in routes if item.startswith(parent + "/{")), None)) is None:
                 return web.Response(status=404)
             handler, request.match_info = routes[pattern], {pattern.rpartition("/")[2].strip("{}"): value}
-        return await run_handler(handler, request)
+        response = await run_handler(handler, request)
+        is_stripe = request.path == UPDATE_STRIPE_PATH and response.status == 200
+        if is_stripe and world.nodes[PROCESS.get().host].damages_update_stripes:
+            response.body = bytes([response.body[0] ^ 1]) + response.body[1:]
+        return response
 
     return Listener(world, PROCESS.get(), handle_request)
 

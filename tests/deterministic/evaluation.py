@@ -107,6 +107,8 @@ class SimulatedContext:
 
     def combine_stripe(self, stripe: Stripe, exports: Sequence[bytes], _: Sequence[Submission]) -> tuple[bytes, int]:
         self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)
+        if self._world.nodes[PROCESS.get().host].fails_stripes:
+            raise RuntimeError("can't start new thread")
         total = sum(np.frombuffer(export, np.int32) for export in exports)
         return total.tobytes(), int(total.sum())
 

@@ -50,6 +50,21 @@ class _Content:
         yield await self.readchunk()
 
 
+class SlowContent(_Content):
+    """A body whose bytes arrive one by one over ``duration_s``."""
+
+    def __init__(self, data: bytes, duration_s: float) -> None:
+        self._interval_s = duration_s / max(1, len(data))
+        super().__init__(data, asyncio.get_running_loop().time() + self._interval_s)
+
+    async def readany(self) -> bytes:
+        while (remaining_s := self._arrives_at - asyncio.get_running_loop().time()) > 0:
+            await asyncio.sleep(min(remaining_s, 1.0) + 1e-6)
+        data, self._data = self._data[:1], self._data[1:]
+        self._arrives_at += self._interval_s
+        return data
+
+
 class Reply:
     def __init__(self, response: web.Response) -> None:
         self._body = bytes(response.body or b"")

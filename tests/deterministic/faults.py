@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
 
+from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import PROCESS
 from tests.deterministic.nodes import SimulatedPool
 from tests.deterministic.scenario import Fault
@@ -23,6 +24,10 @@ DEGRADATIONS: dict[str, tuple[str, tuple[float, ...]]] = {
     "fail_evaluations": ("evaluation_error_probability", (0.7, 1, 1)),
     "shift_clock": ("clock_offset_s", (-3600, 3600)),
 }
+
+
+def _set_attribute(host: Host, name: str, value: bool):
+    return replace_attributes([(host, name, value)])
 
 
 class FaultInjector:
@@ -136,6 +141,34 @@ class FaultInjector:
         process.pause()
         yield
         process.resume()
+
+    @contextmanager
+    def pause_api_workers(self, host: Host) -> Iterator[None]:
+        processes = [self._pool.processes[host.index, name] for name in self._pool.worker_names[1:]]
+        for process in processes:
+            process.pause()
+        with _set_attribute(host, "has_api_worker", False):
+            yield
+        for process in processes:
+            process.resume()
+
+    @contextmanager
+    def kill_api_workers(self, host: Host) -> Iterator[None]:
+        for name in self._pool.worker_names[1:]:
+            self._pool.kill_worker(host.index, name)
+        with _set_attribute(host, "has_api_worker", False):
+            yield
+        for name in self._pool.worker_names[1:]:
+            self._pool.start_worker(host.index, name)
+
+    def fill_disk(self, host: Host):
+        return _set_attribute(host, "is_full", True)
+
+    def fail_stripes(self, host: Host):
+        return _set_attribute(host, "fails_stripes", True)
+
+    def damage_update_stripes(self, host: Host):
+        return _set_attribute(host, "damages_update_stripes", True)
 
     def isolate_node(self, host: Host):
         """In half of the cases, sites still reach the node."""

@@ -31,7 +31,7 @@ CORE_COUNT = 8
 
 class _TraceLogger:
     def __init__(self, world: World) -> None:
-        self.debug = self.info = self.warning = self.error = world.record_event
+        self.debug = self.info = self.warning = self.error = self.exception = world.record_event
         self.log = lambda _level, event, **fields: world.record_event(event, **fields)
 
 

@@ -58,8 +58,8 @@ REVERTED_FIXES = {
                 TransferMonitor,
                 "_collect_delays",
                 {
-                    "if transfers or site.failed_at is not None": "if transfers",
-                    "site.ended_s + site.measure_backoff(now) + current_s": "current_s",
+                    "transfers or site.failed_at is not None": "transfers",
+                    "site.waits.total_s": "max(item.waits.total_s for item in transfers)",
                 },
             ),
         ],
@@ -70,7 +70,7 @@ REVERTED_FIXES = {
     "silent_api_worker": Mutation(
         "honest penalty",
         13_000_001_921,
-        [Edit(UploadQueues, "report_silent_workers", {"index == node_index": "False"})],
+        [Edit(UploadQueues, "report_silent_workers", {"if is_stalled or lost_workers": "if False"})],
     ),
     "restart_after_outage": Mutation(
         "honest penalty", 92_000_000_576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
@@ -107,8 +107,12 @@ MUTATIONS = REVERTED_FIXES | PLANTED_DEFECTS
 
 @cache
 def _compile_mutation(name: str) -> list[tuple[object, str, object]]:
+    return compile_edits(MUTATIONS[name].edits)
+
+
+def compile_edits(edits: list[Edit]) -> list[tuple[object, str, object]]:
     attributes = []
-    for owner, function_name, replacements in MUTATIONS[name].edits:
+    for owner, function_name, replacements in edits:
         function, namespace = inspect.unwrap(getattr(owner, function_name)), {}
         source = textwrap.dedent(inspect.getsource(function))
         for old, new in replacements.items():

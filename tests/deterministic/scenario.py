@@ -19,6 +19,7 @@ class Behavior(StrEnum):
     MISALIGNED = "misaligned"
     UNREADABLE = "unreadable"  # Its delta makes the evaluation raise.
     ABANDONER = "abandoner"  # Withholds an answer.
+    SILENT = "silent"  # Sends no answer. No drawn scenario has one.
 
 
 HONEST_BEHAVIORS = (Behavior.HONEST, Behavior.DUPLICATOR, Behavior.STRAGGLER)
@@ -134,7 +135,7 @@ def draw_scenario(seed: int) -> Scenario:
     generator, profile = random.Random(f"scenario {seed % SCENARIO_COUNT}"), get_profile(seed)
     node_count = generator.choices([3, 5], [3, 1])[0]
     behaviors = [Behavior.HONEST, generator.choice([Behavior.HONEST, Behavior.DUPLICATOR])]
-    behaviors += generator.choices(list(Behavior), [6, 2, 1, 2, 2, 2, 1, 1], k=generator.randint(1, 2))
+    behaviors += generator.choices(list(Behavior), [6, 2, 1, 2, 2, 2, 1, 1, 0], k=generator.randint(1, 2))
     behaviors += [item for item in PROFILES[profile].extra_behaviors if generator.random() < 0.5]
     policy = RoundPolicy(
         quorum=generator.randint(1, 3), interval_ms=0, deadline_ms=3000, extension_ms=1000, challenge_timeout_ms=3000

@@ -24,7 +24,7 @@ from tests.deterministic.evaluation import (
     WEIGHT_COUNT,
     compute_answer,
 )
-from tests.deterministic.exchanges import Exchange
+from tests.deterministic.exchanges import Exchange, SlowContent
 from tests.deterministic.nodes import SimulatedPool, get_key
 from tests.deterministic.scenario import Behavior, Scenario
 
@@ -58,7 +58,11 @@ class SiteSession:
         listeners = [pool.listeners[name][host] for name in pool.worker_names[1:] if host in pool.listeners[name]]
         listener = world.random.choice(listeners) if listeners else None
         upload_s = MAX_UPLOAD_S * world.random.random() if method == "PUT" else 0.0
-        return Exchange(world, host, listener, method, url.raw_path_qs, body, headers, upload_s)
+        exchange = Exchange(world, host, listener, method, url.raw_path_qs, body, headers, upload_s)
+        slow_upload_s = world.payload_upload_s if url.name == "payload" else world.answer_upload_s
+        if method == "PUT" and slow_upload_s:
+            exchange.content = SlowContent(body, slow_upload_s)
+        return exchange
 
 
 def create_client(pool: SimulatedPool, name: str) -> PoolClient:
@@ -126,7 +130,7 @@ class SimulatedSite:
                 self._checker.report_violation("refusal", f"{self.name} was refused in round {number}: {error}")
 
     async def _compute_answer(self, client_index: int, payload: bytes, status: SubmissionStatus) -> bytes | None:
-        if (challenge := status.challenge) is None:
+        if (challenge := status.challenge) is None or self.behavior is Behavior.SILENT:
             return None
         generator = self._world.random
         await asyncio.sleep(MAX_ANSWER_S * generator.random() ** 4)

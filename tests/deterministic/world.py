@@ -45,6 +45,10 @@ class Host:
     job_delay_s: float = 0.0
     evaluation_error_probability: float = 0.0
     clock_offset_s: float = 0.0
+    has_api_worker: bool = True  # Without one, its peer port stores nothing.
+    is_full: bool = False
+    fails_stripes: bool = False
+    damages_update_stripes: bool = False
     disk: dict[BlobRef, bytes] = field(default_factory=dict)
     uploads: dict[str, bytearray] = field(default_factory=dict)
 
@@ -59,6 +63,7 @@ class World:
         self.majority = node_count // 2 + 1
         self.cut_links: Counter[tuple[int, int]] = Counter()  # By source and destination.
         self.latency_s = self.random.choice([0.0005, 0.003, 0.015])
+        self.payload_upload_s = self.answer_upload_s = 0.0  # If set, each body takes this long, a byte at a time.
         self.context = contextvars.Context()  # Of whatever no fault stops.
         self.trace: list[Event] = []
         self.observers: list[Callable[[Event], None]] = []

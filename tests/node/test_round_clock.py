@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.timing import TICK_S
@@ -11,8 +12,10 @@ from coframe.node.rounds.clock import MAX_STORAGE_OUTAGE_S, RoundClock
 from coframe.node.rounds.peers import Heartbeat, NodeProgress
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state import round_view
+from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.round_budget import compute_version_3_budget
+from tests.node.test_round_timer import SAVED
 
 HEALTHY = Heartbeat(is_available=True, is_publishing=False, has_capacity=True)
 
@@ -60,6 +63,43 @@ def test_outage_of_the_metadata_quorum_stops_the_time(node, available):
 @pytest.mark.parametrize(("failing_nodes", "expected_s"), [([0], 30), ([2], 30), ([0, 2], 0)])
 def test_storage_failures_stop_the_time_only_on_a_majority(node, failing_nodes, expected_s):
     assert node.advance_time(30, failing_nodes) == expected_s
+
+
+@pytest.mark.parametrize(("has_api_worker", "expected_s"), [((True, False, False), 0), ((False, True, UNSET), 30)])
+def test_time_runs_only_while_a_majority_has_an_api_worker_or_an_earlier_release(node, has_api_worker, expected_s):
+    node.available = {index: replace(HEALTHY, has_api_worker=value) for index, value in enumerate(has_api_worker)}
+    assert node.advance_time(30) == expected_s
+
+
+def test_failure_beside_a_lost_node_stops_the_time_until_a_submission_is_stored(node):
+    del node.available[2]
+    assert node.advance_time(30, [1]) == 0
+    node.clock.record_stored_submission()
+    assert node.advance_time(30) == 30
+
+
+def test_one_site_that_tries_the_nodes_in_turn_stops_the_time(node):
+    node.majority, node.available = 4, dict.fromkeys(range(7), HEALTHY)
+    times_s = []
+    for attempt in range(20):
+        node.clock.record_storage_failure(attempt % 7)
+        times_s.append(node.advance_time(4))
+    assert times_s[-1] == times_s[2] == 12
+
+
+def test_node_adopts_the_stall_that_its_peers_have_counted(node):
+    deadline_s = node.clock._timer.get_closing_time(0)
+    node.available[1] = replace(HEALTHY, progress=NodeProgress(1, stall_ms=7000))
+    node.advance_time(60)
+    assert node.clock._timer.get_closing_time(60) == deadline_s + 7
+    assert round(node.clock._get_checkpoint_time()) == 53
+
+
+def test_disks_that_stay_full_cause_no_offense(node):
+    timer = node.clock._timer
+    timer.record_slot(SAVED, 0)
+    time_s = node.advance_time(MAX_STORAGE_OUTAGE_S + timer.budget.audit_cutoff_ms / 1000 + 1, range(3))
+    assert [refusal.reason for _, refusal in timer.list_timed_out(time_s)] == [Reason.ROUND_TIMEOUT]
 
 
 def test_disks_that_stay_full_do_not_keep_the_round_open(node):

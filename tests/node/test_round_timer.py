@@ -269,8 +269,26 @@ def test_delays_of_successive_requests_to_one_node_add_up(timer, second_worker_i
     timer.record_slot(SAVED, 80)
     for started_at, worker_index in ((80, 0), (140, second_worker_index)):
         for waited_s in range(1, 61):
-            timer.record_transfers(0, {"slow": 1000 * waited_s}, started_at + waited_s, worker_index)
+            timer.record_transfers(
+                0, {"slow": 1000 * waited_s}, started_at + waited_s, worker_index, f"run {started_at}"
+            )
     assert (list_reasons(timer, 219.9), list_reasons(timer, 220)) == ([], [Reason.AUDIT_TIMEOUT])
+
+
+def test_reports_that_arrive_out_of_order_are_credited_once(timer):
+    timer.record_slot(SAVED, 80)
+    for now in range(85, 100):
+        timer.record_transfers(0, {"slow": 5000 - now % 2}, now)
+    assert (list_reasons(timer, 104.9), list_reasons(timer, 105)) == ([], [Reason.AUDIT_TIMEOUT])
+
+
+@pytest.mark.parametrize(("lost_worker_index", "expected"), [(0, True), (1, False)])
+def test_lost_worker_gives_back_only_the_time_of_its_own_uploads(timer, lost_worker_index, expected):
+    for now in (80, 98):
+        timer.record_transfers(0, {"slow": 0}, now, worker_index=1)
+    timer.record_node_loss(0, 98, lost_worker_index)
+    timer.record_transfers(1, {"slow": 0}, 115)
+    assert is_overdue(timer, 115) == expected
 
 
 def test_delay_of_an_earlier_step_is_given_back_only_once(timer):

@@ -5,10 +5,17 @@ from contextlib import asynccontextmanager, suppress
 from types import SimpleNamespace
 
 from aiohttp.test_utils import make_mocked_request
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from coframe.concurrency.tasks import run_until_first
+from coframe.node.api.request_waits import IntervalUnion
 from coframe.node.api.transfer_monitor import TransferMonitor
+from coframe.node.control import MissingEndpointError
+from coframe.node.transfers import TRANSFER_PATH, ReportSender, TransferReport, WorkerReport
 from coframe.protocol.errors import UnavailableError
+
+VIEW = SimpleNamespace(is_stalled=False, state=SimpleNamespace(round_number=1))
 
 
 class RecordingControl:
@@ -32,4 +39,26 @@ async def test_backoff_after_a_failure_of_the_node_counts_as_its_delay():
             pass
 
     async with asyncio.timeout(10):
-        await run_until_first(monitor.run(SimpleNamespace(is_stalled=False), lambda: 0), wait_for_delay())
+        await run_until_first(monitor.run(VIEW, lambda: 0), wait_for_delay())
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.tuples(st.integers(0, 30), st.integers(0, 8))))
+def test_overlapping_waits_count_once(intervals):
+    union, covered = IntervalUnion(), set()
+    for start, length in intervals:
+        union.add_interval(start, start + length)
+        covered.update(range(start, start + length))
+        assert union.total_s == len(covered)
+
+
+async def test_node_of_an_earlier_release_gets_the_report_that_it_can_decode():
+    class EarlierControl(RecordingControl):
+        def open_reply(self, node_index, path, report):
+            if path != TRANSFER_PATH:
+                raise MissingEndpointError(path)
+            return super().open_reply(node_index, path, report)
+
+    control = EarlierControl()
+    ReportSender(control).send_report(WorkerReport(0, 1, {"site": 5}, 2, True, True, "run", 7), [0])
+    assert await asyncio.wait_for(control.reports.get(), 10) == TransferReport(0, 1, {"site": 5}, 2, True, True)

@@ -9,6 +9,7 @@ from typing import Self, TypeVar, cast
 import aiohttp
 from aiohttp import web
 
+from coframe.concurrency.name_lookups import HostResolver
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Message, decode_message, encode_message
@@ -16,8 +17,8 @@ from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableErr
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.storage.tls import wrap_server_protocol
 
-# Change this with any control message. In a rolling upgrade, nodes of two releases then count each other as lost, and
-# those that are a majority run the rounds.
+# Change this with any control message that an earlier release would get and refuse. In a rolling upgrade, nodes of two
+# releases then count each other as lost, and those that are a majority run the rounds.
 PATH_PREFIX = "/v2"
 READ_BUFFER_SIZE = 1 << 20
 MAX_REQUEST_SIZE = 16 << 20
@@ -37,7 +38,9 @@ class ControlClient:
     def __init__(self, runtime: NodeRuntime) -> None:
         self._settings = runtime.settings
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=runtime.peer_client_ssl_context or False),
+            connector=aiohttp.TCPConnector(
+                limit=0, ssl=runtime.peer_client_ssl_context or False, resolver=HostResolver()
+            ),
             timeout=aiohttp.ClientTimeout(total=None, sock_connect=FAILURE_TIMEOUT_S),
             headers={"Authorization": f"Bearer {runtime.peer_token}"},
             auto_decompress=False,

@@ -1,20 +1,26 @@
 """What the API workers report to the controllers of all nodes about the sites that they serve."""
 
 import asyncio
+import math
 import time
 from collections.abc import Iterable
 
+from msgspec.structs import astuple
+
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S
-from coframe.node.control import ControlClient
+from coframe.node.control import ControlClient, MissingEndpointError
 from coframe.protocol.encoding import MAX_INTEGER, Count, Message
 from coframe.protocol.errors import UnavailableError
 
 TRANSFER_PATH = "/transfers"
+WORKER_REPORT_PATH = "/worker-report"
 CORE_WORKER_INDEX = MAX_INTEGER
 
 
 class TransferReport(Message, frozen=True):
+    """The fields that releases before 0.4.0 send and accept."""
+
     node_index: Count
     worker_index: Count
     delays_ms: dict[str, Count]  # For each site that is sending or backing off: its delay so far in its round.
@@ -23,21 +29,35 @@ class TransferReport(Message, frozen=True):
     is_stalled: bool = False  # As in a heartbeat, which the node does not send while its core worker is down.
 
 
+class WorkerReport(TransferReport, frozen=True):
+    """For one ``run_id`` and ``round_number``, no value of ``delays_ms`` decreases."""
+
+    run_id: str = ""  # Changes when the worker restarts.
+    round_number: Count = 0
+    lost_workers: tuple[Count, ...] = ()  # From the core worker: the API workers that are silent or have restarted.
+
+
 class ReportSender:
     def __init__(self, control: ControlClient) -> None:
         self._control = control
         self._receiving_nodes: set[int] = set()
 
-    def send_report(self, report: TransferReport, node_indices: Iterable[int]) -> None:
+    def send_report(self, report: WorkerReport, node_indices: Iterable[int]) -> None:
         """The delays are totals, so a node that is still receiving a report can skip this one."""
         for node_index in set(node_indices) - self._receiving_nodes:
             self._receiving_nodes.add(node_index)
             start_task(self._send_to_node(node_index, report))
 
-    async def _send_to_node(self, node_index: int, report: TransferReport) -> None:
+    async def _send_to_node(self, node_index: int, report: WorkerReport) -> None:
         try:
-            async with asyncio.timeout(REPORT_LIFETIME_S), self._control.open_reply(node_index, TRANSFER_PATH, report):
-                pass
+            async with asyncio.timeout(REPORT_LIFETIME_S):
+                try:
+                    async with self._control.open_reply(node_index, WORKER_REPORT_PATH, report):
+                        pass
+                except MissingEndpointError:
+                    earlier_report = TransferReport(*astuple(report)[: len(TransferReport.__struct_fields__)])
+                    async with self._control.open_reply(node_index, TRANSFER_PATH, earlier_report):
+                        pass
         except (UnavailableError, TimeoutError):
             pass
         finally:
@@ -49,10 +69,21 @@ class UploadQueues:
 
     def __init__(self) -> None:
         self._counts: dict[tuple[int, int], tuple[float, int]] = {}  # By node and worker, with the report's time.
+        self._runs: dict[tuple[int, int], tuple[str, float]] = {}  # The run ID, and when it replaced an earlier one.
 
     def record_report(self, report: TransferReport, now: float) -> None:
         if report.worker_index != CORE_WORKER_INDEX:
             self._counts[report.node_index, report.worker_index] = now, report.waiter_count
+        if isinstance(report, WorkerReport):
+            key = report.node_index, report.worker_index
+            if self._runs.setdefault(key, (report.run_id, -math.inf))[0] != report.run_id:
+                self._runs[key] = report.run_id, now
+
+    def has_api_worker(self, node_index: int, now: float) -> bool:
+        """Return whether an API worker of the node, which serves its API port and its peer port, has just reported."""
+        return any(
+            index == node_index and now - at <= FAILURE_TIMEOUT_S for (index, _), (at, _) in self._counts.items()
+        )
 
     async def report_silent_workers(self, sender: ReportSender, node_index: int, node_count: int) -> None:
         """Report a stall while an API worker of this node is silent, for at most ``SLOW_NODE_EXPIRY_S``.
@@ -62,11 +93,19 @@ class UploadQueues:
         while True:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             now = time.monotonic()
-            if any(
-                index == node_index and REPORT_LIFETIME_S < now - reported_at < SLOW_NODE_EXPIRY_S
-                for (index, _), (reported_at, _) in self._counts.items()
-            ):
-                sender.send_report(TransferReport(node_index, CORE_WORKER_INDEX, {}, 0, False, True), range(node_count))
+            silences_s = {worker: now - at for (index, worker), (at, _) in self._counts.items() if index == node_index}
+            is_stalled = any(REPORT_LIFETIME_S < silence_s < SLOW_NODE_EXPIRY_S for silence_s in silences_s.values())
+            lost_workers = tuple(
+                worker
+                for worker, silence_s in silences_s.items()
+                if FAILURE_TIMEOUT_S < silence_s < SLOW_NODE_EXPIRY_S
+                or now - self._runs.get((node_index, worker), ("", -math.inf))[1] < REPORT_LIFETIME_S
+            )
+            if is_stalled or lost_workers:
+                report = WorkerReport(
+                    node_index, CORE_WORKER_INDEX, {}, 0, False, is_stalled, lost_workers=lost_workers
+                )
+                sender.send_report(report, range(node_count))
 
     def count_payloads(self, node_indices: Iterable[int], now: float) -> dict[int, int]:
         totals = dict.fromkeys(node_indices, 0)

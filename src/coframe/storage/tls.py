@@ -14,6 +14,8 @@ from contextlib import suppress
 from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
+from coframe.concurrency.name_lookups import resolve_host
+
 HANDSHAKE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 30.0
 RECEIVE_SIZE = 256 << 10
@@ -293,12 +295,19 @@ def wrap_server_protocol(
     return lambda: TlsTransport(create_protocol(), context, None, handshake_timeout_s)
 
 
+async def _create_connection(create_protocol: Callable[[], ProtocolT], host: str, port: int) -> ProtocolT:
+    loop, addresses = asyncio.get_running_loop(), [address for _, address in await resolve_host(host)]
+    for address in addresses[:-1]:
+        with suppress(OSError):
+            return (await loop.create_connection(create_protocol, address, port))[1]
+    return (await loop.create_connection(create_protocol, addresses[-1], port))[1]
+
+
 async def connect_protocol(protocol: ProtocolT, host: str, port: int, context: ssl.SSLContext | None) -> ProtocolT:
     """Return ``protocol`` once it is connected, with TLS if there is a ``context``. Raises ``OSError``."""
-    loop = asyncio.get_running_loop()
     if context is None:
-        return (await loop.create_connection(lambda: protocol, host, port))[1]
-    _, transport = await loop.create_connection(lambda: TlsTransport(protocol, context, host), host, port)
+        return await _create_connection(lambda: protocol, host, port)
+    transport = await _create_connection(lambda: TlsTransport(protocol, context, host), host, port)
     try:
         if (error := await transport.handshake) is not None:
             raise error

@@ -1,17 +1,21 @@
 """The flow of a site's submission: each body waits for its permit, is stored, and then advances the site's slot."""
 
 import asyncio
-from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
+from weakref import WeakSet
 
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S
+from coframe.concurrency.tasks import start_task
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
 from coframe.formats import get_round_format
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.refusal_log import RefusalLog
+from coframe.node.api.request_waits import count_node_wait, count_site_wait
 from coframe.node.api.slots import SlotTransitions, is_round_open
+from coframe.node.api.transfer_monitor import is_node_failure
 from coframe.node.rate_limits import RequestPacer
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import Ledger, RoundState, Slot
@@ -28,7 +32,9 @@ from coframe.storage.blobs.ingest import SENDER_GRACE_S
 from coframe.storage.blobs.upload_scheduler import Permit, Priority, UploadScheduler
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
-UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times the payload's size from one site in one round.
+UPLOAD_LIMIT_FACTOR = 8  # One API worker takes this many times a payload's or an answer's size from one site.
+# For one challenge, on one API worker. Each can leave pieces on the disks if the node fails. An honest site has one.
+MAX_DISTINCT_ANSWER_COUNT = 4
 # A node that is cut off cannot record a body, so it sends the site elsewhere without waiting.
 MAX_CONTACT_AGE_S = 2 * FAILURE_TIMEOUT_S
 MAX_PERMIT_COUNT = 2 * (2 + EXCHANGE_COUNT)  # Twice what a round needs. A site's further permits come last.
@@ -38,8 +44,10 @@ MAX_PERMIT_COUNT = 2 * (2 + EXCHANGE_COUNT)  # Twice what a round needs. A site'
 class _SiteState:
     """What one API worker remembers of one site during one round."""
 
-    uploaded_bytes: int = 0
+    received_bytes: Counter[int | None] = field(default_factory=Counter)  # By exchange index. None is the payload.
+    answers: defaultdict[int, set[BlobRef]] = field(default_factory=lambda: defaultdict(set))  # By exchange index.
     permit_count: int = 0
+    permits: WeakSet[Permit] = field(default_factory=WeakSet)
     reservation: Permit | None = None  # Made by a commitment, for the payload that follows it.
     answer_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     answer_request_count: int = 0
@@ -48,6 +56,52 @@ class _SiteState:
         if self.reservation is permit and not permit.waiters:
             self.reservation = None
             permit.release()
+
+    @contextmanager
+    def refund_after_failure(self, exchange_index: int | None) -> Iterator["_ByteCount"]:
+        """A request that the node fails counts toward none of the site's limits."""
+        count = _ByteCount(self.received_bytes, exchange_index)
+        try:
+            yield count
+        except (RefusalError, OSError) as error:
+            if is_node_failure(error):
+                self.received_bytes[exchange_index] -= count.request_bytes
+                self.permit_count = max(0, self.permit_count - 1)
+            raise
+
+
+@dataclass
+class _ByteCount:
+    """One request's part of ``_SiteState.received_bytes``."""
+
+    totals: Counter[int | None]
+    exchange_index: int | None
+    request_bytes: int = 0
+
+    def add_bytes(self, participant: str, byte_count: int, size: int) -> None:
+        self.request_bytes += byte_count
+        self.totals[self.exchange_index] += byte_count
+        if (total := self.totals[self.exchange_index]) > (limit := UPLOAD_LIMIT_FACTOR * size):
+            raise RefusalError(Reason.UPLOAD_LIMIT, f"{participant!r} sent {total} bytes; the limit is {limit}")
+
+
+class _SitePermit(Permit):
+    """A site causes the wait itself if its permit is an excess one, or if it holds or awaits another."""
+
+    def __init__(self, scheduler: UploadScheduler, priority: Priority, body_size: int, site: _SiteState) -> None:
+        super().__init__(scheduler, priority, body_size)
+        self._site_permits = site.permits
+        site.permits.add(self)
+
+    async def acquire(self) -> None:
+        has_other = any(permit is not self and (permit.is_held or permit.waiters) for permit in self._site_permits)
+        with count_site_wait() if has_other or self.priority is Priority.EXCESS_REQUEST else nullcontext():
+            await super().acquire()
+
+
+async def _read_body(body: RequestBody, buffer: memoryview, timeout_s: float) -> int:
+    with count_site_wait():
+        return await body.read_into(buffer, timeout_s)
 
 
 class Admission:
@@ -69,37 +123,38 @@ class Admission:
 
     async def pin_commitment(self, signed: Signed[Commitment]) -> SubmissionStatus:
         """Return once the site may send its payload."""
-        if self._view.is_stalled and self._runtime.settings.node_count > 1:
-            message = f"this node's metadata store has not answered for {self._view.contact_age_s:.1f} s"
-            raise RefusalError(Reason.NODE_BUSY, message)
-        state, slot, is_new = await self._slots.pin_commitment(signed)
-        if not slot.is_saved:
-            with self._track_upload(slot.participant):
-                await self._reserve_permit(signed.message, is_new)
-        if is_new:
-            return SubmissionStatus(hash_message(signed.message), 0, None, None, None)
-        return await self._build_status(state, slot)
+        with count_node_wait():
+            async with self._refuse_when_stalled():
+                state, slot, is_new = await self._slots.pin_commitment(signed)
+            if not slot.is_saved:
+                with self._track_upload(slot.participant):
+                    await self._reserve_permit(signed.message, is_new)
+            if is_new:
+                return SubmissionStatus(hash_message(signed.message), 0, None, None, None)
+            return await self._build_status(state, slot)
 
     async def save_payload(
         self, participant: str, round_number: int, offset: int, size: int | None, body: RequestBody
     ) -> SubmissionStatus:
         """Store the payload from ``offset``. ``size`` is the request's length, if it declares one."""
-        state, slot = await self._slots.get_slot_for_payload(round_number, participant)
+        with count_node_wait():
+            state, slot = await self._slots.get_slot_for_payload(round_number, participant)
         if not slot.is_saved:
             commitment, payload = slot.commitment.message, slot.commitment.message.payload
             if offset + (size or 0) > payload.size:
                 message = f"offset {offset} plus {size or 0} bytes exceeds the committed payload size {payload.size}"
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
-            body.after_read = partial(self._check_upload, commitment)
             permit = self._take_reservation(commitment)
             try:
-                with self._track_upload(participant):
-                    await self._runtime.blobs.receive_upload(
-                        hash_message(commitment), payload, offset, body.read_into, permit
-                    )
-                reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
-                # The permit is held until the receipt, so a node whose metadata store stalls takes few payloads.
-                state, slot = await self._slots.mark_saved(state, slot)
+                with count_node_wait(), self._get_site(participant).refund_after_failure(None) as count:
+                    body.after_read = partial(self._check_upload, commitment, count)
+                    with self._track_upload(participant):
+                        await self._runtime.blobs.receive_upload(
+                            hash_message(commitment), payload, offset, partial(_read_body, body), permit
+                        )
+                    reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
+                    # The permit is held until the receipt, so a node whose metadata store stalls takes few payloads.
+                    state, slot = await self._slots.mark_saved(state, slot)
             finally:
                 permit.release()
         return await self._build_status(state, slot)
@@ -116,18 +171,24 @@ class Admission:
         """Record the answer whose hash is ``digest``. ``require_size`` takes a limit, and returns the size."""
         site = self._get_site(participant)
         site.answer_request_count += 1
-        body.after_read = partial(self._check_answer, participant, site.answer_request_count)
-        # One answer at a time bounds the orphaned blobs that a site can cause.
+        check_request = partial(self._check_answer, participant, site.answer_request_count)
+        # One answer at a time bounds the unrecorded blobs that a site can cause. Only the site holds this lock.
         async with site.answer_lock:
-            body.after_read(0)
-            state, slot = await self._slots.get_slot_for_answer(round_number, participant, exchange_index)
-            if slot.is_pending and exchange_index == len(slot.answers):
-                config = await self._records.get_config(state.require_record().config)
-                size = require_size(get_round_format(config.version).get_answer_size_limits(config)[exchange_index])
-                answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
-                await self._store_answer(slot, answer, body)
-                reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
-                state, slot = await self._slots.append_answer(state, slot, answer)
+            check_request()
+            with count_node_wait():
+                state, slot = await self._slots.get_slot_for_answer(round_number, participant, exchange_index)
+                if slot.is_pending and exchange_index == len(slot.answers):
+                    config = await self._records.get_config(state.require_record().config)
+                    size_limit = get_round_format(config.version).get_answer_size_limits(config)[exchange_index]
+                    answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, require_size(size_limit))
+                    with site.refund_after_failure(exchange_index) as count:
+
+                        def check_read(byte_count: int) -> None:
+                            check_request()
+                            count.add_bytes(participant, byte_count, size_limit)
+
+                        body.after_read = check_read
+                        state, slot = await self._receive_answer(state, slot, answer, body)
         if exchange_index < len(slot.answers) and slot.answers[exchange_index].digest != digest:
             recorded = slot.answers[exchange_index].digest
             message = f"answer {exchange_index} has hash {digest}, but {recorded} is already recorded"
@@ -135,7 +196,8 @@ class Admission:
         return await self._build_status(state, slot)
 
     async def get_status(self, participant: str, round_number: int) -> SubmissionStatus:
-        return await self._build_status(*await self._slots.require_slot(round_number, participant))
+        with count_node_wait():
+            return await self._build_status(*await self._slots.require_slot(round_number, participant))
 
     def build_saved_status(
         self, commitment: Commitment, verdict: Verdict | None, challenge: Challenge | None = None
@@ -161,6 +223,33 @@ class Admission:
             self._sites[participant] = _SiteState()
         return self._sites[participant]
 
+    @asynccontextmanager
+    async def _refuse_when_stalled(self) -> AsyncIterator[None]:
+        """Raise ``NODE_BUSY`` as soon as this node's metadata store stalls, so that the site uses another node."""
+
+        def is_stalled() -> bool:
+            return self._view.is_stalled and self._runtime.settings.node_count > 1
+
+        async def expire_when_stalled() -> None:
+            while not is_stalled():
+                await asyncio.sleep(TICK_S)
+            timeout.reschedule(asyncio.get_running_loop().time())
+
+        if not is_stalled():
+            try:
+                async with asyncio.timeout(None) as timeout:
+                    monitor = start_task(expire_when_stalled())
+                    try:
+                        yield
+                    finally:
+                        monitor.cancel()
+                return
+            except TimeoutError:
+                if not timeout.expired():
+                    raise
+        message = f"this node's metadata store has not answered for {self._view.contact_age_s:.1f} s"
+        raise RefusalError(Reason.NODE_BUSY, message)
+
     @contextmanager
     def _track_upload(self, participant: str) -> Iterator[None]:
         self._upload_request_counts[participant] += 1
@@ -175,7 +264,7 @@ class Admission:
         site = self._get_site(participant)
         site.permit_count += 1
         is_excess = site.permit_count > MAX_PERMIT_COUNT
-        return Permit(self.scheduler, Priority.EXCESS_REQUEST if is_excess else priority, body_size)
+        return _SitePermit(self.scheduler, Priority.EXCESS_REQUEST if is_excess else priority, body_size, site)
 
     async def _reserve_permit(self, commitment: Commitment, is_new: bool) -> None:
         """Repeated commitments share one reservation. It expires unless the payload follows."""
@@ -183,9 +272,12 @@ class Admission:
         priority = Priority.NEW_PAYLOAD if is_new else Priority.STARTED_PAYLOAD
         site = self._get_site(commitment.participant)
         permit = site.reservation or self._create_permit(commitment.participant, priority, commitment.payload_size)
-        permit.can_move, site.reservation = can_move, permit
+        permit.can_move, site.reservation = can_move and not permit.is_held, permit
         try:
             await permit.acquire()
+        except RefusalError:
+            site.permit_count = max(0, site.permit_count - 1)  # The node has shed the permit.
+            raise
         finally:
             asyncio.get_running_loop().call_later(SENDER_GRACE_S, site.expire_reservation, permit)
 
@@ -196,29 +288,48 @@ class Admission:
             return permit
         return self._create_permit(commitment.participant, Priority.STARTED_PAYLOAD, commitment.payload_size)
 
-    def _check_upload(self, commitment: Commitment, byte_count: int) -> None:
-        participant, limit = commitment.participant, UPLOAD_LIMIT_FACTOR * commitment.payload_size
+    def _check_upload(self, commitment: Commitment, count: _ByteCount, byte_count: int) -> None:
         self._view.require_contact(MAX_CONTACT_AGE_S)
         if not is_round_open(self._view.state, commitment.round_number):
             # Another stream may have saved the same payload, which the caller's retry will find.
             raise InterruptedTransferError(f"round {commitment.round_number} closed during the upload")
-        site = self._get_site(participant)
-        site.uploaded_bytes += byte_count
-        if site.uploaded_bytes > limit:
-            message = f"{participant!r} sent {site.uploaded_bytes} bytes; the limit is {limit}"
-            raise RefusalError(Reason.UPLOAD_LIMIT, message)
+        count.add_bytes(commitment.participant, byte_count, commitment.payload_size)
 
-    def _check_answer(self, participant: str, request_number: int, _byte_count: int) -> None:
+    def _check_answer(self, participant: str, request_number: int) -> None:
         self._view.require_contact(MAX_CONTACT_AGE_S)
         # A site that gave up on a stalled connection must not wait for the node to give up too.
         if request_number != self._get_site(participant).answer_request_count:
             raise InterruptedTransferError(f"a newer answer of {participant!r} has replaced this one")
 
+    async def _receive_answer(
+        self, state: RoundState, slot: Slot, answer: BlobRef, body: RequestBody
+    ) -> tuple[RoundState, Slot]:
+        """Once the whole body has been read, the answer is stored and recorded even if the site disconnects."""
+        answers = self._get_site(slot.participant).answers[len(slot.answers)]
+        if answer not in answers and len(answers) >= MAX_DISTINCT_ANSWER_COUNT:
+            message = f"{slot.participant!r} sent {len(answers)} different answers to one challenge, which is the limit"
+            raise RefusalError(Reason.UPLOAD_LIMIT, message)
+        answers.add(answer)
+
+        async def store_and_record() -> tuple[RoundState, Slot]:
+            await self._store_answer(slot, answer, body)
+            reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
+            return await self._slots.append_answer(state, slot, answer)
+
+        task = start_task(store_and_record())
+        try:
+            return await asyncio.shield(task)
+        except asyncio.CancelledError:
+            if body.received_size < answer.size:
+                task.cancel()
+            await asyncio.wait([task])  # The caller holds ``answer_lock`` until then.
+            raise
+
     async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody) -> None:
         priority = Priority.LATER_ANSWER if slot.answers else Priority.FIRST_ANSWER
         permit = self._create_permit(slot.participant, priority, answer.size)
         try:
-            await self._runtime.blobs.receive_answer(answer, body.read_into, permit)
+            await self._runtime.blobs.receive_answer(answer, partial(_read_body, body), permit)
         except RefusalError as error:
             if error.reason is Reason.PAYLOAD_HASH_MISMATCH:
                 message = f"the body is not the one that the Authorization header signs: {error.message}"

@@ -1,6 +1,7 @@
 """Measures how long each site has waited for one API worker, so that the site gets that time back."""
 
 import asyncio
+import secrets
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -8,15 +9,18 @@ from dataclasses import dataclass, field
 
 from aiohttp import web
 
-from coframe.concurrency.tasks import Notifier
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.interim_replies import InterimReplies
+from coframe.node.api.request_waits import REQUEST_WAITS, IntervalUnion, RequestWaits
 from coframe.node.control import ControlClient
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
-from coframe.node.transfers import ReportSender, TransferReport
+from coframe.node.transfers import ReportSender, WorkerReport
 from coframe.protocol.errors import Reason, RefusalError
+
+# A request that waits less is not credited. Otherwise a site could collect time with many cheap requests.
+MIN_CREDITED_WAIT_S = HEARTBEAT_INTERVAL_S
 
 
 @dataclass(eq=False)
@@ -24,9 +28,9 @@ class _Transfer:
     """A request in progress."""
 
     started_at: float
-    initial_lag_s: float
     body: RequestBody | None
     interim_replies: InterimReplies
+    waits: RequestWaits = field(default_factory=RequestWaits)
 
 
 @dataclass
@@ -34,15 +38,19 @@ class _SiteDelay:
     """The time that this worker has cost one site in one round."""
 
     round_number: int
-    ended_s: float = 0.0  # Of the requests and backoffs that have ended.
+    waits: IntervalUnion = field(default_factory=IntervalUnion)
     failed_at: float | None = None  # Since then the site backs off, because the node failed its request.
     transfers: set[_Transfer] = field(default_factory=set)
 
-    def measure_backoff(self, now: float) -> float:
-        return 0.0 if self.failed_at is None else min(now - self.failed_at, FAILOVER_S)
+    def credit_transfer(self, transfer: _Transfer) -> None:
+        for interval in transfer.waits.take_intervals(MIN_CREDITED_WAIT_S):
+            self.waits.add_interval(*interval)
 
-    def end_backoff(self, now: float) -> None:
-        self.ended_s, self.failed_at = self.ended_s + self.measure_backoff(now), None
+    def credit_backoff(self, now: float) -> None:
+        if self.failed_at is not None:
+            self.waits.add_interval(self.failed_at, min(now, self.failed_at + FAILOVER_S))
+            if now >= self.failed_at + FAILOVER_S:
+                self.failed_at = None
 
 
 class TransferMonitor:
@@ -52,11 +60,12 @@ class TransferMonitor:
         self._sender = ReportSender(control)
         self._settings = settings
         self._worker_index = worker_index
+        self._run_id = secrets.token_hex(8)
         self._has_failed = False
-        self._lag_s = 0.0  # By which this process's timers were late, because it was saturated or paused.
-        self._sites: dict[str, _SiteDelay] = {}
-        self._active_sites: dict[str, _SiteDelay] = {}  # Those with a request or a backoff in progress.
-        self._changes = Notifier()
+        # By participant and round: a request that names another round must not change the current round's total.
+        self._sites: dict[tuple[str, int], _SiteDelay] = {}
+        self._active_sites: dict[tuple[str, int], _SiteDelay] = {}  # Those with a request or a backoff in progress.
+        self._round_number = 0
 
     @contextmanager
     def track_transfer(
@@ -71,73 +80,78 @@ class TransferMonitor:
 
         An upload does not get that time back, because one site could use a failing node to delay the round's close.
         """
-        now = time.monotonic()
-        if (site := self._sites.get(participant)) is None or site.round_number != round_number:
-            site = self._sites[participant] = _SiteDelay(round_number)
-        transfer = _Transfer(now, self._lag_s, body, InterimReplies(request, now))
-        site.end_backoff(now)
+        now, key = time.monotonic(), (participant, round_number)
+        site = self._active_sites[key] = self._sites.setdefault(key, _SiteDelay(round_number))
+        transfer = _Transfer(now, body, InterimReplies(request, now))
+        site.credit_backoff(now)
+        site.failed_at = None
         site.transfers.add(transfer)
-        self._active_sites[participant] = site
-        self._changes.notify()
+        outer_waits = REQUEST_WAITS.get()
+        REQUEST_WAITS.set(transfer.waits)
         try:
             yield
         except (RefusalError, OSError) as error:
-            if _is_node_failure(error):
-                self._has_failed = True
+            if is_node_failure(error):
+                # An earlier round's report may be unreadable although the node can store.
+                self._has_failed |= round_number >= self._round_number
+                site.credit_backoff(time.monotonic())
                 site.failed_at = time.monotonic() if is_audit else None
             raise
         finally:
+            REQUEST_WAITS.set(outer_waits)
             site.transfers.discard(transfer)
-            # Otherwise a site could collect time with many cheap requests, and abandon its audit at no cost.
-            if (delay_s := self._measure_delay(transfer, time.monotonic())) >= HEARTBEAT_INTERVAL_S:
-                site.ended_s += delay_s
+            site.credit_transfer(transfer)
 
     async def run(self, view: RoundView, count_payloads: Callable[[], int]) -> None:
+        node_index = self._settings.node_index
         while True:
-            while not await self._changes.wait_until(
-                lambda: self._active_sites or self._has_failed, HEARTBEAT_INTERVAL_S
-            ):
-                # The node's core worker takes silence for a stall.
-                idle_report = TransferReport(self._settings.node_index, self._worker_index, {}, 0, False)
-                self._sender.send_report(idle_report, [self._settings.node_index])
             started_at = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            self._lag_s += max(0.0, time.monotonic() - started_at - HEARTBEAT_INTERVAL_S)
-            report = TransferReport(
-                self._settings.node_index,
+            self._adopt_round(view.state.round_number)
+            # The node's core worker takes silence for a stall, so it also gets the reports of an idle worker.
+            is_active, now = bool(self._active_sites) or self._has_failed, time.monotonic()
+            for site in self._active_sites.values():
+                for transfer in site.transfers:
+                    # This process was saturated or paused for as long as its timer was late.
+                    transfer.waits.add_interval(max(started_at + HEARTBEAT_INTERVAL_S, transfer.started_at), now)
+                    if transfer.body is None or transfer.body.idle_s == 0:
+                        transfer.interim_replies.send_if_due(now)
+            report = WorkerReport(
+                node_index,
                 self._worker_index,
                 self._collect_delays(),
                 count_payloads(),
                 self._has_failed,
-                view.is_stalled,
+                is_active and view.is_stalled,
+                self._run_id,
+                self._round_number,
             )
             self._has_failed = False
-            for site in self._active_sites.values():
-                for transfer in site.transfers:
-                    if transfer.body is None or transfer.body.idle_s == 0:
-                        transfer.interim_replies.send_if_due(time.monotonic())
-            self._sender.send_report(report, range(self._settings.node_count))
+            self._sender.send_report(report, range(self._settings.node_count) if is_active else [node_index])
 
-    def _measure_delay(self, transfer: _Transfer, now: float) -> float:
-        sender_s = transfer.body.get_wait_time(now) if transfer.body else 0.0
-        return max(0.0, now - transfer.started_at - max(0.0, sender_s - (self._lag_s - transfer.initial_lag_s)))
+    def _adopt_round(self, round_number: int) -> None:
+        if round_number != self._round_number:
+            self._round_number = round_number
+            self._sites = {key: site for key, site in self._sites.items() if key in self._active_sites}
 
     def _collect_delays(self) -> dict[str, int]:
         delays_ms: dict[str, int] = {}
-        now = time.monotonic()
-        for participant, site in list(self._active_sites.items()):
+        for key, site in list(self._active_sites.items()):
             transfers = [item for item in site.transfers if item.body is None or item.body.idle_s < FAILURE_TIMEOUT_S]
-            if transfers or site.failed_at is not None:
-                current_s = max((self._measure_delay(transfer, now) for transfer in transfers), default=0.0)
-                delays_ms[participant] = round(1000 * (site.ended_s + site.measure_backoff(now) + current_s))
-            if site.measure_backoff(now) >= FAILOVER_S:
-                site.end_backoff(now)
+            is_reported = transfers or site.failed_at is not None
+            site.credit_backoff(time.monotonic())
+            for transfer in site.transfers:
+                site.credit_transfer(transfer)
+            if is_reported and site.round_number == self._round_number:
+                delays_ms[key[0]] = round(1000 * site.waits.total_s)
             if not site.transfers and site.failed_at is None:
-                del self._active_sites[participant]
+                del self._active_sites[key]
+                if site.round_number != self._round_number:
+                    del self._sites[key]
         return delays_ms
 
 
-def _is_node_failure(error: RefusalError | OSError) -> bool:
+def is_node_failure(error: RefusalError | OSError) -> bool:
     if isinstance(error, RefusalError):
         is_fault = error.reason in (Reason.STORAGE_FULL, Reason.UNAVAILABLE)
         return is_fault and not isinstance(error, InterruptedTransferError)

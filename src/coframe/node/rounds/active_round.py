@@ -22,7 +22,7 @@ from coframe.node.rounds.slot_table import SlotTable
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.runtime import NodeRuntime
 from coframe.node.settings import count_node_cores
-from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.errors import CoframeError, UnavailableError
@@ -129,6 +129,8 @@ class RoundFollower:
                 int(1000 * active.clock.get_time()),
                 active.accumulator.contributor_count,
                 evaluator.list_failed_participants(),
+                int(1000 * active.timer.stall_s),
+                int(1000 * active.timer.get_upload_credit(active.clock.get_time())),
             )
             await asyncio.sleep(TICK_S)
 
@@ -145,12 +147,12 @@ class RoundFollower:
         clock = RoundClock(round_number, max(checkpoint_s, min(seen_s, FAILURE_TIMEOUT_S)), timer, self._peers)
         if round_number == self._initial_round_number or checkpoint_s > seen_s:
             clock.record_late_start()
-        table = SlotTable(
-            self._ledger,
-            round_number,
-            len(roster.public_keys),
-            lambda slot: timer.record_slot(slot, clock.get_time()),
-            self._notify,
-        )
+
+        def record_slot(slot: Slot) -> None:
+            timer.record_slot(slot, clock.get_time())
+            if slot.is_pending:
+                clock.record_stored_submission()
+
+        table = SlotTable(self._ledger, round_number, len(roster.public_keys), record_slot, self._notify)
         accumulator = Accumulator(context, partial_sum, self._blobs, self._threads)
         return ActiveRound(record, context.config, clock, timer, table, accumulator)

@@ -7,9 +7,10 @@ node in turn, does not stop it.
 import asyncio
 import math
 import time
+from collections.abc import Set
 from contextlib import suppress
 
-from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, TICK_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, REPORT_LIFETIME_S, SLOW_NODE_EXPIRY_S, TICK_S
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import RoundTimer
 from coframe.node.state.ledger import Ledger
@@ -32,6 +33,7 @@ class RoundClock:
         self._updated_at = time.monotonic()
         self._known_losses = dict(peers.lost_at)
         self._storage_failed_at: dict[int, float] = {}
+        self._stored_at = -math.inf
         self._storage_outage_s = 0.0
         self._transfer_stalled_at = -math.inf
         self._joined_at = -math.inf
@@ -54,6 +56,10 @@ class RoundClock:
     def record_storage_failure(self, node_index: int) -> None:
         self._storage_failed_at[node_index] = time.monotonic()
 
+    def record_stored_submission(self) -> None:
+        """A majority has just stored a payload or an answer."""
+        self._stored_at = time.monotonic()
+
     def record_stalled_transfer(self) -> None:
         self._transfer_stalled_at = time.monotonic()
 
@@ -69,7 +75,14 @@ class RoundClock:
             await asyncio.sleep(CHECKPOINT_INTERVAL_S)
             if self._peers.get_rank() == 0:
                 with suppress(UnavailableError):
-                    await ledger.put_round_time(self._round_number, int(1000 * self.get_time()))
+                    await ledger.put_round_time(self._round_number, int(1000 * self._get_checkpoint_time()))
+
+    def _get_checkpoint_time(self) -> float:
+        """A restart of all nodes loses ``stall_s``, so the round then continues that much earlier."""
+        budget = self._timer.budget
+        return max(
+            0.0, self.get_time() - min(self._timer.stall_s, (budget.latest_close_ms - budget.deadline_ms) / 1000)
+        )
 
     def _observe_peers(self, elapsed_s: float) -> None:
         peers, timer = self._peers, self._timer
@@ -83,23 +96,39 @@ class RoundClock:
                 if time.monotonic() - self._joined_at < FAILOVER_S and gap_s > TICK_S:
                     timer.record_disturbance(self._time_s)
         is_serving = peers.node_index in available and not available[peers.node_index].is_stalled
-        self._is_running = is_serving and not self._count_storage_outage()
+        serving = {index for index, heartbeat in available.items() if heartbeat.can_serve}
+        self._is_running = is_serving and len(serving) >= peers.majority and not self._count_storage_outage(serving)
         for node_index, _ in peers.lost_at.items() - self._known_losses.items():
             timer.record_node_loss(node_index, self._time_s)
         self._known_losses = dict(peers.lost_at)
         has_stall = any(heartbeat.is_stalled for heartbeat in peers.get_working_nodes().values())
+        shared = [
+            heartbeat.progress
+            for index, heartbeat in available.items()
+            if index != peers.node_index and heartbeat.progress.round_number == self._round_number
+        ]
+        timer.adopt_upload_credit(max((item.upload_credit_ms or 0 for item in shared), default=0) / 1000)
         if is_serving and (has_stall or time.monotonic() - self._transfer_stalled_at < REPORT_LIFETIME_S):
             timer.record_stall(elapsed_s, self._time_s)
-        elif peers.has_overdue_heartbeat():
+            return
+        # Not during a stall: this node would add its own tick to a total that already includes that time.
+        timer.adopt_stall(max((item.stall_ms or 0 for item in shared), default=0) / 1000)
+        if peers.has_overdue_heartbeat():
             timer.record_disturbance(self._time_s)
 
-    def _count_storage_outage(self) -> bool:
-        """Return whether the next tick is an outage because a majority has just failed to store what sites sent.
+    def _count_storage_outage(self, serving: Set[int]) -> bool:
+        """Return whether the next tick is an outage because no majority can store what sites send.
 
-        One failing node is not enough: sites have the others, and one site could use it to hold the round open.
+        One failing node is not enough while the others are a majority: sites have those, and one site could use it to
+        hold the round open. A lost node cannot store either, but its loss also fails some requests on the others. So
+        beside lost nodes, a failure counts only until the next submission is stored.
         """
-        failed_after = time.monotonic() - STORAGE_FAILURE_LIFETIME_S
-        if sum(failed_at > failed_after for failed_at in self._storage_failed_at.values()) < self._peers.majority:
+        now, failed_at, majority = time.monotonic(), self._storage_failed_at, self._peers.majority
+        recent = {index for index, at in failed_at.items() if now - at < STORAGE_FAILURE_LIFETIME_S}
+        unresolved = {index for index, at in failed_at.items() if at > max(self._stored_at, now - SLOW_NODE_EXPIRY_S)}
+        if len(recent) < majority and not (recent & unresolved and len(serving - unresolved) < majority):
             return False
         self._storage_outage_s += TICK_S
+        if self._storage_outage_s > MAX_STORAGE_OUTAGE_S:
+            self._timer.record_disturbance(self._time_s)  # The round runs out, but no site has an offense.
         return self._storage_outage_s <= MAX_STORAGE_OUTAGE_S

@@ -4,6 +4,7 @@ import asyncio
 import secrets
 from collections import Counter
 from collections.abc import Awaitable, Mapping, Sequence
+from itertools import combinations as list_subsets
 from typing import TypeVar
 
 import structlog
@@ -15,6 +16,9 @@ from coframe.node.rounds.ending import Combination
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import ADJUST_PATH, CONTRIBUTORS_PATH, REVISION_PATH, Plan, estimate_rebuild_time
 from coframe.protocol.errors import IntegrityError, UnavailableError
+
+# A failed attempt makes every node rebuild a wrong sum, and a node that is out of resources name itself.
+FULL_ATTEMPT_COUNT = 3
 
 T = TypeVar("T")
 logger = structlog.get_logger()
@@ -32,10 +36,22 @@ def assign_participants(accepted: Sequence[str], contributors: Mapping[int, Sequ
     return [[name for name in accepted if holders[name] == index] for index in node_indices]
 
 
+def select_attempt_nodes(node_indices: Sequence[int], majority: int, failure_count: int) -> list[int]:
+    """Return all nodes for ``FULL_ATTEMPT_COUNT`` attempts, then leave out each minority in turn, and repeat.
+
+    One node's error or wrong bytes fail the attempt on every node, and the errors need not tell which node it is.
+    """
+    sizes = range(len(node_indices) - 1, majority - 1, -1)
+    subsets = [subset for size in sizes for subset in list_subsets(node_indices, size)]
+    attempts = [*[node_indices] * FULL_ATTEMPT_COUNT, *subsets]
+    return list(attempts[failure_count % len(attempts)])
+
+
 class ReductionDirector:
     def __init__(self, control: ControlClient, peers: Peers) -> None:
         self._control = control
         self._peers = peers
+        self._failures: tuple[tuple[int, list[int]], int] = (0, []), 0  # A round and its connected nodes; a count.
 
     async def restore_sums(self, active: ActiveRound, node_indices: list[int]) -> None:
         """Add the deltas of a lost or slow node's sum again while the round is open, so that publishing need not."""
@@ -46,7 +62,19 @@ class ReductionDirector:
             await self._call_nodes(active, node_indices, ADJUST_PATH, bool, plan)
 
     async def combine_deltas(self, active: ActiveRound, accepted: Sequence[str]) -> Combination:
-        node_indices = self._peers.select_connected_nodes()
+        connected = self._peers.select_connected_nodes()
+        key = active.record.round_number, connected
+        failure_count = self._failures[1] if self._failures[0] == key else 0
+        node_indices = select_attempt_nodes(connected, self._peers.majority, failure_count)
+        try:
+            return await self._attempt_reduction(active, accepted, node_indices)
+        except UnavailableError:
+            self._failures = key, failure_count + 1
+            raise
+
+    async def _attempt_reduction(
+        self, active: ActiveRound, accepted: Sequence[str], node_indices: list[int]
+    ) -> Combination:
         while True:
             plan, needs_adjustment = await self._create_plan(active, node_indices, accepted)
             if needs_adjustment:
@@ -101,6 +129,9 @@ class ReductionDirector:
                     combinations.append(await next_reply)
                 except (UnavailableError, IntegrityError) as error:
                     errors.append(str(error))
+                if combinations and combinations[-1] != combinations[0]:
+                    # The node that differs has also computed a stripe, which the others have applied.
+                    raise UnavailableError(f"nodes {plan.node_indices} computed different revisions")
                 if combinations and combinations.count(combinations[-1]) >= self._peers.majority:
                     return combinations[-1]
         finally:

@@ -9,6 +9,7 @@ from itertools import combinations, permutations
 from typing import Any, NoReturn
 
 import structlog
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.losses import record_loss
@@ -42,6 +43,12 @@ class NodeProgress(Message, frozen=True):
     round_time_ms: Count = 0
     contributor_count: Count = 0  # The deltas in its partial sum.
     failed_participants: tuple[str, ...] = ()  # It cannot evaluate their deltas.
+    stall_ms: Count | UnsetType = UNSET  # ``RoundTimer.stall_s``.
+    upload_credit_ms: Count | UnsetType = UNSET  # ``RoundTimer.get_upload_credit``.
+
+
+class HeartbeatRequest(Message, frozen=True):
+    """Releases before 0.4.0 send none and ignore it. They neither send nor accept the fields that can be ``UNSET``."""
 
 
 class Heartbeat(Message, frozen=True):
@@ -52,6 +59,15 @@ class Heartbeat(Message, frozen=True):
     is_stalled: bool = False  # Its etcd member is slow, and its sites wait for it.
     lagging_nodes: tuple[int, ...] = ()  # Its votes for ``select_slow_nodes``.
     progress: NodeProgress = NodeProgress()
+    has_api_worker: bool | UnsetType = UNSET  # Without one, it serves no site and stores no piece for a peer.
+
+    @property
+    def can_serve(self) -> bool:
+        return self.has_api_worker is not False
+
+    def remove_optional_fields(self) -> "Heartbeat":
+        progress = replace(self.progress, stall_ms=UNSET, upload_credit_ms=UNSET)
+        return replace(self, progress=progress, has_api_worker=UNSET)
 
 
 def select_slow_nodes(available: Mapping[int, Heartbeat], majority: int) -> set[int]:
@@ -77,6 +93,7 @@ class Peers:
         view: RoundView,
         notify: Callable[[], None],
         get_suspected_nodes: Callable[[], frozenset[int]],
+        has_api_worker: Callable[[], bool] = lambda: True,
     ) -> None:
         self.node_index = settings.node_index
         self.majority = settings.majority
@@ -90,6 +107,7 @@ class Peers:
         self._view = view
         self._notify = notify
         self._get_suspected_nodes = get_suspected_nodes
+        self._has_api_worker = has_api_worker
         self._lagging_until: dict[int, float] = {}
         self._replied_at: dict[int, float] = {}
         self._replies: dict[int, Heartbeat | None] = {
@@ -123,6 +141,7 @@ class Peers:
             self._view.is_stalled,
             tuple(sorted(lagging)),
             self.progress,
+            self._has_api_worker(),
         )
 
     def get_answering_nodes(self) -> dict[int, Heartbeat]:
@@ -141,6 +160,12 @@ class Peers:
         available = self.get_available_nodes()
         slow = select_slow_nodes(available, self.majority)
         return {index: heartbeat for index, heartbeat in available.items() if index not in slow}
+
+    def get_impaired_nodes(self) -> set[int]:
+        """Return the working nodes that cannot answer a site now, if the other working nodes are a majority."""
+        working = self.get_working_nodes()
+        impaired = {index for index, heartbeat in working.items() if heartbeat.is_stalled or not heartbeat.can_serve}
+        return impaired if len(working) - len(impaired) >= self.majority else set()
 
     def get_rank(self) -> int | None:
         """Return the number of available nodes that precede this one, or None if this one is not available."""
@@ -182,8 +207,12 @@ class Peers:
                 logger.warning(
                     "node_lagging", lagging_node=node_index, waited_s=round(time.monotonic() - started_at, 3)
                 )
-                self._lagging_until[node_index] = time.monotonic() + SLOW_NODE_EXPIRY_S
-                self.changes.notify()
+                self.record_lag(node_index)
+
+    def record_lag(self, node_index: int) -> None:
+        """Vote against the node, which may be this one, for ``SLOW_NODE_EXPIRY_S``."""
+        self._lagging_until[node_index] = time.monotonic() + SLOW_NODE_EXPIRY_S
+        self.changes.notify()
 
     async def share_slow_nodes(self, set_elected_nodes: Callable[[set[int]], Awaitable[None]]) -> None:
         """Tell the blob stores of this node's processes which nodes the pool has elected as slow or lost."""
@@ -205,7 +234,7 @@ class Peers:
         while True:
             try:
                 async with asyncio.timeout(HEARTBEAT_TIMEOUT_S):
-                    reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat)
+                    reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat, HeartbeatRequest())
             except (UnavailableError, TimeoutError):
                 reply = None
             previous, was_available, now = self._replies[node_index], self._is_available(node_index), time.monotonic()

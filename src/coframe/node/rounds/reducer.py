@@ -5,14 +5,16 @@ then collects the whole update, applies it and stores the revision. No node move
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import structlog
 from aiohttp import web
 from numpy.typing import NDArray
+from xxhash import xxh3_64_hexdigest
 
 from coframe.aggregation.partial_sum import Stripe
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
@@ -26,7 +28,7 @@ from coframe.node.rounds.stage_times import StageTimes
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
-from coframe.protocol.errors import IntegrityError
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.rounds import Submission
 from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -37,6 +39,7 @@ SUM_STRIPE_PATH = "/sum-stripe"
 UPDATE_STRIPE_PATH = "/update-stripe"
 REVISION_PATH = "/revision"
 CHECKSUM_HEADER = "Coframe-Checksum"
+DIGEST_HEADER = "Coframe-Stripe-Digest"  # Releases before 0.4.0 send none.
 REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them to its sum.
 
 T = TypeVar("T")
@@ -56,6 +59,25 @@ class Plan(Message, frozen=True):
         return {participant for share in self.participants for participant in share}
 
 
+class UpdateStripe(NamedTuple):
+    """Every node applies the same stripe, so no majority would outvote a damaged one."""
+
+    data: Bytes
+    sum_checksum: int  # Of the sums that ``data`` encodes.
+    digest: str  # The XXH3 of ``data`` when it was encoded.
+
+
+def join_update_stripes(node_indices: Sequence[int], stripes: Sequence[UpdateStripe]) -> bytes:
+    """Each digest is checked on the joined bytes, which are those that the node applies and stores."""
+    update, offset = b"".join(stripe.data for stripe in stripes), 0
+    for node_index, stripe in zip(node_indices, stripes, strict=True):
+        digest = xxh3_64_hexdigest(memoryview(update)[offset : offset + len(stripe.data)])
+        if digest != stripe.digest:
+            raise IntegrityError(f"the update stripe of node {node_index} has XXH3 {digest}, expected {stripe.digest}")
+        offset += len(stripe.data)
+    return update
+
+
 def estimate_rebuild_time(active: ActiveRound, node_count: int) -> float:
     """Return the seconds that leaving out one node would cost. Waiting that long first at most doubles the loss."""
     delta_count = active.table.accepted_count / max(1, node_count * (node_count - 1))
@@ -71,7 +93,7 @@ class Reducer:
         self._follower = follower
         self._accepted: TaskCache[str, Sequence[Submission]] = TaskCache(1)
         # These outlive the round, so that a slower node can finish after the revision is published.
-        self._update_stripes: TaskCache[str, tuple[Bytes, int]] = TaskCache(1)
+        self._update_stripes: TaskCache[str, UpdateStripe] = TaskCache(1)
         self._combinations: TaskCache[str, Combination] = TaskCache(1)
 
     def get_routes(self) -> dict[str, Handler]:
@@ -98,8 +120,8 @@ class Reducer:
         return await send_buffer(request, data)
 
     async def _handle_update_stripe(self, request: web.Request) -> web.StreamResponse:
-        data, checksum = await self._get_update_stripe(await _read_plan(request), self._node_index)
-        return await send_buffer(request, data, {CHECKSUM_HEADER: str(checksum)})
+        data, checksum, digest = await self._get_update_stripe(await _read_plan(request), self._node_index)
+        return await send_buffer(request, data, {CHECKSUM_HEADER: str(checksum), DIGEST_HEADER: digest})
 
     async def _handle_revision(self, request: web.Request) -> web.StreamResponse:
         plan = await _read_plan(request)
@@ -137,7 +159,20 @@ class Reducer:
     async def _export_sum_stripe(self, plan: Plan, destination_index: int) -> Bytes:
         active = await self._follower.wait_for_round(plan.round_number)
         share = await self._read_share(active, plan)
-        return await active.accumulator.export_stripe(share, _get_stripe(active, plan, destination_index))
+        with self._resign_after_failure():
+            return await active.accumulator.export_stripe(share, _get_stripe(active, plan, destination_index))
+
+    @contextmanager
+    def _resign_after_failure(self) -> Iterator[None]:
+        """A plan needs each of its nodes, so one that lacks memory or threads names itself, and the next has none."""
+        try:
+            yield
+        except CoframeError:
+            raise
+        except Exception as error:
+            logger.exception("reduction_failed")
+            self._peers.record_lag(self._node_index)
+            raise UnavailableError(f"node {self._node_index} cannot compute its stripe: {error!r}") from error
 
     async def _get_sum_stripe(self, plan: Plan, source_index: int) -> Bytes:
         if source_index == self._node_index:
@@ -145,19 +180,24 @@ class Reducer:
         async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{self._node_index}", plan) as response:
             return await receive_buffer(response)
 
-    async def _get_update_stripe(self, plan: Plan, source_index: int) -> tuple[Bytes, int]:
+    async def _get_update_stripe(self, plan: Plan, source_index: int) -> UpdateStripe:
         if source_index == self._node_index:
             return await self._update_stripes.get_result(plan.attempt_id, partial(self._combine_stripe, plan))
         async with self._control.open_reply(source_index, UPDATE_STRIPE_PATH, plan) as response:
-            return await receive_buffer(response), int(response.headers[CHECKSUM_HEADER])
+            data, headers = await receive_buffer(response), response.headers
+        return UpdateStripe(data, int(headers[CHECKSUM_HEADER]), headers.get(DIGEST_HEADER) or xxh3_64_hexdigest(data))
 
-    async def _combine_stripe(self, plan: Plan) -> tuple[Bytes, int]:
+    async def _combine_stripe(self, plan: Plan) -> UpdateStripe:
         active, accepted = await self._get_sealed_round(plan)
         stripe, times = _get_stripe(active, plan, self._node_index), StageTimes()
         exports = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, self._get_sum_stripe))
-        result = await times.measure_stage(
-            "encoding_s", asyncio.to_thread(active.accumulator.context.combine_stripe, stripe, exports, accepted)
-        )
+
+        def encode_stripe() -> UpdateStripe:
+            data, checksum = active.accumulator.context.combine_stripe(stripe, exports, accepted)
+            return UpdateStripe(data, checksum, xxh3_64_hexdigest(data))
+
+        with self._resign_after_failure():
+            result = await times.measure_stage("encoding_s", asyncio.to_thread(encode_stripe))
         logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result
@@ -166,7 +206,7 @@ class Reducer:
         active, accepted = await self._get_sealed_round(plan)
         context, times = active.accumulator.context, StageTimes()
         stripes = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, self._get_update_stripe))
-        update, checksums = b"".join(data for data, _ in stripes), [checksum for _, checksum in stripes]
+        update, checksums = join_update_stripes(plan.node_indices, stripes), [item.sum_checksum for item in stripes]
         output = np.frombuffer(allocate_buffer(context.base_weights.nbytes), np.int32)
         try:
             applied = await times.measure_stage(

@@ -24,7 +24,7 @@ def compute_opening_delay_s(policy: RoundPolicy, previous_age_s: float) -> float
 
 @dataclass
 class _Transfer:
-    """What one node has reported of one step."""
+    """What one API worker has reported of one step."""
 
     started_at: float
     reported_at: float
@@ -40,7 +40,7 @@ class _Step:
     initial_disturbed_s: float
     audit_started_at: float
     earlier_site_time_s: float  # What the site itself took for its earlier answers.
-    transfers: dict[int, _Transfer] = field(default_factory=dict)  # By node index.
+    transfers: dict[tuple[int, int], _Transfer] = field(default_factory=dict)  # By node and worker index.
 
     def is_in_transfer(self, now: float) -> bool:
         return any(now - transfer.reported_at <= REPORT_LIFETIME_S for transfer in self.transfers.values())
@@ -53,10 +53,11 @@ class RoundTimer:
         self.budget = budget
         self._policy = policy
         self._accepted_count = 0
-        self._stall_s = 0.0
+        self.stall_s = 0.0
+        self._shared_credit_s = 0.0
         self._disturbed_until = -math.inf
         self._disturbed_s = 0.0  # The total length of the disturbances, up to ``_disturbed_until``.
-        self._reported_delays_ms: dict[tuple[int, int, str], int] = {}  # By node, worker and participant.
+        self._reported_delays_ms: dict[tuple[int, int, str, str], int] = {}  # By node, worker, run and participant.
         self._uploads: dict[str, _Step] = {}
         self._challenges: dict[str, _Step] = {}  # The oldest audit is first.
 
@@ -74,19 +75,19 @@ class RoundTimer:
         (self._challenges if slot.is_saved else self._uploads)[slot.participant] = step
 
     def record_transfers(
-        self, node_index: int, delays_ms: Mapping[str, int], now: float, worker_index: int = 0
+        self, node_index: int, delays_ms: Mapping[str, int], now: float, worker_index: int = 0, run_id: str = ""
     ) -> None:
         """The sites in ``delays_ms`` are sending to one worker of ``node_index``, and have waited for it that long.
 
-        A lower delay than in the worker's previous report has restarted from 0.
+        Only the excess over the highest delay that this run of the worker has reported is credited.
         """
         for participant, delay_ms in delays_ms.items():
-            previous_ms = self._reported_delays_ms.get((node_index, worker_index, participant), 0)
-            self._reported_delays_ms[node_index, worker_index, participant] = delay_ms
+            key = node_index, worker_index, run_id, participant
+            increase_s = max(0, delay_ms - (previous_ms := self._reported_delays_ms.get(key, 0))) / 1000
+            self._reported_delays_ms[key] = max(previous_ms, delay_ms)
             if step := self._uploads.get(participant) or self._challenges.get(participant):
-                transfer = step.transfers.setdefault(node_index, _Transfer(now, now))
+                transfer = step.transfers.setdefault((node_index, worker_index), _Transfer(now, now))
                 transfer.reported_at = now
-                increase_s = (delay_ms - previous_ms if delay_ms >= previous_ms else delay_ms) / 1000
                 # The increase may include part of the site's previous step.
                 transfer.delay_s = min(transfer.delay_s + increase_s, now - step.started_at)
 
@@ -100,29 +101,42 @@ class RoundTimer:
         already_counted_s = min(duration_s, max(0.0, self._disturbed_until - (now - duration_s)))
         self._disturbed_s += duration_s - already_counted_s
 
-    def record_node_loss(self, node_index: int, now: float) -> None:
-        """The sites that were sending to ``node_index`` must start again on another node."""
+    def record_node_loss(self, node_index: int, now: float, worker_index: int | None = None) -> None:
+        """The sites that were sending to ``node_index``, or to its worker ``worker_index``, must start again."""
         self.record_disturbance(now)
         for step in (*self._uploads.values(), *self._challenges.values()):
-            transfer = step.transfers.get(node_index)
-            if transfer is not None and now - transfer.reported_at <= FAILURE_TIMEOUT_S + REPORT_LIFETIME_S:
-                transfer.delay_s = max(transfer.delay_s, transfer.reported_at - transfer.started_at)
+            for (index, worker), transfer in step.transfers.items():
+                is_lost = index == node_index and worker_index in (None, worker)
+                if is_lost and now - transfer.reported_at <= FAILURE_TIMEOUT_S + REPORT_LIFETIME_S:
+                    transfer.delay_s = max(transfer.delay_s, transfer.reported_at - transfer.started_at)
 
     def record_stall(self, duration_s: float, now: float) -> None:
         """A node stayed ready but could record nothing for ``duration_s``, so sites with no slot may have waited."""
-        self._stall_s += duration_s
+        self.stall_s += duration_s
         self.record_disturbance(now)
+
+    def adopt_stall(self, stall_s: float) -> None:
+        """Another node has counted ``stall_s`` in this round, perhaps while this one was stalled or down."""
+        self.stall_s = max(self.stall_s, stall_s)
+
+    def adopt_upload_credit(self, credit_s: float) -> None:
+        """``credit_s`` is the highest current ``get_upload_credit`` of the other nodes."""
+        self._shared_credit_s = credit_s
+
+    def get_upload_credit(self, now: float) -> float:
+        """Return by how much the uploads in progress move the deadline, from what this node has seen itself."""
+        credits_s = (self._get_credit(step, now) for step in self._uploads.values() if step.is_in_transfer(now))
+        # An upload may have waited since its last report.
+        return max(credits_s, default=-REPORT_LIFETIME_S) + REPORT_LIFETIME_S
 
     def get_closing_time(self, now: float) -> float:
         """Return when the round closes if some site still has no verdict then, and nothing else happens."""
         budget = self.budget
         extension_ms = budget.extension_ms if self._accepted_count < self._policy.quorum else 0
         deadline = (budget.deadline_ms + extension_ms) / 1000
-        closing_time = max(deadline + self._stall_s, self._disturbed_until)
+        closing_time = max(deadline + self.stall_s, self._disturbed_until)
         if now >= closing_time:
-            credits_s = (self._get_credit(step, now) for step in self._uploads.values() if step.is_in_transfer(now))
-            # An upload may have waited since its last report.
-            closing_time = max(closing_time, deadline + max(credits_s, default=-math.inf) + REPORT_LIFETIME_S)
+            closing_time = max(closing_time, deadline + max(self.get_upload_credit(now), self._shared_credit_s))
         return min(closing_time, budget.latest_close_ms / 1000)
 
     def list_timed_out(self, now: float) -> list[tuple[Slot, Refusal]]:

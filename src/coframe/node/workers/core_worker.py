@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Self
 
 from aiohttp import web
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, TICK_S
@@ -32,7 +32,14 @@ from coframe.node.runtime import NodeRuntime, open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
-from coframe.node.transfers import TRANSFER_PATH, ReportSender, TransferReport, UploadQueues
+from coframe.node.transfers import (
+    TRANSFER_PATH,
+    WORKER_REPORT_PATH,
+    ReportSender,
+    TransferReport,
+    UploadQueues,
+    WorkerReport,
+)
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import UnavailableError
@@ -47,8 +54,14 @@ class CoreWorker:
         records, wakeups = Records(ledger, runtime.blobs), Notifier()
         self._runtime = runtime
         self._view = view
+        self._queues, self._report_sender = UploadQueues(), ReportSender(control)
         self.peers = Peers(
-            runtime.settings, control, view, wakeups.notify, runtime.blobs.peers.health.get_suspected_nodes
+            runtime.settings,
+            control,
+            view,
+            wakeups.notify,
+            runtime.blobs.peers.get_lagging_votes,
+            lambda: self._queues.has_api_worker(runtime.settings.node_index, time.monotonic()),
         )
         self._follower = RoundFollower(runtime, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
@@ -56,10 +69,10 @@ class CoreWorker:
         publisher = Publisher(ledger, records, reduction)
         self._controller = Controller(ledger, view, self.peers, self._follower, self._opener, publisher, wakeups)
         self._restorer = SumRestorer(self.peers, self._follower, reduction)
-        self._queues, self._report_sender = UploadQueues(), ReportSender(control)
         self.routes = Reducer(self.peers, runtime.blobs, control, self._follower).get_routes() | {
             HEARTBEAT_PATH: self._handle_heartbeat,
             TRANSFER_PATH: self._handle_transfers,
+            WORKER_REPORT_PATH: self._handle_worker_report,
             HEALTH_PATH: self._handle_health,
             ROUND_TIMES_PATH: self._handle_round_times,
             ROUTING_PATH: self._handle_routing,
@@ -104,28 +117,41 @@ class CoreWorker:
     async def _wait_for_end_after(self, round_number: int) -> None:
         await self._view.changes.wait_until(lambda: self._view.state.ended_round_number > round_number)
 
-    async def _handle_heartbeat(self, _: web.Request) -> web.Response:
-        return build_reply(self.peers.build_heartbeat())
+    async def _handle_heartbeat(self, request: web.Request) -> web.Response:
+        is_earlier_release, heartbeat = await request.read() == encode_message(None), self.peers.build_heartbeat()
+        return build_reply(heartbeat.remove_optional_fields() if is_earlier_release else heartbeat)
 
     async def _handle_transfers(self, request: web.Request) -> web.Response:
+        """Releases before 0.4.0 name no round and no run."""
         report = decode_message(await request.read(), TransferReport)
-        self._queues.record_report(report, time.monotonic())
-        if (active := self._follower.active) is not None:
-            active.timer.record_transfers(
-                report.node_index, report.delays_ms, active.clock.get_time(), report.worker_index
-            )
-            if report.is_stalled:
-                active.clock.record_stalled_transfer()
-            if report.has_failed:
-                active.clock.record_storage_failure(report.node_index)
+        self._record_report(WorkerReport(**asdict(report), round_number=self._view.state.round_number))
         return build_reply(None)
+
+    async def _handle_worker_report(self, request: web.Request) -> web.Response:
+        self._record_report(decode_message(await request.read(), WorkerReport))
+        return build_reply(None)
+
+    def _record_report(self, report: WorkerReport) -> None:
+        self._queues.record_report(report, time.monotonic())
+        if (active := self._follower.active) is None:
+            return
+        now = active.clock.get_time()
+        if report.round_number == active.record.round_number:
+            active.timer.record_transfers(report.node_index, report.delays_ms, now, report.worker_index, report.run_id)
+        for worker_index in report.lost_workers:
+            active.timer.record_node_loss(report.node_index, now, worker_index)
+        if report.is_stalled:
+            active.clock.record_stalled_transfer()
+        if report.has_failed:
+            active.clock.record_storage_failure(report.node_index)
 
     async def _handle_round_times(self, _: web.Request) -> web.Response:
         opening_delay_s = await self._opener.get_opening_delay()
         return build_reply(estimate_round_times(self._view.state, self._follower.active, opening_delay_s))
 
     def _build_routing(self) -> Routing:
-        slow, available = self.peers.get_slow_nodes(), self.peers.get_available_nodes().keys()
+        slow = self.peers.get_slow_nodes() | self.peers.get_impaired_nodes()
+        available = self.peers.get_available_nodes().keys()
         routing = Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)))
         node_index, active = self.peers.node_index, self._follower.active
         payload_counts = self._queues.count_payloads(available - slow, time.monotonic())

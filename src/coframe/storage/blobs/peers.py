@@ -25,6 +25,7 @@ from coframe.storage.blobs.service import EMPTY_BODY, handle_request
 PING_TICK_COUNT = 2
 FAILURE_TICK_COUNT = 10  # Silence is counted in ticks, so that a stall of this process is not blamed on the peer.
 RECONNECT_TICK_COUNT = 30  # A new connection needs three round trips, and must succeed also on a slow link.
+MAX_UNANSWERED_TICK_COUNT = 40  # Also if the peer sends requests: the link may be cut in one direction.
 REQUEST_TIMEOUT_S = 10 * FAILURE_TIMEOUT_S  # For a peer that answers pings, but whose disk hangs.
 BULK_CHANNEL_COUNT = 8  # Over all peers. Several to one peer spread the work over its processes.
 MIN_PEER_CHANNEL_COUNT = 2  # One slow connection must not limit all writes of a process.
@@ -46,7 +47,7 @@ class Peer:
         self._bulk_indices = range(
             1, 1 + max(MIN_PEER_CHANNEL_COUNT, BULK_CHANNEL_COUNT // (len(network.all_addresses) - 1))
         )
-        self._silent_tick_count = 0
+        self._silent_tick_count = self._unanswered_tick_count = 0
         self._monitor: asyncio.Task[None] | None = None
 
     async def send_request(self, request: Request, body: memoryview) -> tuple[Reply, memoryview]:
@@ -63,7 +64,7 @@ class Peer:
 
     def record_request(self) -> None:
         """A peer that sends requests is not dead, even if packet loss delays its replies."""
-        if self.is_live:
+        if self.is_live and self._unanswered_tick_count < MAX_UNANSWERED_TICK_COUNT - FAILURE_TICK_COUNT:
             self._silent_tick_count = 0
 
     async def close(self) -> None:
@@ -96,19 +97,20 @@ class Peer:
     def _record_reply(self) -> None:
         if not self.is_live:
             logger.info("blob_peer_reachable", peer=self._node_index)
-        self.is_live, self._silent_tick_count = True, 0
+        self.is_live, self._silent_tick_count, self._unanswered_tick_count = True, 0, 0
 
     async def _monitor_liveness(self) -> None:
         """Ping the peer while it is silent with requests pending, and until an unreachable peer answers again."""
-        self._silent_tick_count = 0
+        self._silent_tick_count = self._unanswered_tick_count = 0
         ping = None
         try:
             while not self.is_live or any(channel.pending_count for channel in self._channels.values()):
                 await asyncio.sleep(TICK_S)
                 self._silent_tick_count += 1
+                self._unanswered_tick_count += 1
                 if self._silent_tick_count >= (FAILURE_TICK_COUNT if self.is_live else RECONNECT_TICK_COUNT):
                     self._mark_unreachable()
-                elif (self._silent_tick_count >= PING_TICK_COUNT or not self.is_live) and (not ping or ping.done()):
+                elif (self._unanswered_tick_count >= PING_TICK_COUNT or not self.is_live) and (not ping or ping.done()):
                     ping = asyncio.create_task(self._send_ping())
         finally:
             if ping is not None:
@@ -149,6 +151,11 @@ class PeerGroup:
 
     def list_live_nodes(self) -> list[int]:
         return [index for index in range(self.node_count) if index == self.node_index or self._peers[index].is_live]
+
+    def get_lagging_votes(self) -> frozenset[int]:
+        """Return the suspected nodes, and this one if it reaches no majority of the peer ports and so cannot write."""
+        is_cut_off = len(self.list_live_nodes()) <= self.fault_tolerance
+        return self.health.get_suspected_nodes().union([self.node_index] if is_cut_off else [])
 
     def record_request(self, sender_index: int) -> None:
         if sender_index in self._peers:

@@ -1,0 +1,80 @@
+"""The intervals in which a request waits for the node. Only a wait that ``count_node_wait`` marks is credited."""
+
+import time
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
+from contextvars import ContextVar
+
+Interval = tuple[float, float]
+
+
+class IntervalUnion:
+    """``total_s`` is the length of the union of the added intervals, and never decreases."""
+
+    def __init__(self) -> None:
+        self.total_s = 0.0
+        self._bounds: list[float] = []  # The start and the end of each disjoint interval, in order.
+
+    def add_interval(self, start: float, end: float) -> None:
+        low, high = bisect_left(self._bounds, start), bisect_right(self._bounds, end)
+        low, high = low - low % 2, high + high % 2
+        overlapped = self._bounds[low:high]
+        start, end = min([start, *overlapped]), max([end, *overlapped])
+        covered_s = sum(last - first for first, last in zip(overlapped[::2], overlapped[1::2], strict=True))
+        self.total_s += max(0.0, end - start - covered_s)
+        self._bounds[low:high] = start, end
+
+
+class RequestWaits:
+    """The request waits for the node while it is in a node wait and in no site wait."""
+
+    def __init__(self) -> None:
+        self.total_s = 0.0
+        self._intervals: list[Interval] = []
+        self._node_wait_count = self._site_wait_count = 0
+        self._updated_at = time.monotonic()
+
+    def add_interval(self, start: float, end: float) -> None:
+        if end > start:
+            self.total_s += end - start
+            self._intervals.append((start, end))
+
+    def change_counts(self, node_wait_change: int, site_wait_change: int) -> None:
+        now = time.monotonic()
+        if self._node_wait_count and not self._site_wait_count:
+            self.add_interval(self._updated_at, now)
+        self._updated_at = now
+        self._node_wait_count += node_wait_change
+        self._site_wait_count += site_wait_change
+
+    def take_intervals(self, min_total_s: float) -> list[Interval]:
+        """Return each interval until now once, but none while ``total_s`` is below ``min_total_s``."""
+        self.change_counts(0, 0)
+        if self.total_s < min_total_s:
+            return []
+        intervals, self._intervals = self._intervals, []
+        return intervals
+
+
+REQUEST_WAITS: ContextVar[RequestWaits | None] = ContextVar("request_waits", default=None)
+
+
+def count_node_wait() -> AbstractContextManager[None]:
+    """Mark a wait for the metadata store, an upload permit or the blob store."""
+    return _count_wait(1, 0)
+
+
+def count_site_wait() -> AbstractContextManager[None]:
+    """Mark the part of a node wait that the site causes: it has not sent its body, or has sent other requests."""
+    return _count_wait(0, 1)
+
+
+@contextmanager
+def _count_wait(node_wait_change: int, site_wait_change: int) -> Iterator[None]:
+    waits = REQUEST_WAITS.get() or RequestWaits()
+    waits.change_counts(node_wait_change, site_wait_change)
+    try:
+        yield
+    finally:
+        waits.change_counts(-node_wait_change, -site_wait_change)

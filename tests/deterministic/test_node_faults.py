@@ -1,0 +1,192 @@
+"""Faults of single processes and disks, and sites that misuse them. Each schedule has one round."""
+
+import asyncio
+import math
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import NamedTuple
+
+import pytest
+
+from coframe.node.api.admission import MAX_DISTINCT_ANSWER_COUNT, _SiteState
+from coframe.node.api.slots import SlotTransitions
+from coframe.node.rounds import director, reducer
+from coframe.node.rounds.clock import RoundClock
+from coframe.node.rounds.reducer import Reducer
+from coframe.node.workers.core_worker import CoreWorker
+from coframe.protocol.blobs import BlobKind
+from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.pool_config import RoundPolicy
+from coframe.protocol.rounds import RoundReport, select_accepted
+from tests.deterministic.evaluation import ANSWER_SIZE
+from tests.deterministic.faults import FaultInjector
+from tests.deterministic.injection import replace_attributes
+from tests.deterministic.loop import Process
+from tests.deterministic.mutations import Edit, compile_edits
+from tests.deterministic.nodes import SimulatedPool
+from tests.deterministic.scenario import Behavior, Fault, Scenario
+from tests.deterministic.schedule import run_scenario, start_pool
+from tests.deterministic.sites import create_client
+from tests.deterministic.world import SITE_HOST, World, poll_until
+
+SEEDS = range(4)
+ROUND_TIMEOUT_S = 150.0
+POLICY = RoundPolicy(1, interval_ms=0, deadline_ms=14_500, extension_ms=0, challenge_timeout_ms=3000)
+SLOW_UPLOAD_S = 13.5
+
+
+class Case(NamedTuple):
+    fault: Fault
+    reverted_fix: Edit
+    site_count: int = 3
+    payload_upload_s: float = 0.0
+    max_duration_s: float = ROUND_TIMEOUT_S
+
+
+def create_fault(name: str, trigger: str, duration_s: float, delay_s: float = 0.0, has_majority: bool = False) -> Fault:
+    return Fault(name, trigger, 0, delay_s, duration_s, 0, has_majority)
+
+
+CASES = {
+    "hung_api_workers_of_a_majority": Case(
+        create_fault("pause_api_workers", "slot_saved", 100, has_majority=True),
+        Edit(RoundClock, "_observe_peers", {" if heartbeat.can_serve": ""}),
+    ),
+    "full_disks_of_a_majority": Case(
+        create_fault("fill_disk", "state_open", 100, has_majority=True),
+        Edit(_SiteState, "refund_after_failure", {"is_node_failure(error)": "False"}),
+    ),
+    "crashed_api_worker": Case(
+        create_fault("kill_api_workers", "slot_pinned", 0.5, delay_s=9.5),
+        Edit(CoreWorker, "_record_report", {"report.lost_workers": "()"}),
+        site_count=1,
+        payload_upload_s=SLOW_UPLOAD_S,
+    ),
+    "restart_that_forgets_credits": Case(
+        create_fault("kill_node", "slot_pinned", 0.5, delay_s=9.5),
+        Edit(RoundClock, "_observe_peers", {"item.upload_credit_ms or 0": "0"}),
+        site_count=1,
+        payload_upload_s=SLOW_UPLOAD_S,
+    ),
+    "node_that_fails_its_stripe": Case(
+        create_fault("fail_stripes", "slot_pinned", math.inf),
+        Edit(Reducer, "_resign_after_failure", {"self._peers.record_lag(self._node_index)": "pass"}),
+        max_duration_s=10,
+    ),
+    "damaged_update_stripe": Case(
+        create_fault("damage_update_stripes", "slot_pinned", math.inf),
+        Edit(reducer, "join_update_stripes", {"digest != stripe.digest": "False"}),
+        max_duration_s=10,
+    ),
+    "damaged_update_stripe_in_every_attempt": Case(
+        create_fault("damage_update_stripes", "slot_pinned", math.inf),
+        Edit(director, "select_attempt_nodes", {", *subsets]": "]"}),
+        max_duration_s=10,
+    ),
+}
+
+
+def run_round(
+    world: World, scenario: Scenario, timeout_s: float, run_site: Callable[[SimulatedPool], Coroutine] | None = None
+) -> tuple[RoundReport | None, SimulatedPool, Exception | None]:
+    """Return the report if the round ends within ``timeout_s``, the pool and the checker's violation."""
+    results = []
+
+    async def wait_for_report(pool: SimulatedPool, scenario: Scenario) -> None:
+        FaultInjector(pool, scenario.faults)
+        checker, _ = await start_pool(pool, scenario, 1)
+        results.extend((checker, pool))
+        if run_site is not None:
+            Process("extra requests", SITE_HOST).start_task(run_site(pool))
+        await poll_until(lambda: checker.reports, timeout_s)
+
+    violation = run_scenario(world, scenario, wait_for_report).violation
+    checker, pool = results
+    return checker.reports.get(1), pool, violation
+
+
+def find_case_failure(case: Case, seed: int) -> str | None:
+    world = World(seed, node_count=3 + 2 * (seed % 2))
+    world.payload_upload_s = case.payload_upload_s
+    behaviors = (Behavior.HONEST,) * case.site_count
+    scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, behaviors, (case.fault,), 0.1)
+    report, _, violation = run_round(world, scenario, case.max_duration_s)
+    assert any(event.name == "fault_started" for event in world.trace)
+    if violation is not None or report is None:
+        return str(violation or f"the round did not end within {case.max_duration_s} s")
+    accepted_count = len(select_accepted(report.submissions))
+    return None if report.revision and accepted_count == case.site_count else f"{accepted_count} deltas were accepted"
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_fault_costs_no_honest_site_its_round(name):
+    assert [find_case_failure(CASES[name], seed) for seed in SEEDS] == [None] * len(SEEDS)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_schedules_find_the_reverted_fix(name):
+    edits = [CASES[name].reverted_fix]
+    if name == "node_that_fails_its_stripe":  # Either fix ends the round.
+        edits.append(CASES["damaged_update_stripe_in_every_attempt"].reverted_fix)
+    with replace_attributes(compile_edits(edits)):
+        assert any(find_case_failure(CASES[name], seed) for seed in SEEDS)
+
+
+def run_abandoned_answers(world: World, interval_s: float, duration_s: float):
+    """Every ``interval_s``, the site sends another body as its first answer, and disconnects after ``duration_s``."""
+
+    async def send_answer(pool: SimulatedPool) -> None:
+        client = create_client(pool, "silent0")
+        client.connection.select_node(0)
+        with suppress(TimeoutError, RefusalError):
+            async with asyncio.timeout(duration_s):
+                await client.send_answer(1, 0, world.random.randbytes(ANSWER_SIZE))
+
+    async def send_answers(pool: SimulatedPool) -> None:
+        await poll_until(lambda: any(event.name == "slot_saved" for event in world.trace), math.inf)
+        async with asyncio.TaskGroup() as group:
+            while True:
+                group.create_task(send_answer(pool))
+                await asyncio.sleep(interval_s)
+
+    scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, (Behavior.SILENT,), ())
+    report, pool, violation = run_round(world, scenario, ROUND_TIMEOUT_S, send_answers)
+    assert violation is None
+    return report.submissions[0], pool
+
+
+@pytest.mark.parametrize("interval_s", [0.15, 0.6])
+def test_requests_without_a_body_do_not_excuse_a_withheld_answer(interval_s):
+    world = World(0, node_count=3)
+    world.answer_upload_s = math.inf
+    submission, _ = run_abandoned_answers(world, interval_s, duration_s=1.5)
+    assert submission.verdict.refusal.reason is Reason.AUDIT_TIMEOUT
+
+
+def count_unrecorded_answers(world: World) -> int:
+    submission, pool = run_abandoned_answers(world, interval_s=0.2, duration_s=0.15)
+    stored = {blob for blob in pool.disks.contents if blob.kind is BlobKind.SUBMISSION}
+    assert len(stored) > 1
+    return len(stored - {submission.commitment.message.payload, *submission.answers})
+
+
+def test_answer_is_recorded_although_its_sender_disconnects():
+    world = World(0, node_count=3)
+    world.latency_s = 0.0005
+    append_answer = SlotTransitions.append_answer
+
+    async def append_late(*arguments):
+        await asyncio.sleep(0.3)
+        return await append_answer(*arguments)
+
+    with replace_attributes([(SlotTransitions, "append_answer", append_late)]):
+        assert count_unrecorded_answers(world) == 0
+
+
+def test_node_that_cannot_record_answers_stores_few_of_one_site():
+    async def refuse_answer(*_):
+        raise RefusalError(Reason.CONFLICT, "an injected error")
+
+    with replace_attributes([(SlotTransitions, "append_answer", refuse_answer)]):
+        assert count_unrecorded_answers(World(0, node_count=3)) <= MAX_DISTINCT_ANSWER_COUNT
