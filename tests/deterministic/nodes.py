@@ -64,7 +64,7 @@ class _RouteTable:
     """Stands for ``web.Application``, whose construction would take a tenth of a schedule's time."""
 
     def __init__(self, middlewares: list) -> None:
-        (self._middleware,) = middlewares
+        self._middlewares = middlewares
         self._routes: list[web.RouteDef] = []
         self.on_response_prepare: list = []
         self.add_routes = self._routes.extend
@@ -73,7 +73,10 @@ class _RouteTable:
         for route in reversed(self._routes) if request.path == "/ready" else self._routes:
             if route.method == request.method and (match := _compile_path(route.path).fullmatch(request.path)):
                 request.match_info = match.groupdict()
-                response = await self._middleware(request, route.handler)
+                handler = route.handler
+                for middleware in reversed(self._middlewares):
+                    handler = partial(middleware, handler=handler)
+                response = await handler(request)
                 for prepare_response in self.on_response_prepare:
                     await prepare_response(request, response)
                 return response
