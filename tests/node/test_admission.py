@@ -62,6 +62,35 @@ async def test_repeated_commitment_can_move_unless_the_node_holds_part_of_the_pa
     await asyncio.wait([pinning])
 
 
+def create_stalling_admission():
+    blobs = SimpleNamespace(get_upload_offset=AsyncMock(return_value=0))
+    runtime = SimpleNamespace(settings=SimpleNamespace(node_index=0, node_count=3), blobs=blobs)
+    view = SimpleNamespace(state=SimpleNamespace(round_number=1), is_stalled=False, contact_age_s=3.0)
+    signed = SigningKey.generate().sign_message(Commitment(1, ZERO_DIGEST, 0, "site", ZERO_DIGEST, 1, ZERO_DIGEST))
+    return Admission(runtime, None, view, None), view, signed
+
+
+async def test_commitment_in_progress_is_sent_elsewhere_when_the_metadata_store_stalls():
+    admission, view, signed = create_stalling_admission()
+
+    async def stall_store(_):
+        view.is_stalled = True
+        await asyncio.Event().wait()
+
+    admission._slots.pin_commitment = stall_store
+    with expect_refusal(Reason.NODE_BUSY):
+        await asyncio.wait_for(admission.pin_commitment(signed), 10)
+
+
+async def test_repeated_commitment_does_not_let_a_granted_permit_be_shed():
+    admission, _, signed = create_stalling_admission()
+    admission._slots.pin_commitment = AsyncMock(return_value=(None, Slot(signed), False))
+    for _ in range(2):
+        await admission.pin_commitment(signed)
+    permit = admission._take_reservation(signed.message)
+    assert (permit.is_held, permit.can_move) == (True, False)
+
+
 async def test_invalid_commitments_are_refused_and_change_nothing(tmp_path):
     async with start_api_pool(tmp_path) as pool:
         site, other = await pool.enroll_members("site", "other")

@@ -1,6 +1,7 @@
 """How nodes agree that one of them is slow, and how its work moves to the others."""
 
 import asyncio
+import json
 import os
 from types import SimpleNamespace
 
@@ -11,6 +12,7 @@ from coframe.node.rounds import peers
 from coframe.node.rounds.director import assign_participants
 from coframe.node.rounds.peers import Heartbeat, select_slow_nodes
 from coframe.node.transfers import TransferReport, UploadQueues
+from coframe.protocol.encoding import encode_message
 from coframe.protocol.rounds import Verdict
 from coframe.storage.blobs.health import SLOW_DIRECTORY_NAME
 from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
@@ -58,6 +60,27 @@ def test_payload_counts_add_up_over_the_workers_and_expire():
         queues.record_report(TransferReport(node_index, worker_index, {}, 5, False), now=0)
     assert queues.count_payloads(range(2), now=0) == {0: 10, 1: 0}
     assert queues.count_payloads(range(2), now=60) == {0: 0, 1: 0}
+
+
+def test_heartbeat_for_an_earlier_release_has_only_the_fields_that_it_accepts():
+    progress = peers.NodeProgress(1, 2, stall_ms=3, upload_credit_ms=4)
+    heartbeat = Heartbeat(True, False, True, progress=progress, has_api_worker=True)
+    fields = json.loads(encode_message(heartbeat.remove_optional_fields()))
+    assert sorted(fields.pop("progress")) == [
+        "contributor_count",
+        "failed_participants",
+        "round_number",
+        "round_time_ms",
+    ]
+    assert " ".join(fields) == "has_capacity is_available is_publishing is_stalled lagging_nodes reachable_nodes"
+
+
+@pytest.mark.parametrize(("stalled_nodes", "expected"), [({1}, {1}), ({1, 2}, set())])
+def test_sites_leave_a_stalled_node_only_for_a_majority_that_is_not(stalled_nodes, expected):
+    settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
+    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, frozenset)
+    group._replies = {index: Heartbeat(True, False, True, is_stalled=index in stalled_nodes) for index in (1, 2)}
+    assert group.get_impaired_nodes() == expected
 
 
 def test_plan_keeps_existing_sums_and_spreads_lost_deltas():

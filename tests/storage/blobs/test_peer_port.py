@@ -12,6 +12,7 @@ from coframe.admin.pki import create_authority, issue_certificate
 from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs import BlobStore, PeerNetwork, StorageOptions, messages
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
+from coframe.storage.blobs.peers import REQUEST_TIMEOUT_S
 from tests.storage.blobs.store_cluster import TOKEN, create_blob
 
 BLOB, DATA = create_blob(STRIPE_SIZE + 100)
@@ -33,6 +34,22 @@ async def exchange_bytes(address, data):
         return b""
     finally:
         writer.close()
+
+
+async def test_peer_that_sends_requests_but_never_replies_is_unreachable(tmp_path):
+    connections = []
+    async with await asyncio.start_server(lambda _, writer: connections.append(writer), "127.0.0.1") as server:
+        addresses = (server.sockets[0].getsockname(),) * 3
+        async with BlobStore(tmp_path, PeerNetwork(0, addresses, TOKEN), StorageOptions()) as store:
+            request = asyncio.create_task(store.peers.query_nodes(messages.Ping(), timeout_s=2 * REQUEST_TIMEOUT_S))
+            while not request.done():
+                for node_index in (1, 2):
+                    store.peers.record_request(node_index)
+                await asyncio.sleep(0.02)
+            assert store.peers.list_live_nodes() == [0]
+            assert store.peers.get_lagging_votes() == {0}
+        for writer in connections:
+            writer.close()
 
 
 def create_context(protocol, path, authority, issuer):
