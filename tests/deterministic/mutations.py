@@ -73,7 +73,13 @@ REVERTED_FIXES = {
         [Edit(UploadQueues, "report_silent_workers", {"if is_stalled or lost_workers": "if False"})],
     ),
     "restart_after_outage": Mutation(
-        "honest penalty", 92_000_000_576, [Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"})]
+        "honest penalty",
+        92_000_000_576,
+        [
+            Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"}),
+            # A restarted node also stops its clock until a majority has API workers, which has the same effect.
+            Edit(RoundClock, "_observe_peers", {" if heartbeat.can_serve": ""}),
+        ],
     ),
     "jump_after_restart": Mutation(
         "honest penalty", 3_000_059_880, [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})]

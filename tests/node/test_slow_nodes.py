@@ -80,7 +80,8 @@ def test_sites_leave_a_stalled_node_only_for_a_majority_that_is_not(stalled_node
     settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
     group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, frozenset)
     group._replies = {index: Heartbeat(True, False, True, is_stalled=index in stalled_nodes) for index in (1, 2)}
-    assert group.get_impaired_nodes() == expected
+    assert group.get_impaired_nodes(includes_stalled=True) == expected
+    assert group.get_impaired_nodes(includes_stalled=False) == set()
 
 
 def test_plan_keeps_existing_sums_and_spreads_lost_deltas():

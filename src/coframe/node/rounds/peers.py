@@ -161,10 +161,14 @@ class Peers:
         slow = select_slow_nodes(available, self.majority)
         return {index: heartbeat for index, heartbeat in available.items() if index not in slow}
 
-    def get_impaired_nodes(self) -> set[int]:
+    def get_impaired_nodes(self, includes_stalled: bool) -> set[int]:
         """Return the working nodes that cannot answer a site now, if the other working nodes are a majority."""
         working = self.get_working_nodes()
-        impaired = {index for index, heartbeat in working.items() if heartbeat.is_stalled or not heartbeat.can_serve}
+        impaired = {
+            index
+            for index, heartbeat in working.items()
+            if (includes_stalled and heartbeat.is_stalled) or not heartbeat.can_serve
+        }
         return impaired if len(working) - len(impaired) >= self.majority else set()
 
     def get_rank(self) -> int | None:

@@ -43,6 +43,7 @@ from coframe.node.transfers import (
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.encoding import decode_message, encode_message
 from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata import MAX_STALL_S
 
 GIL_SWITCH_INTERVAL_S = 0.0005  # The default of 5 ms would delay the event loop after each of its system calls.
 
@@ -150,10 +151,14 @@ class CoreWorker:
         return build_reply(estimate_round_times(self._view.state, self._follower.active, opening_delay_s))
 
     def _build_routing(self) -> Routing:
-        slow = self.peers.get_slow_nodes() | self.peers.get_impaired_nodes()
+        node_index, active = self.peers.node_index, self._follower.active
+        # Earlier in the round a stall costs a site nothing, and leaving the node would repeat its upload.
+        is_deadline_near = (
+            active is not None and active.clock.get_time() + MAX_STALL_S > active.record.deadline_ms / 1000
+        )
+        slow = self.peers.get_slow_nodes() | self.peers.get_impaired_nodes(includes_stalled=is_deadline_near)
         available = self.peers.get_available_nodes().keys()
         routing = Routing(tuple(sorted(slow & available)), tuple(sorted(slow - available)))
-        node_index, active = self.peers.node_index, self._follower.active
         payload_counts = self._queues.count_payloads(available - slow, time.monotonic())
         if active is not None and payload_counts.get(node_index):
             excess_counts = compute_excess_counts(payload_counts, active.table.slots.values())
