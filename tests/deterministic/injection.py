@@ -69,6 +69,7 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
     edges = {
         time: SimpleNamespace(
             monotonic=loop.time,
+            thread_time=lambda: 0.0,
             time=get_unix_time,
             time_ns=lambda: int(1e9 * get_unix_time()),
             strftime=time.strftime,

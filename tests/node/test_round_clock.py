@@ -15,7 +15,7 @@ from coframe.node.state import round_view
 from coframe.protocol.errors import Reason
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.round_budget import compute_version_3_budget
-from tests.node.test_round_timer import SAVED
+from tests.node.test_round_timer import PINNED, SAVED
 
 HEALTHY = Heartbeat(is_available=True, is_publishing=False, has_capacity=True)
 
@@ -93,6 +93,16 @@ def test_node_adopts_the_stall_that_its_peers_have_counted(node):
     node.advance_time(60)
     assert node.clock._timer.get_closing_time(60) == deadline_s + 7
     assert round(node.clock._get_checkpoint_time()) == 53
+
+
+def test_site_that_must_leave_a_slow_node_gets_back_its_time_there(node):
+    timer = node.clock._timer
+    timer.record_slot(PINNED, 0)
+    for time_s in (0, node.advance_time(20)):
+        timer.record_transfers(2, {PINNED.participant: 0}, time_s)
+    node.get_working_nodes = lambda: dict.fromkeys(range(2), HEALTHY)
+    node.advance_time(TICK_S)
+    assert timer.get_upload_credit(20.5) >= 20
 
 
 def test_disks_that_stay_full_cause_no_offense(node):

@@ -32,6 +32,7 @@ class RoundClock:
         self._is_running = True
         self._updated_at = time.monotonic()
         self._known_losses = dict(peers.lost_at)
+        self._known_slow_nodes: set[int] = set()
         self._storage_failed_at: dict[int, float] = {}
         self._stored_at = -math.inf
         self._storage_outage_s = 0.0
@@ -101,6 +102,10 @@ class RoundClock:
         for node_index, _ in peers.lost_at.items() - self._known_losses.items():
             timer.record_node_loss(node_index, self._time_s)
         self._known_losses = dict(peers.lost_at)
+        slow_nodes = available.keys() - peers.get_working_nodes().keys()
+        for node_index in sorted(slow_nodes - self._known_slow_nodes):
+            timer.record_abandoned_transfers(node_index, self._time_s)
+        self._known_slow_nodes = slow_nodes
         has_stall = any(heartbeat.is_stalled for heartbeat in peers.get_working_nodes().values())
         shared = [
             heartbeat.progress

@@ -104,6 +104,10 @@ class RoundTimer:
     def record_node_loss(self, node_index: int, now: float, worker_index: int | None = None) -> None:
         """The sites that were sending to ``node_index``, or to its worker ``worker_index``, must start again."""
         self.record_disturbance(now)
+        self.record_abandoned_transfers(node_index, now, worker_index)
+
+    def record_abandoned_transfers(self, node_index: int, now: float, worker_index: int | None = None) -> None:
+        """Give back the time of the transfers in progress on a node or worker that its sites must leave."""
         for step in (*self._uploads.values(), *self._challenges.values()):
             for (index, worker), transfer in step.transfers.items():
                 is_lost = index == node_index and worker_index in (None, worker)

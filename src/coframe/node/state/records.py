@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
+from coframe.concurrency.duty_cycle import DutyCycle
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.state.ledger import Ledger, RoundState
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
@@ -12,6 +13,8 @@ from coframe.protocol.members import Roster, Standing
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult, Submission
 from coframe.storage.blobs import BlobStore
+
+OLDER_ROUND_TIME_FRACTION = 0.2  # Any site can ask for old rounds, and each miss decodes a whole report.
 
 MessageT = TypeVar("MessageT", bound=Message)
 
@@ -31,9 +34,12 @@ class Records:
     def __init__(self, ledger: Ledger, blobs: BlobStore) -> None:
         self._ledger = ledger
         self._blobs = blobs
-        self._configs: TaskCache[BlobRef, PoolConfig] = TaskCache(2)
-        self._rosters: TaskCache[BlobRef, Roster] = TaskCache(2)
+        # For the current round and each cached one, so that an eviction needs a miss of ``_ended_rounds``.
+        self._configs: TaskCache[BlobRef, PoolConfig] = TaskCache(4)
+        self._rosters: TaskCache[BlobRef, Roster] = TaskCache(4)
+        self._newest_round: TaskCache[int, EndedRound] = TaskCache(1)
         self._ended_rounds: TaskCache[int, EndedRound] = TaskCache(2)  # Each holds about 2.5 kB a site.
+        self.older_round_work = DutyCycle(OLDER_ROUND_TIME_FRACTION)
 
     async def read_message(self, blob: BlobRef, message_type: type[MessageT]) -> MessageT:
         return decode_message(await self._blobs.get(blob), message_type)
@@ -60,11 +66,15 @@ class Records:
             result = state.result
             if result is None or result.round_number != round_number:
                 result = await self._ledger.get_result(round_number)
-            report = await self.read_message(result.report, RoundReport)
-            return EndedRound(
-                result, report, {item.commitment.message.participant: item for item in report.submissions}
-            )
+            data = await self._blobs.get(result.report)
+            with self.older_round_work.measure_work():
+                report = decode_message(data, RoundReport)
+                submissions = {item.commitment.message.participant: item for item in report.submissions}
+            return EndedRound(result, report, submissions)
 
+        if round_number == state.ended_round_number:
+            return await self._newest_round.get_result(round_number, read_ended_round)
+        await self.older_round_work.wait_for_turn()
         return await self._ended_rounds.get_result(round_number, read_ended_round)
 
     async def get_latest_report(self, state: RoundState) -> RoundReport | None:

@@ -41,6 +41,16 @@ class _LogSink:
     debug = info = warning = error = critical = exception = write_line
 
 
+class _LibraryLogHandler(logging.Handler):
+    """Without a handler, the ``logging`` module writes a library's warnings and errors as plain text."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        level = logging.ERROR if record.levelno >= logging.ERROR else logging.WARNING
+        structlog.get_logger().log(
+            level, "library_message", library=record.name, message=record.getMessage(), exc_info=record.exc_info
+        )
+
+
 def _log_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     # The loop reports each TLS connection that the other side has reset. The code that used it gets its own error.
     is_connection_error = context["message"].startswith("Fatal error on SSL")
@@ -62,6 +72,7 @@ def configure_process(log_level: str, **log_fields: object) -> None:
         logger_factory=lambda *_: _LogSink(),
         cache_logger_on_first_use=True,
     )
+    logging.lastResort = _LibraryLogHandler(logging.WARNING)
     os.umask(0o077)
     raise_open_file_limit()
 
