@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sees blobs that would not survive the loss of a minority."
+      - alert: CoframeBlobsUnchecked
+        expr: coframe_node_blobs_checked == 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot check its blobs. Run `coframe pool status`."
       - alert: CoframeCertificateExpiresSoon
         expr: coframe_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

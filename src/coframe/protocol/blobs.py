@@ -9,7 +9,7 @@ from coframe.protocol.errors import IntegrityError
 class BlobKind(StrEnum):
     """The storage class of a blob."""
 
-    RECORD = "record"  # Configurations, assets, rosters and reports: full copies, never evicted.
+    RECORD = "record"  # Configurations, assets, rosters and reports: full copies. Only old reports are evicted.
     REVISION = "revision"  # Weights and updates: full copies, which every node serves.
     SUBMISSION = "submission"  # Payloads and audit answers: the bulk of all stored bytes.
 

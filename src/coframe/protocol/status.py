@@ -14,6 +14,8 @@ from coframe.protocol.site_errors import SiteErrorSummary
 STATUS_PATH = "/v1/status"
 MEMBER_STATUS_PATH = "/v1/status/members"
 MIN_REGRESSION = 0.002  # Of the mean of both errors. Smaller changes are within the noise of an honest pool.
+# A ``tolerated_loss_count`` while the node has not checked its disk. Earlier releases allow no failure for it either.
+UNKNOWN_LOSS_COUNT = -2
 
 MemberState = Literal["active", "invited", "suspended", "revoked"]
 ENROLLED_STATES = ("active", "suspended")
@@ -39,6 +41,10 @@ class MaintenanceStatus(Message, frozen=True):
     @property
     def node_generation(self) -> int:
         return self.generation or 0
+
+    @property
+    def is_conclusive(self) -> bool:
+        return self.tolerated_loss_count != UNKNOWN_LOSS_COUNT
 
 
 class NodeHealth(Message, frozen=True):

@@ -20,7 +20,7 @@ class DirectoryMount:
     def __init__(self, path: Path) -> None:
         self.url, self.options = str(path), {}
         self._path, self._hidden_path = path, path.with_name("unmounted")
-        self._hidden_path.mkdir()
+        (self._hidden_path / "v1").mkdir(parents=True)
 
     def start(self) -> None:
         self._hidden_path.rename(self._path)

@@ -11,6 +11,7 @@ from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.storage.blobs import stripe_files, working_copies
 from coframe.storage.blobs.layout import STRIPE_SIZE, Piece
+from coframe.storage.blobs.maintenance import PoolProgress
 from coframe.storage.blobs.messages import CommitPiece, StorePiece
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.store_cluster import PartReader, create_blob, flip_byte, stream_bytes
@@ -159,3 +160,39 @@ async def test_answers_leave_room_for_the_revision_and_the_revision_for_the_repo
                 assert store.directory.get_path(Piece(blob, 1)).exists()
                 stored_count += 1
         assert stored_count >= 4, kind
+
+
+async def test_download_of_a_copy_that_was_checked_earlier_has_no_wrong_byte(start_cluster, monkeypatch):
+    pool = MaintainedCluster(await start_cluster(3))
+    blob, store = await pool.save_blob(SIZE, BlobKind.REVISION), pool.cluster.stores[0]
+    assert await store.prepare_download(blob)
+    read_vector = os.preadv
+    with store.directory.get_path(Piece(blob, 1)).open("rb") as damaged_file:
+
+        def read_wrong_byte(descriptor, buffers, offset):
+            size = read_vector(descriptor, buffers, offset)
+            buffers[0][0] ^= os.path.sameopenfile(descriptor, damaged_file.fileno())
+            return size
+
+        monkeypatch.setattr(os, "preadv", read_wrong_byte)
+        assert await store.prepare_download(blob)
+        assert b"".join([await store.read_block(blob, index) for index in range(2)]) == pool.contents[blob]
+    assert len(store.directory.list_quarantined_pieces()) == 1
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+async def test_full_disk_loses_the_unnamed_submissions_of_a_sealed_round(start_cluster, monkeypatch, is_sealed):
+    pool = MaintainedCluster(await start_cluster(1, capacity_bytes=1_000_000))
+    named_blob, store, (orphan, data) = await pool.save_blob(1000), pool.cluster.stores[0], create_blob(920_000)
+    await store.put(orphan, data)
+
+    async def get_progress():
+        return PoolProgress(1, 0, True, frozenset(), 0)
+
+    async def list_sealed_blobs(_):
+        return {named_blob} if is_sealed else None
+
+    monkeypatch.setattr(pool, "get_progress", get_progress)
+    monkeypatch.setattr(pool, "list_sealed_blobs", list_sealed_blobs, raising=False)
+    await pool.run_passes()
+    assert {piece.blob for piece in store.directory.list_pieces(1)} == {named_blob, *(() if is_sealed else [orphan])}

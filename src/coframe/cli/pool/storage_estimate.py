@@ -12,12 +12,16 @@ from coframe.protocol.encoding import Message
 from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.blobs import Redundancy
 
+REPORT_BYTES = 25_000
+REPORT_BYTES_PER_SITE = 1500
+
 
 class StorageEstimate(Message, frozen=True):
     site_count: int
     node_bytes_per_round: int
     node_capacity_bytes: int | None  # None if the nodes' disks are on other machines.
     round_count: int | None
+    node_bytes_per_expired_round: int  # The revision and the report, which a retention window keeps.
 
 
 def estimate_submission_size(config: PoolConfig) -> int:
@@ -34,15 +38,15 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
     node_share = majority / node_count if storage.redundancy is Redundancy.FULL_COPIES else 1 / majority
     round_format, weight_count = get_round_format(config.version), get_parameter_count(config.model)
     update_bytes = round_format.combining.update_codec.estimate_size(weight_count, config.gates.update_bits)
-    revision_bytes = 4 * weight_count + update_bytes
-    round_bytes = round(site_count * estimate_submission_size(config) * node_share) + revision_bytes
+    kept_bytes = 4 * weight_count + update_bytes + REPORT_BYTES + site_count * REPORT_BYTES_PER_SITE
+    round_bytes = round(site_count * estimate_submission_size(config) * node_share) + kept_bytes
     capacity_bytes: int | None = storage.capacity_bytes or None
     if capacity_bytes is None and is_local(parse_hosts(plan.hosts)):
         capacity_bytes = shutil.disk_usage(directory).free // node_count
     if capacity_bytes is None:
-        return StorageEstimate(site_count, round_bytes, None, None)
+        return StorageEstimate(site_count, round_bytes, None, None, kept_bytes)
     usable_bytes = max(0, capacity_bytes - storage.effective_reserved_bytes)
-    return StorageEstimate(site_count, round_bytes, capacity_bytes, usable_bytes // round_bytes)
+    return StorageEstimate(site_count, round_bytes, capacity_bytes, usable_bytes // round_bytes, kept_bytes)
 
 
 def describe_estimate(estimate: StorageEstimate) -> str:
@@ -52,5 +56,6 @@ def describe_estimate(estimate: StorageEstimate) -> str:
         round_count, capacity = estimate.round_count, f"a node's {estimate.node_capacity_bytes / 1e9:,.1f} GB"
     return (
         f"With {estimate.site_count:,} {noun}, a round takes about {round_bytes / 1e6:,.1f} MB on each node, so "
-        f"{round_count:,} rounds fit in {capacity}. Beyond that, the pool needs an archive or a retention window."
+        f"{round_count:,} rounds fit in {capacity}. Beyond that, the pool needs an archive. A retention window "
+        f"deletes only submissions, and leaves {estimate.node_bytes_per_expired_round / 1e6:,.1f} MB of each round."
     )

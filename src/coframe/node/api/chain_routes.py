@@ -15,11 +15,11 @@ from coframe.protocol.members import Member, Role
 from coframe.protocol.rounds import Revision, RoundResult
 from coframe.protocol.signatures import Signed
 from coframe.protocol.standings import is_suspended
+from coframe.storage.blobs.directory import BLOCK_SIZE
 
 # A slower download of a payload or an answer is closed, and can resume with a Range header.
 MIN_DOWNLOAD_BYTES_PER_S = 1_000_000
 MIN_UPDATE_BYTES_PER_S = 10_000  # Stalled readers would otherwise keep the buffer of every past update.
-FILE_CHUNK_SIZE = 128 << 10  # Each download of weights holds one chunk.
 
 
 def _get_page(call: Call) -> tuple[int, int]:
@@ -72,20 +72,41 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         # Every site downloads this at the same moment, so all share one buffer.
         update = await call.context.head_update.get_result(blob, partial(blobs.get, blob))
         return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
-    if blob.kind != BlobKind.SUBMISSION:
-        return web.FileResponse(await blobs.get_local_path(blob), FILE_CHUNK_SIZE)
+    if blob.kind != BlobKind.SUBMISSION and await blobs.prepare_download(blob):
+        return await _send_blocks(call, blob)
     async with call.context.downloads.acquire_permit(member, blob.size):
         return await _send_range(call, await blobs.get(blob), MIN_DOWNLOAD_BYTES_PER_S)
 
 
-async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int) -> web.StreamResponse:
+def _get_range(call: Call, size: int) -> tuple[int, int, dict[str, str] | None]:
+    """Return the requested offsets, and the headers of a partial reply."""
     try:
-        start, end, _step = call.request.http_range.indices(len(data))
+        start, end, _step = call.request.http_range.indices(size)
     except ValueError as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid Range header: {error}") from error
-    if start >= end and len(data):
-        raise RefusalError(Reason.MALFORMED_REQUEST, f"the Range header starts at byte {start} of {len(data)}")
-    headers = None if (start, end) == (0, len(data)) else {"Content-Range": f"bytes {start}-{end - 1}/{len(data)}"}
+    if start >= end and size:
+        raise RefusalError(Reason.MALFORMED_REQUEST, f"the Range header starts at byte {start} of {size}")
+    return start, end, None if (start, end) == (0, size) else {"Content-Range": f"bytes {start}-{end - 1}/{size}"}
+
+
+async def _send_blocks(call: Call, blob: BlobRef) -> web.StreamResponse:
+    """Each block is checked before it is sent, since a disk can return other bytes than at the file's last check."""
+    start, end, headers = _get_range(call, blob.size)
+    response = web.StreamResponse(status=206 if headers else 200, headers=headers)
+    response.content_length = end - start
+    await response.prepare(call.request)
+    try:
+        for offset in range(start - start % BLOCK_SIZE, end, BLOCK_SIZE):
+            block = await call.context.runtime.blobs.read_block(blob, offset // BLOCK_SIZE)
+            await response.write(block[max(0, start - offset) : end - offset])
+    except (RefusalError, ConnectionError):  # The status has been sent. The client resumes with a Range header.
+        if call.request.transport is not None:
+            call.request.transport.abort()
+    return response
+
+
+async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int) -> web.StreamResponse:
+    start, end, headers = _get_range(call, len(data))
     return await send_buffer(call.request, data[start:end], headers, 206 if headers else 200, min_bytes_per_s)
 
 

@@ -9,13 +9,14 @@ from cryptography import x509
 
 from coframe.node.control import ControlClient, MissingEndpointError
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.ownership import OWNER_FILE_NAME
 from coframe.node.rounds.peers import HEARTBEAT_TIMEOUT_S, Heartbeat
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.releases import RELEASE_HEADER, UNREPORTED_RELEASES, parse_release
 from coframe.protocol.status import NodeHealth
-from coframe.storage.blobs import read_maintenance_status
+from coframe.storage.blobs.status import DETACHED_VOLUME_MESSAGE, build_unchecked_status, read_current_status
 
 HEALTH_PATH = "/health"
 HEALTH_TIMEOUT_S = 2 * HEARTBEAT_TIMEOUT_S  # A busy node that its peers still count must not be shown as down.
@@ -23,7 +24,10 @@ HEALTH_TIMEOUT_S = 2 * HEARTBEAT_TIMEOUT_S  # A busy node that its peers still c
 
 def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) -> NodeHealth:
     """Blocks for some milliseconds. The caller is a child of the node's supervisor."""
-    disk, directory = shutil.disk_usage(runtime.data_directory), NodeDirectory(runtime.directory)
+    directory = NodeDirectory(runtime.directory)
+    # Each of these may be a volume, and the fullest one stops the node.
+    paths = (directory.blobs_directory, directory.etcd_directory, directory.data_directory)
+    disk = min((shutil.disk_usage(path) for path in paths if path.exists()), key=lambda usage: usage.free / usage.total)
     supervisor, resident_bytes = psutil.Process().parent() or psutil.Process(), 0
     for process in (supervisor, *supervisor.children()):
         with suppress(psutil.Error):
@@ -32,6 +36,9 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) ->
         x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
         for path in (directory.api_key_pair_path, directory.node_key_pair_path)
     )
+    maintenance = read_current_status(directory.blobs_directory)
+    if not (directory.blobs_directory / OWNER_FILE_NAME).exists():
+        maintenance = build_unchecked_status(runtime.blobs.peers.generation, DETACHED_VOLUME_MESSAGE)
     return NodeHealth(
         heartbeat.is_available,
         not is_full,
@@ -39,7 +46,7 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) ->
         disk.total,
         resident_bytes,
         int(expires_at.timestamp()),
-        read_maintenance_status(directory.blobs_directory),
+        maintenance,
     )
 
 

@@ -52,8 +52,8 @@ def _list_node_metrics(slowness: Mapping[str, bool], health: NodeHealth | None) 
     if health is not None:
         yield _build_gauges("peer_slow", "1 if the pool leaves that node out because it lags.", "node", slowness)
         yield _build_gauge("node_has_capacity", "1 if a whole round fits on this node.", health.has_capacity)
-        yield _build_gauge("node_disk_free_bytes", "Free space of the data directory.", health.disk_free_bytes)
-        yield _build_gauge("node_disk_total_bytes", "Size of the data directory's volume.", health.disk_total_bytes)
+        yield _build_gauge("node_disk_free_bytes", "Free space of the fullest data volume.", health.disk_free_bytes)
+        yield _build_gauge("node_disk_total_bytes", "Size of the fullest data volume.", health.disk_total_bytes)
         yield _build_gauge("node_resident_bytes", "Resident memory of the node's processes.", health.resident_bytes)
         yield _build_gauge(
             "node_certificate_expiry_timestamp_seconds",
@@ -68,6 +68,7 @@ def _list_storage_metrics(status: MaintenanceStatus) -> Iterator[Metric]:
     yield _build_gauge("node_stored_bytes", "Blob bytes on this node.", status.stored_bytes)
     yield _build_gauge("node_unarchived_bytes", "Blob bytes that the archive lacks.", status.unarchived_bytes)
     yield _build_gauge("node_degraded_blobs", "Blobs with too little redundancy.", status.missing_blob_count)
+    yield _build_gauge("node_blobs_checked", "1 if the blob counts rest on a current check.", status.is_conclusive)
     yield _build_gauge("node_lost_blobs", "Blobs that nothing can rebuild.", status.lost_count)
     yield CounterMetricFamily("coframe_node_repaired_pieces", "Pieces that repair rebuilt.", status.repaired_count)
     yield CounterMetricFamily("coframe_node_corrupt_pieces", "Pieces that failed their hash.", status.corrupt_count)

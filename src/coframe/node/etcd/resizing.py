@@ -5,6 +5,7 @@ the pool once the others hold every blob. Either way the smaller size's guarante
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
 from typing import NamedTuple
@@ -24,9 +25,12 @@ from coframe.node.state.node_set import REPAIRED_GENERATION_KEY, fetch_node_set,
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeAddress, NodeSet, is_valid_host
+from coframe.storage.blobs.repair import DRAINING_NODE_TIMEOUT_S
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
+
+MAX_POLL_GAP_S = 60.0  # Polls that are further apart do not show that a node was silent in between.
 
 log = structlog.get_logger()
 
@@ -45,8 +49,19 @@ def list_unrepaired_nodes(node_set: NodeSet, statuses: Statuses) -> list[int]:
     ]
 
 
-def plan_step(node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, is_repaired: bool) -> Step:
-    """Return the next step of a node set that is not stable. The statuses are those of ``nodes`` and ``target``."""
+def _is_disk_needed(node_set: NodeSet, statuses: Statuses, index: int) -> bool:
+    """Return False only if a majority, and every node that answers, can rebuild all blobs without node ``index``."""
+    nodes = {node for node in range(node_set.serving_count) if node != index and statuses[node] is not None}
+    return 2 * len(nodes) <= node_set.serving_count or not nodes.isdisjoint(list_unrepaired_nodes(node_set, statuses))
+
+
+def plan_step(
+    node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, is_repaired: bool, silence_s: float = 0.0
+) -> Step:
+    """Return the next step of a node set that is not stable. The statuses are those of ``nodes`` and ``target``.
+
+    A node that is being replaced has not answered for ``silence_s``.
+    """
     nodes, target, generation = node_set.nodes, node_set.target, node_set.generation + 1
     restarted = replace(node_set, generation=generation, worker_generation=generation)
 
@@ -63,6 +78,12 @@ def plan_step(node_set: NodeSet, statuses: Statuses, target_statuses: Statuses, 
         # The replacement of a running node gives up a disk, which only a pool with all its redundancy can afford.
         if statuses[index] is not None and (list_unready(range(node_set.serving_count)) or not is_repaired):
             return Step(f"waiting for all nodes to be ready and repaired before node {index} gives up its disk")
+        is_waiting = statuses[index] is None and index < node_set.serving_count and silence_s < DRAINING_NODE_TIMEOUT_S
+        if is_waiting and _is_disk_needed(node_set, statuses, index):
+            return Step(
+                f"waiting until no blob needs the disk of node {index}, which does not answer; start it if you can, "
+                f"since its disk counts as lost after {DRAINING_NODE_TIMEOUT_S / 60:.0f} minutes"
+            )
         moved = replace(restarted, nodes=(*nodes[:index], target[index], *nodes[index + 1 :]))
         return Step(f"node {index} moves to {target[index].host} when the round ends", moved)
     absent = [index for index in range(node_set.serving_count, node_set.voter_count) if statuses[index] is None]
@@ -124,6 +145,7 @@ class Resizer:
         self._gateway = gateway
         self._description: str | None = None
         self._confirmed_generation = 0
+        self._silence_times: tuple[float, float] | None = None  # The first and last poll that a replaced node missed.
 
     def _may_take_step(self) -> bool:
         # Every step needs node 0, except for the replacement of a node.
@@ -147,12 +169,20 @@ class Resizer:
                 log.warning("resizing_delayed", error=str(error))
             await asyncio.sleep(IDLE_POLL_INTERVAL_S)
 
-    async def _plan_step(self, node_set: NodeSet, was_repaired: bool) -> tuple[Step, Statuses]:
+    def _measure_silence(self, node_set: NodeSet, statuses: Statuses) -> float:
+        now, times = time.monotonic(), self._silence_times
+        if all(statuses[index] is not None for index in node_set.list_replaced_indices()):
+            self._silence_times = None
+            return 0.0
+        self._silence_times = (times[0] if times and now - times[1] < MAX_POLL_GAP_S else now), now
+        return now - self._silence_times[0]
+
+    async def _plan_step(self, node_set: NodeSet) -> tuple[Step, Statuses]:
         statuses, target_statuses = await asyncio.gather(
             self._state.fetch_statuses(node_set.nodes), self._state.fetch_statuses(node_set.target)
         )
-        is_repaired = was_repaired or not list_unrepaired_nodes(node_set, statuses)
-        step = plan_step(node_set, statuses, target_statuses, is_repaired)
+        is_repaired = not list_unrepaired_nodes(node_set, statuses)
+        step = plan_step(node_set, statuses, target_statuses, is_repaired, self._measure_silence(node_set, statuses))
         if step.description != self._description:
             log.info("resizing", step=step.description)
         self._description = step.description
@@ -175,21 +205,17 @@ class Resizer:
                 statuses = await state.fetch_statuses(node_set.nodes)
                 await changes.apply_changes(lambda urls: plan_evictions(node_set, urls, statuses))
 
-    async def _wait_for_other_step(self, node_set: NodeSet, step: Step, was_repaired: bool) -> bool:
-        while self._state.node_set == node_set and (await self._plan_step(node_set, was_repaired))[0] == step:
+    async def _wait_for_other_step(self, node_set: NodeSet, step: Step) -> bool:
+        while self._state.node_set == node_set and (await self._plan_step(node_set))[0] == step:
             await asyncio.sleep(IDLE_POLL_INTERVAL_S)
         return True
 
     async def _attempt_step(self, node_set: NodeSet) -> None:
-        step, statuses = await self._plan_step(node_set, was_repaired=False)
+        step, statuses = await self._plan_step(node_set)
         if step.node_set is not None and step.node_set.worker_generation != node_set.worker_generation:
-            # Repair will not yet have examined the round that ends, but only these workers have written since.
-            was_repaired = not list_unrepaired_nodes(node_set, statuses)
-            if await run_until_first(
-                _wait_for_round_end(self._store), self._wait_for_other_step(node_set, step, was_repaired)
-            ):
+            if await run_until_first(_wait_for_round_end(self._store), self._wait_for_other_step(node_set, step)):
                 return
-            step, statuses = await self._plan_step(node_set, was_repaired)
+            step, statuses = await self._plan_step(node_set)
         if (successor := step.node_set) is None:
             return
         if self._gateway is None:
@@ -198,6 +224,10 @@ class Resizer:
         async with self._lock_members(self._gateway, node_set) as changes:
             if not node_set.list_replaced_indices():
                 await changes.apply_changes(lambda urls: plan_step_changes(node_set, successor, urls, statuses))
+            elif (await self._plan_step(node_set))[
+                0
+            ].node_set != successor:  # The wait for the lock may have been long.
+                return
             await changes.lock.renew()
             await self._commit_step(node_set, successor)
 

@@ -17,8 +17,7 @@ from coframe.node.etcd.supervisor_api import fetch_replies, send_node_set
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
 from coframe.protocol.nodes import NodeAddress, NodeSet
-from coframe.storage.blobs.status import read_recoding_status
-from coframe.storage.clock import get_unix_time_ms
+from coframe.storage.blobs.status import is_fresh, read_recoding_status
 from coframe.storage.crash_points import reach_crash_point
 
 ANNOUNCEMENT_INTERVAL_S = 1.0
@@ -45,8 +44,6 @@ class SupervisorState:
         self.changes = Notifier()
         self.has_duplicate = False  # In the last poll, another process answered at this node's address.
         self._session = session
-        self._started_at_ms = get_unix_time_ms()
-        self._repaired_generation: int | UnsetType = UNSET
         self._peer_certificate_problem: str | None = None
 
     def adopt_node_set(self, node_set: NodeSet | None) -> bool:
@@ -70,12 +67,17 @@ class SupervisorState:
     def build_status(self) -> MemberStatus:
         if self.node_set.generation == 0:
             return self.member
+        return replace(self.member, node_set=self.node_set, repaired_generation=self._read_repaired_generation())
+
+    def _read_repaired_generation(self) -> int | UnsetType:
+        """Maintenance renews its report every second, for as long as it holds."""
         recoding = read_recoding_status(self.directory.blobs_directory)
-        # A report from before this start may describe another disk. A later one stays valid while new rounds await
-        # their check, because their blobs were written for the current nodes.
-        if recoding and recoding.checked_at_ms >= self._started_at_ms:
-            self._repaired_generation = recoding.generation
-        return replace(self.member, node_set=self.node_set, repaired_generation=self._repaired_generation)
+        if recoding is None or not is_fresh(recoding):
+            return UNSET
+        # While a node is silent no repair completes. Its replacement needs only that no blob depends on its disk.
+        if recoding.absent_nodes and set(recoding.absent_nodes).isdisjoint(self.node_set.list_replaced_indices()):
+            return UNSET
+        return recoding.generation
 
     async def fetch_statuses(self, nodes: Sequence[NodeAddress]) -> list[MemberStatus | None]:
         """Return the statuses of ``nodes``, and adopt the newest node set among them."""

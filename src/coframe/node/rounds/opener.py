@@ -76,7 +76,7 @@ class Opener:
         while True:
             try:
                 if self._settings is not None:
-                    byte_count = len(self._site_names) * _get_site_bytes(
+                    byte_count = len(self._site_names) * get_site_bytes(
                         await self._records.get_config(self._settings.config)
                     )
                     self._peers.record_capacity(await self._runtime.blobs.has_capacity(byte_count))
@@ -189,7 +189,7 @@ def _is_enrolled_site(member: Member) -> bool:
     return member.role == Role.SITE and member.public_key is not None and not member.is_revoked
 
 
-def _get_site_bytes(config: PoolConfig) -> int:
+def get_site_bytes(config: PoolConfig) -> int:
     round_format = get_round_format(config.version)
     # An honest transcript takes less than half of its worst-case limit. Larger ones use the storage reserve.
     return round_format.get_payload_size(config) + sum(round_format.get_answer_size_limits(config)) // 2

@@ -2,11 +2,14 @@
 
 import sys
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from coframe.node.ownership import OWNER_FILE_NAME
 from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
+from coframe.node.state.records import Records
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
@@ -17,6 +20,8 @@ from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, Unreada
 from coframe.storage.metadata import MetadataStore
 
 RETENTION_PREFIX = "nodes/retention/"  # By node index, in decimal; absent for 0.
+EXPIRED_ROUND_KEY = "nodes/expired_round"  # In decimal: the newest round whose submissions a retention has deleted.
+REPORT_EVICTION_PREFIX = "nodes/report_eviction/"  # By node index: the node's release expects evicted reports.
 
 
 class LedgerCatalog:
@@ -26,6 +31,8 @@ class LedgerCatalog:
         self._metadata = metadata
         self._ledger = Ledger(metadata)
         self._blobs = blobs
+        self._records = Records(self._ledger, blobs)
+        self._may_evict_reports = False
 
     async def _exchange_retention(self) -> int:
         """Publish this node's ``retention_round_count``, and return the longest of all nodes. Unknown is unlimited."""
@@ -38,18 +45,45 @@ class LedgerCatalog:
         counts = [int(values.get(f"{RETENTION_PREFIX}{index}", 0)) for index in range(peers.node_count)]
         return max(counts) if all(counts) else 0
 
+    async def _exchange_expired_round(self, round_number: int) -> int:
+        """Record that the rounds up to ``round_number`` have expired, and return the newest that ever has."""
+        value = await self._metadata.get(EXPIRED_ROUND_KEY)
+        if round_number > int(value or 0):
+            with suppress(RefusalError):
+                await self._metadata.transact({EXPIRED_ROUND_KEY: value}, {EXPIRED_ROUND_KEY: b"%d" % round_number})
+        return max(round_number, int(value or 0))
+
+    async def _exchange_report_eviction(self) -> bool:
+        """Publish that this node expects evicted reports, and return whether all nodes do."""
+        if self._blobs.archive is not None and not self._may_evict_reports:
+            peers, values = self._blobs.peers, await self._metadata.get_prefix(REPORT_EVICTION_PREFIX)
+            if (key := f"{REPORT_EVICTION_PREFIX}{peers.node_index}") not in values:
+                with suppress(RefusalError):
+                    await self._metadata.transact({key: None}, {key: b"1"})
+            self._may_evict_reports = all(f"{REPORT_EVICTION_PREFIX}{i}" in values for i in range(peers.node_count))
+        return self._may_evict_reports
+
+    async def _list_config_blobs(self, config: BlobRef) -> list[BlobRef]:
+        with suppress(RefusalError):  # The check of round 0 reports a configuration that cannot be read.
+            return [config, *(await self._records.get_config(config)).list_blobs()]
+        return [config]
+
     async def get_progress(self) -> PoolProgress:
-        state = await self._ledger.get_state()
-        blobs_in_use = {state.head.weights, state.head.update}
+        state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
+        blobs_in_use = {state.head.weights, state.head.update, *await self._list_config_blobs(settings.config)}
         if state.record is not None:
             blobs_in_use |= {state.record.base_weights, state.record.best_weights}
-        return PoolProgress(
+        if settings.revert_to is not None and settings.revert_to <= state.head.number:
+            blobs_in_use.add((await self._records.get_revision(state, settings.revert_to)).weights)
+        progress = PoolProgress(
             state.round_number,
             state.ended_round_number,
             state.phase == "closed",
             frozenset(filter(None, blobs_in_use)),
             await self._exchange_retention(),
+            may_evict_reports=await self._exchange_report_eviction(),
         )
+        return replace(progress, deleted_round_count=await self._exchange_expired_round(progress.expired_round_count))
 
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         report_blob = (await self._ledger.get_result(round_number)).report
@@ -57,12 +91,27 @@ class LedgerCatalog:
             content = await self._blobs.get(report_blob)
         except RefusalError as error:
             raise UnreadableReportError(report_blob, error) from error
-        return {report_blob, *decode_message(content, RoundReport).list_blobs()}
+        report = decode_message(content, RoundReport)
+        return {report_blob, *report.list_blobs(), *await self._list_config_blobs(report.record.config)}
+
+    async def list_sealed_blobs(self, round_number: int) -> set[BlobRef] | None:
+        async def is_closed() -> bool:
+            state = await self._ledger.get_state()
+            return (state.round_number, state.phase) == (round_number, "closed")
+
+        if not await is_closed():
+            return None
+        slots = await self._ledger.list_slots(round_number)
+        # The end of the round deletes the slots, so they count only if it is still closed after the listing.
+        if any(slot.is_pending for slot in slots) or not await is_closed():
+            return None
+        return {blob for slot in slots for blob in (slot.commitment.message.payload, *slot.answers)}
 
 
 async def run_maintenance_worker(node_directory: Path) -> None:
     async with open_runtime(node_directory) as runtime:
-        await Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs)).run()
+        owner_path = runtime.blobs.directory.path / OWNER_FILE_NAME
+        await Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs), owner_path).run()
 
 
 if __name__ == "__main__":

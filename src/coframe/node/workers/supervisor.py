@@ -23,6 +23,7 @@ from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files
 from coframe.node.workers.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
 from coframe.protocol.errors import CoframeError
+from coframe.storage.blobs.status import delete_status_files
 
 WORKER_STOP_GRACE_PERIOD_S = 3.0
 MIN_RESTART_DELAY_S = 0.1
@@ -128,6 +129,7 @@ async def supervise_node(
     directory: NodeDirectory, settings: NodeSettings, worker_commands: list[list[str]], trust_disk: bool = False
 ) -> None:
     """Run until cancelled."""
+    delete_status_files(directory.blobs_directory)
     ssl_context = directory.create_node_client_context()
     async with open_status_session(ssl_context) as session:
         state = SupervisorState(directory, settings, ssl_context, session)

@@ -1,29 +1,44 @@
 """The archive: whole blobs in an S3-compatible bucket or a shared directory, under ``v1/ROUND/KIND/DIGEST``."""
 
+import asyncio
+import time
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import hash_bytes
-from coframe.protocol.errors import CoframeError, UnavailableError
-from coframe.storage.blobs.file_io import list_names, read_range, run_compute_task, run_disk_task
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.storage.blobs.file_io import list_names, read_range, run_compute_task
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.scheduling import run_tasks
-from coframe.storage.files import create_directory, write_file_atomically
+from coframe.storage.files import fsync_directory, write_file_atomically
 
 S3_SCHEME = "s3://"
 S3_PART_SIZE = 5 << 20  # The smallest that S3 allows. obstore's timeout covers a request with its whole body.
 S3_CONCURRENCY = 4
 S3_REQUEST_TIMEOUT = timedelta(seconds=120)  # So any link above 1.4 Mbit/s suffices, whatever the object's size.
+VERSION_DIRECTORY_NAME = "v1"
+CALL_TIMEOUT_S = 10.0  # For one page of a listing. A transfer has in addition its time at MIN_BYTES_PER_S.
+MIN_BYTES_PER_S = 175_000
+DIRECTORY_THREAD_COUNT = 16
+LISTING_PAGE_SIZE = 100
+
+Result = TypeVar("Result")
+
+
+class ArchiveUnavailableError(UnavailableError):
+    """The archive gave no answer, so nothing is known about its objects."""
 
 
 def format_round_prefix(round_number: int) -> str:
-    return f"v1/{round_number}"
+    return f"{VERSION_DIRECTORY_NAME}/{round_number}"
 
 
 def format_key(blob: BlobRef) -> str:
@@ -44,8 +59,16 @@ class Archive(ABC):
     @abstractmethod
     async def delete_blob(self, blob: BlobRef) -> None: ...
 
+    async def list_keys(self, round_number: int) -> set[str]:
+        return set(await self.list_sizes(round_number))
+
     @abstractmethod
-    async def list_keys(self, round_number: int) -> set[str]: ...
+    async def list_sizes(self, round_number: int) -> dict[str, int]:
+        """Return the size of each object of the round, by key."""
+
+    @abstractmethod
+    async def initialize(self) -> None:
+        """Accept the archive although it is empty. The caller must know that no blob has been archived yet."""
 
     @abstractmethod
     async def _read_object(self, key: str, size: int) -> memoryview | None:
@@ -59,44 +82,106 @@ def open_archive(options: StorageOptions) -> Archive | None:
 
 
 class DirectoryArchive(Archive):
-    """Not obstore's ``LocalStore``, which does not fsync. The root is never created: it may be an absent mount."""
+    """Not obstore's ``LocalStore``, which does not fsync.
+
+    An absent mount leaves an empty mount point, so only a root that contains ``v1/`` counts as the archive. A network
+    file system can block a call for ever, so calls have their own threads and a timeout.
+    """
 
     def __init__(self, root: Path) -> None:
         self._root = root
+        self._threads = ThreadPoolExecutor(DIRECTORY_THREAD_COUNT, "blob-archive")
+        self._deadlines: dict[object, float] = {}  # Of the calls that a thread is running.
 
     async def write_blob(self, blob: BlobRef, data: memoryview) -> None:
-        await run_disk_task(self._write_file, format_key(blob), data)
+        await self._run_in_archive(partial(self._write_file, format_key(blob), data), blob.size)
 
     async def delete_blob(self, blob: BlobRef) -> None:
-        await run_disk_task(lambda: self._get_path(format_key(blob)).unlink(missing_ok=True))
+        await self._run_in_archive(partial((self._root / format_key(blob)).unlink, missing_ok=True))
 
-    async def list_keys(self, round_number: int) -> set[str]:
+    async def list_sizes(self, round_number: int) -> dict[str, int]:
         prefixes = [f"{format_round_prefix(round_number)}/{kind}" for kind in BlobKind]
-        return await run_disk_task(
-            lambda: {f"{prefix}/{name}" for prefix in prefixes for name in list_names(self._get_path(prefix))}
+        keys = await self._run_in_archive(
+            lambda: [f"{prefix}/{name}" for prefix in prefixes for name in list_names(self._root / prefix)]
         )
+        sizes: dict[str, int] = {}
+        for start in range(0, len(keys), LISTING_PAGE_SIZE):
+            sizes |= await self._run_in_archive(partial(self._read_sizes, keys[start : start + LISTING_PAGE_SIZE]))
+        return sizes
+
+    async def initialize(self) -> None:
+        await self._run_call(partial(_create_subdirectory, self._root / VERSION_DIRECTORY_NAME))
 
     async def _read_object(self, key: str, size: int) -> memoryview | None:
-        return await run_disk_task(self._read_file, key, size)
+        if await self._run_in_archive(partial(self._read_sizes, [key])) != {key: size}:
+            return None
+        return await self._run_in_archive(partial(self._read_file, key, size), size)
 
-    def _get_path(self, key: str) -> Path:
-        if not self._root.is_dir():
-            raise UnavailableError(f"the archive directory {self._root} does not exist")
-        return self._root / key
+    async def _run_in_archive(self, function: Callable[[], Result], byte_count: int = 0) -> Result:
+        def call_function() -> Result:
+            self._require_archive()
+            result = function()
+            self._require_archive()  # After an unmount in between, the result describes the mount point.
+            return result
+
+        return await self._run_call(call_function, byte_count)
+
+    async def _run_call(self, function: Callable[[], Result], byte_count: int = 0) -> Result:
+        timeout_s, call_id = CALL_TIMEOUT_S + byte_count / MIN_BYTES_PER_S, object()
+
+        def call_function() -> Result:
+            self._deadlines[call_id] = time.monotonic() + timeout_s
+            try:
+                return function()
+            finally:
+                del self._deadlines[call_id]
+
+        future = None
+        try:
+            while all(time.monotonic() < deadline for deadline in list(self._deadlines.values())):
+                future = future or asyncio.get_running_loop().run_in_executor(self._threads, call_function)
+                if (await asyncio.wait([future], timeout=CALL_TIMEOUT_S / 10))[0]:
+                    return future.result()
+        except OSError as error:
+            raise ArchiveUnavailableError(f"a call on the archive {self._root} failed: {error.strerror}") from error
+        finally:
+            if future is not None:
+                future.cancel()
+        raise ArchiveUnavailableError(f"the archive directory {self._root} does not answer")
+
+    def _require_archive(self) -> None:
+        if not (path := self._root / VERSION_DIRECTORY_NAME).is_dir():
+            raise ArchiveUnavailableError(
+                f"the archive directory {path} does not exist; mount the archive's file system or, "
+                "if it is mounted and the archive is new, create that directory"
+            )
+
+    def _read_sizes(self, keys: list[str]) -> dict[str, int]:
+        sizes = {}
+        for key in keys:
+            with suppress(FileNotFoundError):
+                sizes[key] = (self._root / key).stat().st_size
+        return sizes
 
     def _write_file(self, key: str, data: memoryview) -> None:
-        path = self._get_path(key)
-        for directory in (path.parents[2], path.parents[1], path.parent):
-            create_directory(directory)
+        path = self._root / key
+        for directory in (path.parents[1], path.parent):
+            _create_subdirectory(directory)
         write_file_atomically(path, data)
 
     def _read_file(self, key: str, size: int) -> memoryview | None:
-        path = self._get_path(key)
-        if not path.exists() or path.stat().st_size != size:
-            return None
         data = allocate_buffer(size)
-        read_range(path, 0, data, is_direct=True)
+        try:
+            read_range(self._root / key, 0, data, is_direct=True)
+        except (FileNotFoundError, IntegrityError):  # The latter for a bad sector.
+            return None
         return data
+
+
+def _create_subdirectory(path: Path) -> None:
+    """Durably create ``path``, but never its parent, which may be an absent mount."""
+    path.mkdir(exist_ok=True)
+    fsync_directory(path.parent)
 
 
 class S3Archive(Archive):
@@ -128,10 +213,20 @@ class S3Archive(Archive):
         with self._convert_errors():
             await self._store.delete_async(format_key(blob))
 
-    async def list_keys(self, round_number: int) -> set[str]:
+    async def list_sizes(self, round_number: int) -> dict[str, int]:
+        return await self._list_prefix(format_round_prefix(round_number))
+
+    async def initialize(self) -> None:
+        """Requests to an absent bucket fail, so an empty one needs no mark."""
+
+    async def _list_prefix(self, prefix: str) -> dict[str, int]:
+        sizes: dict[str, int] = {}
         with self._convert_errors():
-            objects = await self._store.list(format_round_prefix(round_number)).collect_async()
-        return {metadata["path"] for metadata in objects}
+            async with asyncio.timeout(CALL_TIMEOUT_S) as timeout:
+                async for objects in self._store.list(prefix):
+                    sizes |= {metadata["path"]: metadata["size"] for metadata in objects}
+                    timeout.reschedule(asyncio.get_running_loop().time() + CALL_TIMEOUT_S)
+        return sizes
 
     async def _read_object(self, key: str, size: int) -> memoryview | None:
         async def read_parts() -> None:
@@ -139,22 +234,23 @@ class S3Archive(Archive):
                 end = min(size, start + S3_PART_SIZE)
                 data[start:end] = memoryview(await self._store.get_range_async(key, start=start, end=end))
 
-        with self._convert_errors():
-            try:
+        with self._convert_errors(), suppress(FileNotFoundError):
+            async with asyncio.timeout(CALL_TIMEOUT_S):
                 if (await self._store.head_async(key))["size"] != size:
                     return None
-                data, starts = allocate_buffer(size), iter(range(0, size, S3_PART_SIZE))
-                await run_tasks(read_parts() for _ in range(S3_CONCURRENCY))
-            except FileNotFoundError:
-                return None
+            data, starts = allocate_buffer(size), iter(range(0, size, S3_PART_SIZE))
+            await run_tasks(read_parts() for _ in range(S3_CONCURRENCY))
             return data
+        await self._list_prefix(key)  # An absent bucket also answers 404, and only a listing fails for it.
+        return None
 
     @contextmanager
     def _convert_errors(self) -> Iterator[None]:
         try:
             yield
         except Exception as error:  # An invalid AWS_* variable gives a RustPanic, which is no obstore exception.
-            raise UnavailableError(f"a request to the archive {self._url} failed: {_summarize_error(error)}") from error
+            message = f"a request to the archive {self._url} failed: {_summarize_error(error) or 'timeout'}"
+            raise ArchiveUnavailableError(message) from error
 
 
 def _summarize_error(error: Exception) -> str:

@@ -30,12 +30,12 @@ class Archiver:
         if self._failure is not None and start_time < self._retry_time:
             raise RefusalError(self._failure.reason, self._failure.message)
         try:
-            keys = await self._archive.list_keys(round_number)
+            sizes = await self._archive.list_sizes(round_number)
         except RefusalError as error:
             self._failure = error
             self._retry_time = time.monotonic() + FAILURE_BACKOFF_FACTOR * (time.monotonic() - start_time)
             raise
-        return {blob for blob in blobs if format_key(blob) in keys}
+        return {blob for blob in blobs if sizes.get(format_key(blob)) == blob.size}
 
     async def upload_share(self, round_number: int, blobs: list[BlobRef]) -> set[BlobRef]:
         """Upload this node's share of the unarchived ``blobs``, or all if the others have stalled. Return those."""
@@ -53,16 +53,20 @@ class Archiver:
 
     async def evict_piece(self, piece: Piece, is_read_back: bool) -> None:
         """Delete ``piece`` once this node has read its whole blob back from the archive."""
-        if not is_read_back:
-            async with self._throttle.yield_to_traffic():
-                is_read_back = await self._archive.read_blob(piece.blob) is not None
-        if not is_read_back:
+        if not is_read_back and not await self.is_object_intact(piece.blob):
             await self._upload_blob(piece.blob)
         await run_disk_task(self._store.directory.delete_piece, piece)
 
-    async def delete_blobs(self, blobs: Iterable[BlobRef]) -> None:
+    async def delete_blobs(self, round_number: int, blobs: set[BlobRef]) -> None:
+        keys = await self._archive.list_keys(round_number) if blobs else set()
         for blob in blobs:
-            await self._archive.delete_blob(blob)
+            if format_key(blob) in keys:
+                await self._archive.delete_blob(blob)
+
+    async def is_object_intact(self, blob: BlobRef) -> bool:
+        async with self._throttle.yield_to_traffic():
+            data = await self._archive.read_blob(blob)
+        return data is not None
 
     async def _upload_blob(self, blob: BlobRef) -> None:
         async with self._throttle.yield_to_traffic():

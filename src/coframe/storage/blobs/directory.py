@@ -9,6 +9,7 @@ import re
 import secrets
 import struct
 import time
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -16,6 +17,7 @@ from pathlib import Path
 
 import structlog
 from blake3 import blake3
+from xxhash import xxh3_64_intdigest
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
@@ -42,7 +44,8 @@ QUARANTINE_DIRECTORY_NAME = "quarantine"
 SHARD_SAMPLE_COUNT = 16
 MAX_PARTIAL_IDLE_S = 10.0
 MAX_VERIFIED_FILE_COUNT = 1024
-_KINDS = (BlobKind.SUBMISSION, BlobKind.REVISION, BlobKind.RECORD)  # By their number in a quarantined name.
+BLOCK_SIZE = 256 << 10  # Each download of a full copy holds one block. It divides a stripe.
+KINDS_BY_NUMBER = (BlobKind.SUBMISSION, BlobKind.REVISION, BlobKind.RECORD)  # As in a quarantined name.
 _CHECKSUM = struct.Struct("<Q")
 _PIECE_NAME = re.compile(r"([0-9a-f]{64})-([0-9]+)\.k([1-4])")
 
@@ -61,6 +64,15 @@ def create_transfer_id() -> str:
 def _parse_piece_name(name: str, kind: BlobKind, round_number: int) -> Piece | None:
     match = _PIECE_NAME.fullmatch(name)
     return Piece(BlobRef(kind, round_number, match[1], int(match[2])), int(match[3])) if match else None
+
+
+def parse_quarantined_name(name: str) -> Piece | None:
+    fields = name.split("-")
+    if len(fields) < 3 or not all(field.isdecimal() for field in fields[:-2]):
+        return None
+    # Earlier releases wrote no kind. What they quarantined by mistake were shards, and so submissions.
+    kind = KINDS_BY_NUMBER[int(fields[1]) % len(KINDS_BY_NUMBER)] if len(fields) > 3 else BlobKind.SUBMISSION
+    return _parse_piece_name("-".join(fields[-2:]), kind, int(fields[0]))
 
 
 def _read_chunk(path: Path, piece: Piece, stripe_index: int) -> tuple[memoryview, int | None]:
@@ -99,11 +111,15 @@ class PieceDirectory:
         self.partial_directory = path / "partial"
         self.quarantine_directory = path / QUARANTINE_DIRECTORY_NAME
         self._durable_directories: set[str] = set()
-        self._verified_files: dict[Piece, tuple[int, int, int]] = {}
-        for directory in (self.partial_directory, self.quarantine_directory):
-            directory.mkdir(parents=True, exist_ok=True)
+        # The version of each file that passed its check, and for a full copy the checksums of its blocks.
+        self._verified_files: dict[Piece, tuple[tuple[int, int, int], Sequence[int]]] = {}
         create_directory(path)
+        self.create_directories()
         self.space = SpaceMonitor(path, options)
+
+    def create_directories(self) -> None:
+        for directory in (self.partial_directory, self.quarantine_directory):
+            directory.mkdir(exist_ok=True)
 
     def get_round_directory(self, kind: BlobKind, round_number: int) -> Path:
         return Path(self._format_round_directory(kind, round_number))
@@ -217,10 +233,7 @@ class PieceDirectory:
 
     def restore_quarantined_piece(self, name: str) -> Piece | None:
         """Move the file ``name`` back and return its piece, if it is intact."""
-        path, fields = self.quarantine_directory / name, name.split("-")
-        # Earlier releases wrote no kind. What they quarantined by mistake were shards, and so submissions.
-        kind = _KINDS[int(fields[1]) % len(_KINDS)] if len(fields) > 3 else BlobKind.SUBMISSION
-        piece = _parse_piece_name("-".join(fields[-2:]), kind, int(fields[0]))
+        path, piece = self.quarantine_directory / name, parse_quarantined_name(name)
         if piece is None:
             return None
         try:
@@ -237,7 +250,7 @@ class PieceDirectory:
     def confirm_piece(self, piece: Piece) -> bool:
         """Return whether ``piece`` is present, intact and durable."""
         path = self._format_path(piece)
-        if not os.access(path, os.F_OK) or not self.verify_piece(piece):
+        if not os.access(path, os.F_OK) or not self.verify_piece(piece, use_cache=False):
             return False
         with open_descriptor(path, os.O_RDONLY) as descriptor:
             os.fsync(descriptor)  # A file that was copied here, as from a backup, may not be durable yet.
@@ -265,6 +278,23 @@ class PieceDirectory:
     def delete_piece(self, piece: Piece) -> None:
         self.get_path(piece).unlink(missing_ok=True)
 
+    def delete_empty_directories(self, round_number: int) -> None:
+        for kind in BlobKind:
+            with suppress(OSError):
+                self.get_round_directory(kind, round_number).rmdir()
+
+    def read_block(self, blob: BlobRef, block_index: int) -> memoryview | None:
+        """Return a checked block of the full copy, or None if this node has no intact one."""
+        piece, offset = Piece(blob, FULL_COPY), block_index * BLOCK_SIZE
+        with suppress(RefusalError, OSError), self._quarantine_on_error(piece) as path:
+            expected = self._verify_file(path, piece, use_cache=True)[block_index]
+            block = memoryview(bytearray(min(BLOCK_SIZE, blob.size - offset)))
+            read_range(path, offset, block)
+            if (actual := xxh3_64_intdigest(block)) != expected:
+                raise IntegrityError(f"block {block_index} has checksum {actual:016x}, expected {expected:016x}")
+            return block
+        return None
+
     def read_chunk(self, piece: Piece, stripe_index: int) -> memoryview:
         """Return one chunk. That of a shard is checked; a full copy is checked only as a whole, by its hash."""
         with self._quarantine_on_error(piece) as path:
@@ -282,16 +312,20 @@ class PieceDirectory:
     def verify_piece(self, piece: Piece, use_cache: bool = True) -> bool:
         """Return whether ``piece`` is present and intact. ``use_cache`` trusts a checked file until it is modified."""
         with suppress(RefusalError), self._quarantine_on_error(piece) as path:
-            status = path.stat()
-            file_version = (status.st_ino, status.st_ctime_ns, status.st_size)
-            if use_cache and self._verified_files.get(piece) == file_version:
-                return True
-            self._check_file(path, piece)
-            if len(self._verified_files) >= MAX_VERIFIED_FILE_COUNT:
-                self._verified_files.clear()
-            self._verified_files[piece] = file_version
+            self._verify_file(path, piece, use_cache)
             return True
         return False
+
+    def _verify_file(self, path: Path, piece: Piece, use_cache: bool) -> Sequence[int]:
+        status = path.stat()
+        file_version = (status.st_ino, status.st_ctime_ns, status.st_size)
+        if use_cache and (entry := self._verified_files.get(piece)) and entry[0] == file_version:
+            return entry[1]
+        checksums = self._check_file(path, piece)
+        if len(self._verified_files) >= MAX_VERIFIED_FILE_COUNT:
+            self._verified_files.clear()
+        self._verified_files[piece] = file_version, checksums
+        return checksums
 
     def _read_checked_chunk(self, path: Path, piece: Piece, stripe_index: int) -> memoryview:
         chunk, expected = _read_chunk(path, piece, stripe_index)
@@ -302,15 +336,17 @@ class PieceDirectory:
             raise IntegrityError(f"chunk {stripe_index} has checksum {actual:016x}, expected {expected:016x}")
         return chunk
 
-    def _check_file(self, path: Path, piece: Piece) -> None:
-        """Raise ``IntegrityError`` unless ``path`` has this node's ``piece``."""
-        hasher = blake3()
+    def _check_file(self, path: Path, piece: Piece) -> Sequence[int]:
+        """Raise ``IntegrityError`` unless ``path`` has this node's ``piece``. Return a full copy's block checksums."""
+        hasher, checksums = blake3(), array("Q")
         for stripe_index in range(count_stripes(piece.blob)):
             chunk = self._read_checked_chunk(path, piece, stripe_index)
             if piece.is_full_copy:
                 hasher.update(chunk)
+                checksums.extend(xxh3_64_intdigest(chunk[i : i + BLOCK_SIZE]) for i in range(0, len(chunk), BLOCK_SIZE))
         if piece.is_full_copy:
             _check_digest(piece.blob, hasher.hexdigest(), path)
+        return checksums
 
     @contextmanager
     def _quarantine_on_error(self, piece: Piece) -> Iterator[Path]:
@@ -322,10 +358,11 @@ class PieceDirectory:
                 with convert_damage_errors():
                     yield path
             except IntegrityError as error:
+                self._verified_files.pop(piece, None)
                 logger.warning("corrupt_piece", path=str(path), cause=str(error))
                 if path.stat().st_ino == inode:
                     # The inode keeps this file from replacing an earlier one, which may prove to be intact.
-                    name = f"{piece.blob.round_number}-{_KINDS.index(piece.blob.kind)}-{inode}-{path.name}"
+                    name = f"{piece.blob.round_number}-{KINDS_BY_NUMBER.index(piece.blob.kind)}-{inode}-{path.name}"
                     path.replace(self.quarantine_directory / name)
                 raise RefusalError(Reason.NOT_FOUND, f"piece {path.name} is corrupt: {error}") from error
         except FileNotFoundError as error:

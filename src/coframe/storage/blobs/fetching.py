@@ -23,6 +23,10 @@ from coframe.storage.blobs.scheduling import run_tasks
 CONCURRENT_STRIPE_COUNT = 4
 
 
+class CorruptBlobError(UnavailableError):
+    """All nodes answered, and enough pieces pass their checksums, but they do not decode to the blob."""
+
+
 async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
     """Return the verified content. The refusal is ``NOT_FOUND`` only if every node says that it has no piece."""
     # The first pass uses the nodes that answer first. The second waits for all, makes the holders check their pieces,
@@ -33,11 +37,19 @@ async def fetch_blob(peers: PeerGroup, blob: BlobRef) -> memoryview:
         holders, unknown_nodes = _list_holders(replies), set(peers.readable_nodes) - replies.keys()
         pieces = [piece for piece, nodes in holders.items() if len(nodes) >= piece.data_shard_count]
         pieces.sort(key=lambda piece: (not _can_avoid_lag(peers, piece, holders[piece]), piece.data_shard_count))
-        for piece in pieces:
+        attempts = [(piece, holders[piece]) for piece in pieces]
+        if verify:  # One shard may be wrong under a valid checksum, so each is left out in turn.
+            spare_pieces = [piece for piece in pieces if 1 < piece.data_shard_count < len(holders[piece])]
+            attempts += [(piece, holders[piece] - {node}) for piece in spare_pieces for node in holders[piece]]
+        mismatch_count = 0
+        for piece, nodes in attempts:
             with suppress(RefusalError):
-                data = await _Download(peers, piece, holders[piece], unknown_nodes).read_blob()
+                data = await _Download(peers, piece, nodes, unknown_nodes).read_blob()
                 if await run_compute_task(hash_bytes, data) == blob.digest:
                     return data
+                mismatch_count += 1
+    if len(replies) == len(peers.readable_nodes) and 0 < mismatch_count == len(attempts):
+        raise CorruptBlobError(f"cannot rebuild the {blob.kind} blob {blob.digest}: its pieces give another hash")
     if len(replies) == len(peers.readable_nodes) and not holders:
         raise RefusalError(Reason.NOT_FOUND, f"no node has the {blob.kind} blob {blob.digest}")
     raise UnavailableError(

@@ -5,21 +5,26 @@ import random
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Protocol
 
 import structlog
 from msgspec import UNSET
 
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.status import MaintenanceStatus
+from coframe.storage.blobs.archive import Archive, ArchiveUnavailableError
 from coframe.storage.blobs.archiving import Archiver
+from coframe.storage.blobs.directory import parse_quarantined_name
+from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_disk_task
-from coframe.storage.blobs.layout import count_tolerated_losses
+from coframe.storage.blobs.layout import FULL_COPY, Piece, count_tolerated_losses
 from coframe.storage.blobs.probing import PeerProber
 from coframe.storage.blobs.repair import Inventory, Repairer, RoundCheck
+from coframe.storage.blobs.round_checks import RoundChecks
 from coframe.storage.blobs.scheduling import run_tasks
-from coframe.storage.blobs.status import RecodingStatus, write_maintenance_status, write_recoding_status
+from coframe.storage.blobs.status import DETACHED_VOLUME_MESSAGE, StatusWriter
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 from coframe.storage.clock import get_unix_time_ms
@@ -30,6 +35,9 @@ PASS_DURATION_S = 2.0  # After this long, a pass over many rounds looks for newe
 RETRY_DELAY_FACTOR = 10  # Listing unfinished rounds again takes at most a tenth of the time.
 MAX_LISTING_TIME_S = 0.05  # A longer listing has waited for a failing node.
 MAX_RETRY_DELAY_S = 60.0
+EVICTED_ROUNDS_PER_SCRUB = 16  # Each costs a listing of the archive, and perhaps a read of its report.
+MAX_REPORT_FRACTION = 0.05  # Of the capacity. With an archive, the reports that exceed it are evicted, oldest first.
+MIN_LOCAL_REPORT_COUNT = 2
 
 logger = structlog.get_logger()
 
@@ -39,8 +47,10 @@ class PoolProgress:
     round_number: int
     ended_round_number: int
     is_publishing: bool
-    blobs_in_use: frozenset[BlobRef]  # Revision blobs that the next round needs, which are never evicted.
+    blobs_in_use: frozenset[BlobRef]  # What the next round needs, which is never collected or evicted.
     retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
+    deleted_round_count: int = 0  # The most rounds that any retention, also an earlier and shorter one, let expire.
+    may_evict_reports: bool = True  # Earlier releases count an evicted report as missing.
 
     @property
     def expired_round_count(self) -> int:
@@ -51,6 +61,7 @@ class UnreadableReportError(RefusalError):
     def __init__(self, report: BlobRef, cause: RefusalError) -> None:
         super().__init__(cause.reason, cause.message)
         self.report = report
+        self.may_be_archived = isinstance(cause, ArchiveUnavailableError)
 
 
 class Catalog(Protocol):
@@ -61,9 +72,14 @@ class Catalog(Protocol):
     async def list_round_blobs(self, round_number: int) -> set[BlobRef]:
         """Return the report of an ended round, and every blob that it names. Raises ``UnreadableReportError``."""
 
+    async def list_sealed_blobs(self, round_number: int) -> set[BlobRef] | None:
+        """Return the submissions that the round's report will name, or None unless it is sealed and has not ended."""
+
 
 class Maintenance:
-    def __init__(self, store: BlobStore, catalog: Catalog) -> None:
+    def __init__(self, store: BlobStore, catalog: Catalog, owner_path: Path | None = None) -> None:
+        """Nothing is repaired or reported while ``owner_path``, a file in the blob directory, is absent."""
+        self._owner_path = owner_path
         self._store = store
         self._directory = store.directory
         self._catalog = catalog
@@ -71,33 +87,89 @@ class Maintenance:
         self._repairer = Repairer(store, self._throttle)
         self._archiver = Archiver(store, store.archive, self._throttle) if store.archive else None
         self._progress: PoolProgress | None = None
-        self._pending_rounds: dict[int, RoundCheck] = {}
-        self._retry_times: dict[int, float] = {}
-        self._suspect_rounds: set[int] = set()  # Rounds of which this node may have lost pieces.
+        self._checks = RoundChecks()
+        self._status_writer = StatusWriter(self._directory.path, store.peers.generation)
         self._stored_bytes: dict[int, int] = {}
+        self._report_bytes: dict[int, int] = {}  # Of the ended rounds whose reports are on this disk.
+        self._evicted_report_count = 0  # The reports of the rounds up to this one belong only in the archive.
+        self._next_evicted_round = random.randrange(1 << 32)
+        self._pool_blobs: set[BlobRef] = set()  # The blobs of round 0 that reports name.
+        self._listed_pool_blobs: set[BlobRef] = set()  # Those that the last check of round 0 covered.
+        self._pool_piece: Piece | None = None  # Nothing deletes a piece of round 0, so this one stands for the disk.
+        self._unreadable_blobs: set[BlobRef] = set()
+        self._unverified_pieces: set[Piece] = set()  # The scrubber could neither read nor quarantine these.
         self._quarantined_names: set[str] = set()
         self._live_nodes: set[int] = set()
         self._corrupt_names: set[str] = set()  # The quarantined files that have failed a second check.
         self._corrupt_count = 0
         self._collection_time = 0.0
-        self._has_reported_recoding = False
         self._has_incomplete_listing = False
+        self._is_archive_initialized = False
 
     async def run(self) -> None:
         await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
 
     async def run_pass(self) -> MaintenanceStatus:
-        """Check the pending rounds that are due, and report the status."""
+        """Check the pending rounds that are due, and report the status, also every second meanwhile."""
         checked_at_ms = get_unix_time_ms()
-        progress = await self._find_work()
-        end_time = time.monotonic() + PASS_DURATION_S
+        work = asyncio.create_task(self._maintain_due_rounds(await self._find_work()))
+        try:
+            while not (await asyncio.wait([work], timeout=PASS_INTERVAL_S))[0]:
+                with suppress(RefusalError):
+                    start_time_ms = get_unix_time_ms()
+                    await self._find_work()
+                    await self._report_status(checked_at_ms := start_time_ms)
+        finally:
+            if work.cancel():
+                await asyncio.wait([work])
+        work.result()
+        return await self._report_status(checked_at_ms)
+
+    async def scrub_pieces(self) -> None:
+        """Read every piece, quarantine the corrupt ones, and have each round checked for missing pieces."""
+        self._corrupt_names.clear()  # A read error may have been temporary.
+        round_numbers = await run_disk_task(self._directory.list_rounds)
+        random.shuffle(round_numbers)  # A node that restarts often still covers all rounds.
+        local_rounds = set()
+        for round_number in round_numbers:
+            try:
+                pieces = await run_disk_task(self._directory.list_pieces, round_number)
+            except RefusalError as error:
+                logger.warning("scrub_failed", round=round_number, error=str(error))
+                self._checks.schedule_check(round_number, is_suspect=True)
+                continue
+            for piece in pieces:
+                await self._scrub_piece(piece)
+            is_evicted = self._archiver is not None and all(piece.blob.kind is BlobKind.RECORD for piece in pieces)
+            if self._progress and round_number <= self._progress.ended_round_number and not is_evicted:
+                self._checks.schedule_routine_check(round_number)
+                local_rounds.add(round_number)
+        ended_round_number = self._progress.ended_round_number if self._progress else 0
+        other_rounds = [number for number in range(ended_round_number + 1) if number not in local_rounds]
+        for _ in range(min(len(other_rounds), EVICTED_ROUNDS_PER_SCRUB) if self._archiver else len(other_rounds)):
+            self._next_evicted_round += 1
+            self._checks.schedule_routine_check(other_rounds[self._next_evicted_round % len(other_rounds)])
+
+    async def _scrub_piece(self, piece: Piece) -> None:
+        async with self._throttle.yield_to_traffic():
+            try:
+                await run_disk_task(self._directory.verify_piece, piece, False)
+            except RefusalError as error:
+                logger.warning("scrub_failed", path=str(self._directory.get_path(piece)), error=str(error))
+                self._unverified_pieces.add(piece)
+                self._checks.schedule_check(piece.blob.round_number, is_suspect=True)
+            await asyncio.sleep(piece.size / self._store.options.scrub_bytes_per_s)
+
+    async def _maintain_due_rounds(self, progress: PoolProgress) -> None:
+        end_time, retry_times = time.monotonic() + PASS_DURATION_S, self._checks.retry_times
         # Rounds never checked come first, and among them round 0 and the newest: the next revision depends on those.
-        for round_number in sorted(self._pending_rounds, key=lambda n: (self._retry_times.get(n, 0), n > 0, -n)):
-            if not self._retry_times.get(round_number, 0) <= time.monotonic() < end_time:
+        for round_number in sorted(self._checks.pending, key=lambda n: (retry_times.get(n, 0), n > 0, -n)):
+            if not retry_times.get(round_number, 0) <= time.monotonic() < end_time:
                 break
-            await self._maintain_round(round_number, progress)
-        checks = self._pending_rounds.values()
-        tolerated_counts = [check.tolerated_loss_count for check in checks if check.missing_count]
+            await self._maintain_round(round_number, self._progress or progress)
+
+    async def _report_status(self, checked_at_ms: int) -> MaintenanceStatus:
+        checks, generation = self._checks.pending.values(), self._store.peers.generation
         status = MaintenanceStatus(
             checked_at_ms=checked_at_ms,
             is_repair_complete=all(check.is_repaired for check in checks),
@@ -109,30 +181,13 @@ class Maintenance:
             stored_bytes=sum(self._stored_bytes.values()),
             unarchived_bytes=sum(check.unarchived_bytes for check in checks),
             last_error=next((check.error for check in checks if check.error), None),
-            tolerated_loss_count=min(tolerated_counts) if tolerated_counts else UNSET,
-            generation=self._store.peers.generation or UNSET,
+            tolerated_loss_count=self._checks.count_tolerated_losses(),
+            generation=generation or UNSET,
         )
+        recoding = self._checks.build_recoding_status(checked_at_ms, generation)
         with suppress(RefusalError):  # A full disk must not stop the work that frees it.
-            await run_disk_task(write_maintenance_status, self._directory.path, status)
-            if not self._has_reported_recoding and all(check.is_recoded for check in checks):
-                recoding = RecodingStatus(checked_at_ms, self._store.peers.generation)
-                await run_disk_task(write_recoding_status, self._directory.path, recoding)
-                self._has_reported_recoding = True
+            await run_disk_task(self._status_writer.write_status, status, recoding)
         return status
-
-    async def scrub_pieces(self) -> None:
-        """Read every piece, quarantine the corrupt ones, and have each round checked for missing pieces."""
-        round_numbers = await run_disk_task(self._directory.list_rounds)
-        random.shuffle(round_numbers)  # A node that restarts often still covers all rounds.
-        for round_number in round_numbers:
-            pieces = await run_disk_task(self._directory.list_pieces, round_number)
-            for piece in pieces:
-                async with self._throttle.yield_to_traffic():
-                    await run_disk_task(self._directory.verify_piece, piece, False)
-                    await asyncio.sleep(piece.size / self._store.options.scrub_bytes_per_s)
-            is_evicted = self._archiver is not None and all(piece.blob.kind is BlobKind.RECORD for piece in pieces)
-            if self._progress and round_number <= self._progress.ended_round_number and not is_evicted:
-                self._schedule_routine_check(round_number)
 
     async def _repeat_passes(self) -> None:
         last_error = None
@@ -144,7 +199,7 @@ class Maintenance:
             if error is not None and last_error is None:
                 logger.warning("maintenance_delayed", error=error)
             last_error = error
-            if self._pending_rounds.keys() <= self._retry_times.keys() or error is not None:
+            if self._checks.pending.keys() <= self._checks.retry_times.keys() or error is not None:
                 await asyncio.sleep(PASS_INTERVAL_S)
 
     async def _repeat_scrubs(self) -> None:
@@ -158,161 +213,318 @@ class Maintenance:
     def _is_busy(self) -> bool:
         return bool(self._progress and self._progress.is_publishing) or self._directory.has_active_transfers()
 
-    def _schedule_check(self, round_number: int, is_suspect: bool = False) -> None:
-        self._pending_rounds[round_number] = RoundCheck()
-        self._retry_times.pop(round_number, None)
-        if is_suspect:
-            self._suspect_rounds.add(round_number)
-
-    def _schedule_routine_check(self, round_number: int) -> None:
-        """Schedule a round that was in order at its last check, and counts as such until the next."""
-        if round_number >= 0:
-            self._pending_rounds.setdefault(round_number, RoundCheck(is_checked=True))
+    def _detect_new_disk(self) -> bool:
+        """Return whether the earlier checks may describe another disk. The status then says that nothing is checked."""
+        has_pieces = self._pool_piece is None or self._directory.get_path(self._pool_piece).exists()
+        if has_pieces and self._status_writer.is_directory_unchanged():
+            return False
+        self._directory.create_directories()
+        self._store.working_copies.create_directories()
+        self._status_writer.reset_status()
+        self._pool_piece = None
+        return True
 
     async def _find_work(self) -> PoolProgress:
+        # A detached volume leaves its mount point, and the next mount would hide the pieces that were rebuilt there.
+        if self._owner_path is not None and not await run_disk_task(self._owner_path.exists):
+            raise UnavailableError(DETACHED_VOLUME_MESSAGE)
         previous, progress = self._progress, await self._catalog.get_progress()
-        self._progress, options = progress, self._store.options
-        if previous is None:  # A node cannot tell whether its disk was wiped or rolled back while it was down.
+        checks, options = self._checks, self._store.options
+        is_new_disk = (
+            previous is None
+        )  # A node cannot tell whether its disk was wiped or rolled back while it was down.
+        with suppress(RefusalError):  # No status is written until the directory is writable.
+            is_new_disk |= await run_disk_task(self._detect_new_disk)
+        self._progress = progress
+        if is_new_disk:
             for round_number in range(progress.round_number + 1):
-                self._schedule_check(round_number, is_suspect=True)
-        else:
+                checks.schedule_check(round_number, is_suspect=True)
+        elif previous is not None:
             for round_number in range(previous.ended_round_number + 1, progress.ended_round_number + 1):
-                self._schedule_check(round_number)
-                self._schedule_routine_check(0)
+                checks.schedule_check(round_number)
+                checks.schedule_routine_check(0)
                 if self._archiver is not None:
-                    self._schedule_routine_check(round_number - options.local_round_count)
+                    checks.schedule_routine_check(round_number - options.local_round_count)
             for round_number in range(previous.expired_round_count + 1, progress.expired_round_count + 1):
-                self._schedule_routine_check(round_number)
-            for blob in previous.blobs_in_use - progress.blobs_in_use if self._archiver else ():
-                if blob.round_number <= progress.ended_round_number:
-                    self._schedule_routine_check(blob.round_number)
+                checks.schedule_routine_check(round_number)
+            for blob in previous.blobs_in_use ^ progress.blobs_in_use:
+                if blob.round_number <= progress.ended_round_number and (self._archiver or not blob.round_number):
+                    checks.schedule_routine_check(blob.round_number)
+        await self._find_damage(progress)
+        if self._store.archive is not None and not progress.ended_round_number:
+            await self._initialize_archive(self._store.archive)
         live_nodes = set(self._store.peers.list_live_nodes())
         if self._has_incomplete_listing and len(live_nodes) >= self._store.peers.node_count:
             # A live node refuses to list its pieces until its workers have the same generation.
             self._has_incomplete_listing = not (await self._repairer.fetch_inventory(0)).is_complete
             if not self._has_incomplete_listing:
-                self._retry_times.clear()
+                checks.retry_times.clear()
         if live_nodes - self._live_nodes:
-            self._retry_times.clear()
+            checks.retry_times.clear()
         self._live_nodes = live_nodes
-        quarantined_names = await run_disk_task(self._directory.list_quarantined_pieces)
-        for name in quarantined_names - self._quarantined_names:
-            self._corrupt_count += 1
-            self._schedule_check(int(name.partition("-")[0]), is_suspect=True)
-        self._quarantined_names = quarantined_names
-        self._corrupt_names &= quarantined_names
         has_round_ended = previous is None or previous.ended_round_number != progress.ended_round_number
         if has_round_ended or time.monotonic() > self._collection_time:
             self._collection_time = time.monotonic() + COLLECTION_INTERVAL_S
             await run_disk_task(self._store.working_copies.collect_ended_rounds, progress.ended_round_number)
             await run_disk_task(self._directory.collect_partial_pieces, progress.ended_round_number)
+            capacity_bytes = await run_disk_task(self._directory.space.measure_capacity)
+            self._schedule_report_eviction(progress, int(MAX_REPORT_FRACTION * capacity_bytes))
         if self._directory.space.is_space_requested():
             await run_disk_task(self._store.working_copies.stripe_files.delete_pool)
             for age in range(options.local_round_count) if self._archiver else ():
-                self._schedule_routine_check(progress.ended_round_number - age)
+                checks.schedule_routine_check(progress.ended_round_number - age)
+            self._schedule_report_eviction(progress, 0)
+        if progress.is_publishing:
+            await self._collect_sealed_round(progress.round_number)
         return progress
 
+    async def _find_damage(self, progress: PoolProgress) -> None:
+        quarantined_names = await run_disk_task(self._directory.list_quarantined_pieces)
+        for name in quarantined_names - self._quarantined_names:
+            if piece := parse_quarantined_name(name):
+                self._corrupt_count += 1
+                self._checks.schedule_check(piece.blob.round_number, is_suspect=True)
+        self._quarantined_names = quarantined_names
+        self._corrupt_names &= quarantined_names
+        unreadable_blobs = await run_disk_task(self._store.unreadable_blobs.list_blobs)
+        for blob in unreadable_blobs - self._unreadable_blobs:
+            if blob.round_number <= progress.ended_round_number:
+                self._checks.schedule_routine_check(blob.round_number)
+        self._unreadable_blobs = unreadable_blobs
+
+    async def _initialize_archive(self, archive: Archive) -> None:
+        """Before the first round has ended, no node can have evicted a blob, so an empty archive lacks nothing."""
+        if not self._is_archive_initialized:
+            with suppress(RefusalError):  # The check of the first round reports the error.
+                await archive.initialize()
+                self._is_archive_initialized = True
+
+    def _schedule_report_eviction(self, progress: PoolProgress, max_bytes: int) -> None:
+        if self._archiver is None or not progress.may_evict_reports:
+            return
+        total_bytes = 0
+        for round_number in sorted(self._report_bytes, reverse=True):
+            total_bytes += self._report_bytes[round_number]
+            if total_bytes > max_bytes and round_number <= progress.ended_round_number - MIN_LOCAL_REPORT_COUNT:
+                self._evicted_report_count = max(self._evicted_report_count, round_number)
+                self._checks.schedule_routine_check(round_number)
+
+    async def _collect_sealed_round(self, round_number: int) -> None:
+        """Submissions that no slot names must not keep the round from storing its revision and its report."""
+        space = self._directory.space
+        if await run_disk_task(space.measure_free_bytes) >= space.reserved_bytes:
+            return
+        if (blobs := await self._catalog.list_sealed_blobs(round_number)) is not None:
+            for piece in await run_disk_task(self._directory.list_pieces, round_number):
+                if piece.blob.kind is BlobKind.SUBMISSION and piece.blob not in blobs:
+                    await run_disk_task(self._directory.delete_piece, piece)
+
     async def _maintain_round(self, round_number: int, progress: PoolProgress) -> None:
+        self._checks.start_check()
         check, start_time = RoundCheck(), time.monotonic()
+        quarantined_names = {name for name in self._quarantined_names if name.startswith(f"{round_number}-")}
         inventory = await self._repairer.fetch_inventory(round_number)
         self._has_incomplete_listing |= not inventory.is_complete
         listing_time_s = min(MAX_LISTING_TIME_S, time.monotonic() - start_time)
         try:
-            await self._restore_quarantined_pieces(round_number, inventory)
+            await self._restore_quarantined_pieces(quarantined_names, inventory)
+            await self._verify_failed_pieces(round_number, check)
             if 0 < round_number <= progress.ended_round_number:
                 await self._maintain_ended_round(round_number, progress, inventory, check)
             else:
-                await self._repair_unlisted_blobs(round_number, inventory, check)
-            pieces = await run_disk_task(self._directory.list_pieces, round_number)
-            self._stored_bytes[round_number] = sum(piece.size for piece in pieces)
+                named_blobs = set() if round_number else self._list_pool_blobs(progress)
+                await self._repair_unlisted_blobs(round_number, inventory, check, named_blobs)
+                # The only copy of a blob that no report names yet may still be of use.
+                quarantined_names = {name for name in quarantined_names if _is_replaced(name, inventory)}
+            self._record_pieces(round_number, await run_disk_task(self._directory.list_pieces, round_number))
             if check.is_repaired:
-                self._suspect_rounds.discard(round_number)
-                names = self._list_quarantined_names(round_number)
-                await run_disk_task(self._directory.delete_quarantined_pieces, names)
-                self._quarantined_names -= names
+                await run_disk_task(self._directory.delete_quarantined_pieces, quarantined_names)
+                self._quarantined_names -= quarantined_names
         except RefusalError as error:
             check.is_work_left, check.error = True, str(error)
-        if check.is_repaired and not check.is_work_left:
-            del self._pending_rounds[round_number]
-            self._retry_times.pop(round_number, None)
+        retry_delay_s = RETRY_DELAY_FACTOR * listing_time_s * len(self._checks.pending)
+        if check.lost_count and any(blob.round_number == round_number for blob in self._unreadable_blobs):
+            retry_delay_s = RETRY_DELAY_FACTOR * (time.monotonic() - start_time)  # Each check reads those blobs.
+        self._checks.finish_check(round_number, check, min(MAX_RETRY_DELAY_S, retry_delay_s))
+
+    def _list_pool_blobs(self, progress: PoolProgress) -> set[BlobRef]:
+        return self._pool_blobs | {blob for blob in progress.blobs_in_use if not blob.round_number}
+
+    def _record_pieces(self, round_number: int, pieces: list[Piece]) -> None:
+        self._stored_bytes[round_number] = sum(piece.size for piece in pieces)
+        if not round_number:
+            self._pool_piece = next((piece for piece in pieces if piece.is_full_copy), None)
+        elif report_bytes := sum(piece.size for piece in pieces if piece.blob.kind is BlobKind.RECORD):
+            self._report_bytes[round_number] = report_bytes
         else:
-            self._pending_rounds[round_number] = check
-            retry_delay_s = RETRY_DELAY_FACTOR * listing_time_s * len(self._pending_rounds)
-            self._retry_times[round_number] = time.monotonic() + min(MAX_RETRY_DELAY_S, retry_delay_s)
+            self._report_bytes.pop(round_number, None)
 
-    def _list_quarantined_names(self, round_number: int) -> set[str]:
-        return {name for name in self._quarantined_names if name.startswith(f"{round_number}-")}
+    def _conclude_check(self, round_number: int, inventory: Inventory, check: RoundCheck) -> None:
+        """The margin is known from here on, however long the archiving of the round takes."""
+        check.is_checked, check.absent_nodes = inventory.is_complete, inventory.absent_nodes
+        check.is_examined = inventory.has_majority and self._directory.node_index not in inventory.absent_nodes
+        self._checks.record_check(round_number, check)
 
-    async def _restore_quarantined_pieces(self, round_number: int, inventory: Inventory) -> None:
+    async def _restore_quarantined_pieces(self, names: set[str], inventory: Inventory) -> None:
         """Move back the pieces that a read error, or another node on this disk, has quarantined although intact."""
-        for name in self._list_quarantined_names(round_number) - self._corrupt_names:
+        for name in names - self._corrupt_names:
             if piece := await run_disk_task(self._directory.restore_quarantined_piece, name):
                 inventory.add_piece(self._directory.node_index, piece)
-                self._quarantined_names.remove(name)
+                self._quarantined_names.discard(name)
             else:
                 self._corrupt_names.add(name)
 
-    async def _repair_unlisted_blobs(self, round_number: int, inventory: Inventory, check: RoundCheck) -> None:
-        """No report lists round 0 or an open round. A blob that cannot be rebuilt is an unacknowledged write."""
-        blobs = [blob for blob, holdings in inventory.holdings.items() if count_tolerated_losses(holdings) >= 0]
-        await self._repairer.repair_blobs(blobs, inventory, round_number in self._suspect_rounds, check)
-        check.is_checked = inventory.is_complete
+    async def _verify_failed_pieces(self, round_number: int, check: RoundCheck) -> None:
+        for piece in [piece for piece in self._unverified_pieces if piece.blob.round_number == round_number]:
+            try:
+                await run_disk_task(self._directory.verify_piece, piece, False)
+                self._unverified_pieces.remove(piece)
+            except RefusalError as error:
+                check.has_failed, check.error = True, f"{self._directory.get_path(piece)} is unreadable: {error}"
+
+    async def _repair_unlisted_blobs(
+        self, round_number: int, inventory: Inventory, check: RoundCheck, named_blobs: set[BlobRef]
+    ) -> None:
+        """No report lists the round. Apart from ``named_blobs``, one that cannot be rebuilt was never acknowledged."""
+        if not round_number:
+            self._listed_pool_blobs = set(named_blobs)
+        counts = {blob: count_tolerated_losses(holdings) for blob, holdings in inventory.holdings.items() if holdings}
+        blobs = named_blobs | {blob for blob, count in counts.items() if count >= 0}
+        await self._repairer.repair_blobs(blobs, inventory, round_number in self._checks.suspect_rounds, check)
+        if not round_number:
+            self._listed_pool_blobs |= blobs
+        if not inventory.is_complete:  # The absent nodes may hold the remaining pieces of a blob that this node lacks.
+            own_index = self._directory.node_index
+            check.has_failed |= any(own_index not in inventory.holdings[blob] for blob in counts.keys() - blobs)
+        self._conclude_check(round_number, inventory, check)
+
+    async def _list_named_blobs(
+        self, round_number: int, inventory: Inventory, check: RoundCheck
+    ) -> set[BlobRef] | None:
+        """Return the round's blobs. Without a readable report, repair what the nodes list, and return None."""
+        try:
+            blobs = await self._catalog.list_round_blobs(round_number)
+        except UnreadableReportError as error:
+            if self._repairer.is_blob_lost(error.report, inventory) and not error.may_be_archived:
+                check.lost_count += 1
+            else:
+                check.missing_count, check.error = check.missing_count + 1, str(error)
+                if not inventory.is_final:
+                    check.tolerated_loss_count = -1
+            await self._repair_unlisted_blobs(round_number, inventory, check, set())
+            return None
+        pool_blobs = {blob for blob in blobs if not blob.round_number} - self._pool_blobs
+        self._pool_blobs |= pool_blobs
+        if pool_blobs - self._listed_pool_blobs:
+            self._checks.schedule_check(0, is_suspect=True)
+        return {blob for blob in blobs if blob.round_number == round_number}
+
+    async def _exclude_corrupt_blobs(
+        self, round_number: int, blobs: set[BlobRef], inventory: Inventory, archived_blobs: set[BlobRef]
+    ) -> None:
+        """Read the blobs whose reads have failed, and drop the corrupt ones from both listings."""
+        for blob in [blob for blob in self._unreadable_blobs if blob.round_number == round_number]:
+            if blob in archived_blobs and self._archiver and not await self._archiver.is_object_intact(blob):
+                archived_blobs.remove(blob)
+            if blob in blobs and blob not in archived_blobs:
+                try:
+                    await fetch_blob(self._store.peers, blob)
+                except RefusalError as error:
+                    if isinstance(error, CorruptBlobError):
+                        inventory.holdings[blob].clear()
+                    continue
+            await run_disk_task(self._store.unreadable_blobs.remove_blob, blob)
+            self._unreadable_blobs.discard(blob)
 
     async def _maintain_ended_round(
         self, round_number: int, progress: PoolProgress, inventory: Inventory, check: RoundCheck
     ) -> None:
         options, age = self._store.options, progress.ended_round_number - round_number
-        try:
-            blobs = {b for b in await self._catalog.list_round_blobs(round_number) if b.round_number == round_number}
-        except UnreadableReportError as error:
-            if not self._repairer.is_blob_lost(error.report, inventory):
-                raise
-            check.lost_count += 1
-            await self._repair_unlisted_blobs(round_number, inventory, check)
+        if (blobs := await self._list_named_blobs(round_number, inventory, check)) is None:
             return
-        is_expired = 0 < options.retention_round_count <= age
-        kept_blobs = {blob for blob in blobs if not (is_expired and blob.kind is BlobKind.SUBMISSION)}
-        # One node's mistyped setting must delete nothing, least of all from the archive.
-        retained_blobs = kept_blobs if round_number <= progress.expired_round_count else blobs
+        blobs |= {blob for blob in progress.blobs_in_use if inventory.holdings.get(blob)}
+        submissions = {blob for blob in blobs if blob.kind is BlobKind.SUBMISSION}
+        # The longest setting applies: one node's mistyped one must delete nothing, least of all from the archive.
+        retained_blobs = blobs - submissions if round_number <= progress.expired_round_count else blobs
         own_pieces = await run_disk_task(self._directory.list_pieces, round_number)
         for piece in own_pieces:
-            if piece.blob not in retained_blobs:
+            if piece.blob not in retained_blobs and piece.blob not in progress.blobs_in_use:
                 await run_disk_task(self._directory.delete_piece, piece)
+        if round_number <= progress.expired_round_count:
+            await run_disk_task(self._directory.delete_empty_directories, round_number)
 
-        archived_blobs = None
-        if self._archiver is not None:
+        archiver, archived_blobs = self._archiver, set[BlobRef]()
+        if archiver is not None:
             try:
-                archived_blobs = await self._archiver.find_archived_blobs(round_number, blobs)
+                archived_blobs = await archiver.find_archived_blobs(round_number, blobs)
             except RefusalError as error:
-                check.is_work_left, check.error = True, str(error)
-        unarchived_blobs = kept_blobs - (archived_blobs or set())
-        is_suspect = round_number in self._suspect_rounds
+                archiver, check.is_work_left, check.error = None, True, str(error)
+        kept_blobs = retained_blobs
+        if round_number <= progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
+            kept_blobs = retained_blobs - {
+                blob for blob in submissions - archived_blobs if count_tolerated_losses(inventory.holdings[blob]) < 0
+            }
+        await self._exclude_corrupt_blobs(round_number, kept_blobs, inventory, archived_blobs)
+        await self._restore_evicted_blobs(archived_blobs & progress.blobs_in_use, inventory, check)
+        unarchived_blobs = kept_blobs - archived_blobs
+        is_suspect = round_number in self._checks.suspect_rounds
         is_evictable = age >= options.local_round_count or self._directory.space.is_space_requested()
         # The archive protects what it has. Still, a node restores its lost pieces of blobs that the nodes keep.
-        repairable_blobs = unarchived_blobs | {
+        local_blobs = {
             blob
             for blob in kept_blobs
-            if (blob.kind is BlobKind.RECORD or (is_suspect and (not is_evictable or blob in progress.blobs_in_use)))
-            and count_tolerated_losses(inventory.holdings[blob]) >= 0
+            if blob in progress.blobs_in_use
+            or (age < MIN_LOCAL_REPORT_COUNT if blob.kind is BlobKind.RECORD else is_suspect and not is_evictable)
         }
-        await self._repairer.repair_blobs(repairable_blobs, inventory, is_suspect, check)
-        check.is_checked = inventory.is_complete
+        readable_blobs = {blob for blob in kept_blobs if count_tolerated_losses(inventory.holdings[blob]) >= 0}
+        await self._repairer.repair_blobs(unarchived_blobs | local_blobs & readable_blobs, inventory, is_suspect, check)
         if self._archiver is not None:
             check.unarchived_bytes = sum(blob.size for blob in unarchived_blobs if inventory.holdings[blob])
-            if archived_blobs is None:  # What the nodes cannot rebuild may have been evicted.
+            if archiver is None:  # What the nodes cannot rebuild may have been evicted.
                 check.missing_count, check.lost_count = check.missing_count + check.lost_count, 0
-        if self._archiver is None or archived_blobs is None:
-            if inventory.is_complete:
-                await self._repairer.recode_blobs(kept_blobs, inventory, check)
+        self._conclude_check(round_number, inventory, check)
+        if inventory.is_complete and archiver is None:
+            await self._repairer.recode_blobs(kept_blobs, inventory, check)
+        if archiver is None:
             return
 
-        await self._archiver.delete_blobs(archived_blobs - retained_blobs)
-        readable_blobs = [blob for blob in unarchived_blobs if count_tolerated_losses(inventory.holdings[blob]) >= 0]
-        uploaded_blobs = await self._archiver.upload_share(round_number, readable_blobs)
+        await archiver.delete_blobs(round_number, blobs - retained_blobs)
+        uploaded_blobs = await archiver.upload_share(round_number, list(unarchived_blobs & readable_blobs))
         check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
         check.is_work_left |= bool(unarchived_blobs)
+        evictable_blobs = ((archived_blobs & kept_blobs) | uploaded_blobs) - progress.blobs_in_use
+        # The report goes last, since only it tells what the nodes must keep while the archive is unreachable.
+        is_report_evictable = is_evictable and round_number <= self._evicted_report_count and not unarchived_blobs
+        for piece in sorted(own_pieces, key=lambda piece: piece.blob.kind is BlobKind.RECORD):
+            if piece.blob in evictable_blobs and (
+                is_report_evictable if piece.blob.kind is BlobKind.RECORD else is_evictable
+            ):
+                await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
         if is_evictable:
-            evictable_blobs = ((archived_blobs & kept_blobs) | uploaded_blobs) - progress.blobs_in_use
-            for piece in own_pieces:
-                if piece.blob in evictable_blobs and piece.blob.kind is not BlobKind.RECORD:
-                    await self._archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
+            await run_disk_task(self._directory.delete_empty_directories, round_number)
+        elif inventory.is_complete:
+            await self._repairer.recode_blobs(self._list_degraded_blobs(kept_blobs, inventory), inventory, check)
+
+    async def _restore_evicted_blobs(self, blobs: set[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
+        """A revert makes evicted weights the base again, and its round must not depend on the archive."""
+        for blob in blobs:
+            if not inventory.holdings[blob]:
+                try:
+                    await self._store.get_local_path(blob)
+                    inventory.add_piece(self._directory.node_index, Piece(blob, FULL_COPY))
+                except RefusalError as error:
+                    check.is_work_left, check.error = True, str(error)
+
+    def _list_degraded_blobs(self, blobs: set[BlobRef], inventory: Inventory) -> list[BlobRef]:
+        """A node that lacked space has evicted its shards early. That alone is no reason to store them again."""
+        return [
+            blob
+            for blob in blobs
+            if set[int]().union(*inventory.holdings[blob].values())
+            - {self._store.get_at_rest_piece(blob).data_shard_count}
+        ]
+
+
+def _is_replaced(quarantined_name: str, inventory: Inventory) -> bool:
+    piece = parse_quarantined_name(quarantined_name)
+    return piece is not None and count_tolerated_losses(inventory.holdings[piece.blob]) >= 0

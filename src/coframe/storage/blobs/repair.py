@@ -19,6 +19,7 @@ from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 
 DRAINING_NODE_TIMEOUT_S = 600.0  # A blob that only a silent draining node may hold counts as lost after this long.
+MAX_LISTING_GAP_S = 120.0  # Two listings that are further apart do not show that a node was silent in between.
 
 
 @dataclass
@@ -26,6 +27,9 @@ class RoundCheck:
     """What one pass over a round left to do."""
 
     is_checked: bool = False  # Every node answered, and every blob was examined.
+    is_examined: bool = False  # Every blob was examined, with the nodes that answered, and the counts are final.
+    has_failed: bool = False  # This node could not read or store a piece that it must hold.
+    absent_nodes: frozenset[int] = frozenset()  # The serving nodes that did not answer.
     missing_count: int = 0
     lost_count: int = 0
     tolerated_loss_count: int = MAX_SHARD_COUNT  # The least among the missing blobs.
@@ -36,7 +40,12 @@ class RoundCheck:
     @property
     def is_recoded(self) -> bool:
         """No node, draining or not, could add to what the serving nodes hold."""
-        return self.is_checked and not self.missing_count
+        return self.is_checked and self.is_conclusive and not self.missing_count
+
+    @property
+    def is_conclusive(self) -> bool:
+        """This node holds every piece that it can add, so it counts toward the failure margin."""
+        return self.is_examined and not self.has_failed
 
     @property
     def is_repaired(self) -> bool:
@@ -48,8 +57,10 @@ class Inventory:
 
     def __init__(self, pieces_by_node: dict[int, tuple[Piece, ...]], node_count: int, readable_count: int) -> None:
         # A majority of the former node set can rebuild every blob that it acknowledged.
-        has_majority = len(pieces_by_node) > get_fault_tolerance(readable_count)
-        self.is_complete = has_majority and all(index in pieces_by_node for index in range(node_count))
+        self.has_majority = len(pieces_by_node) > get_fault_tolerance(readable_count)
+        self.absent_nodes = frozenset(range(node_count)).difference(pieces_by_node)
+        self.is_complete = self.has_majority and not self.absent_nodes
+        self.is_final = self.is_complete and len(pieces_by_node) == readable_count  # No node can add to it.
         self.holdings: defaultdict[BlobRef, dict[int, set[int]]] = defaultdict(dict)
         for node_index, pieces in pieces_by_node.items():
             for piece in pieces:
@@ -87,20 +98,24 @@ class Repairer:
         self._node_index = store.peers.node_index
         self._node_count = store.peers.node_count
         self._silence_start_time: float | None = None  # Since when some readable node has not listed its pieces.
+        self._listing_time = 0.0
 
     async def fetch_inventory(self, round_number: int) -> Inventory:
         peers = self._store.peers
         replies = await peers.query_nodes(ListPieces(round_number, peers.generation), peers.readable_nodes)
         pieces_by_node = {node_index: reply.pieces for node_index, reply in replies.items()}
-        is_silent = len(replies) < len(peers.readable_nodes)
-        self._silence_start_time = (self._silence_start_time or time.monotonic()) if is_silent else None
-        return Inventory(pieces_by_node, self._node_count, len(peers.readable_nodes))
+        inventory, now = Inventory(pieces_by_node, self._node_count, len(peers.readable_nodes)), time.monotonic()
+        if len(replies) == len(peers.readable_nodes):
+            self._silence_start_time = None
+        elif self._silence_start_time is None or now - self._listing_time > MAX_LISTING_GAP_S:
+            self._silence_start_time = now
+        elif now - self._silence_start_time > DRAINING_NODE_TIMEOUT_S:
+            inventory.is_final = inventory.is_complete
+        self._listing_time = now
+        return inventory
 
     def is_blob_lost(self, blob: BlobRef, inventory: Inventory) -> bool:
-        """``inventory`` must be the one that was fetched last."""
-        start_time = self._silence_start_time
-        is_certain = start_time is None or time.monotonic() - start_time > DRAINING_NODE_TIMEOUT_S
-        return count_tolerated_losses(inventory.holdings[blob]) < 0 and inventory.is_complete and is_certain
+        return count_tolerated_losses(inventory.holdings[blob]) < 0 and inventory.is_final
 
     async def repair_blobs(
         self, blobs: Iterable[BlobRef], inventory: Inventory, may_have_lost_pieces: bool, check: RoundCheck
@@ -117,24 +132,31 @@ class Repairer:
             elif inventory.is_complete or may_have_lost_pieces:
                 at_rest_code = self._store.get_at_rest_piece(blob).data_shard_count
                 code = choose_repair_code(holdings, self._node_index, self._node_count, at_rest_code)
-            if code is not None and await self._add_piece(Piece(blob, code), holdings, check):
-                self.repaired_count += 1
+            is_added = code is not None and await self._add_piece(Piece(blob, code), holdings, check)
+            self.repaired_count += is_added
             tolerated_count = count_tolerated_losses(select_serving_holdings(holdings, self._node_count))
             if self.is_blob_lost(blob, inventory):
                 check.lost_count += 1
             elif tolerated_count < self._store.peers.fault_tolerance:
                 check.missing_count += 1
+                check.has_failed |= code is not None and not is_added
                 check.tolerated_loss_count = min(check.tolerated_loss_count, count_tolerated_losses(holdings))
 
     async def recode_blobs(self, blobs: Iterable[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
         """Replace full copies and degraded writes with one shard a node. The round must have ended."""
-        for blob in blobs:
+        # All nodes use one order, so that even nearly full disks complete some blob, which frees its full copies.
+        for blob in sorted(blobs, key=lambda blob: blob.digest):
             holdings, piece = inventory.holdings[blob], self._store.get_at_rest_piece(blob)
             if (piece.is_full_copy and self._node_count > 1) or count_tolerated_losses(holdings) < 0:
                 continue
             code = piece.data_shard_count
-            if code not in holdings.get(self._node_index, ()) and not await self._add_piece(piece, holdings, check):
-                continue
+            if code not in holdings.get(self._node_index, ()):
+                # Nodes without a piece go first. If one of them is full, the others' shards would only take space.
+                if self._node_index in holdings and not holdings.keys() >= set(range(self._node_count)):
+                    check.is_work_left = True
+                    continue
+                if not await self._add_piece(piece, holdings, check):
+                    continue
             obsolete_codes = holdings[self._node_index] - {code}
             if all(code in holdings.get(node_index, ()) for node_index in range(self._node_count)):
                 for obsolete_code in obsolete_codes:

@@ -10,9 +10,9 @@ from pathlib import Path
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.storage.blobs.directory_size import DirectorySize
 from coframe.storage.blobs.options import StorageOptions
 
-MEASUREMENT_LIFETIME_S = 0.25
 SPACE_REQUEST_LIFETIME_S = 5.0
 
 
@@ -43,23 +43,22 @@ class SpaceMonitor:
         self._capacity_bytes = options.capacity_bytes
         self.reserved_bytes = options.effective_reserved_bytes
         self.drop_cached_files: Callable[[], bool] = lambda: False  # Returns whether it found any to delete.
-        self._used_bytes = 0
-        self._expiry_time = 0.0
+        self._size = DirectorySize(directory)
 
     def measure_free_bytes(self, use_estimate: bool = True) -> int:
         free_bytes = shutil.disk_usage(self._directory).free
         if not self._capacity_bytes:
             return free_bytes
-        if (start_time := time.monotonic()) > self._expiry_time or not use_estimate:
-            self._used_bytes = measure_directory_size(self._directory)
-            # A large directory is scanned less often, so that scanning takes at most a tenth of the time.
-            self._expiry_time = start_time + max(MEASUREMENT_LIFETIME_S, 10 * (time.monotonic() - start_time))
-        return max(0, min(free_bytes, self._capacity_bytes - self._used_bytes))
+        return max(0, min(free_bytes, self._capacity_bytes - self._size.get_size(use_estimate)))
+
+    def measure_capacity(self) -> int:
+        total_bytes = shutil.disk_usage(self._directory).total
+        return min(total_bytes, self._capacity_bytes or total_bytes)
 
     def claim_space(self, byte_count: int, write_class: WriteClass) -> None:
         """Count a write of ``byte_count`` bytes, or refuse it."""
         self.require_space(byte_count, write_class)
-        self._used_bytes += byte_count
+        self._size.add_bytes(byte_count)
 
     def require_space(self, byte_count: int, write_class: WriteClass) -> None:
         kept_bytes = self.reserved_bytes * write_class // WriteClass.NEW_PAYLOAD

@@ -2,17 +2,20 @@
 
 import asyncio
 import secrets
+from collections.abc import Iterable
 from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Self
 
+from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob, verify_blob
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.storage.blobs.archive import open_archive
+from coframe.storage.blobs.archive_reader import ArchiveReader
 from coframe.storage.blobs.directory import PieceDirectory
-from coframe.storage.blobs.fetching import fetch_blob
+from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.ingest import BodyReader, UploadReceiver
 from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Piece
@@ -22,10 +25,12 @@ from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.replication import Replication, Replicator
 from coframe.storage.blobs.service import serve_peer_port
 from coframe.storage.blobs.stripes import get_stripe
+from coframe.storage.blobs.unreadable_blobs import UnreadableBlobs
 from coframe.storage.blobs.upload_scheduler import Permit
 from coframe.storage.blobs.working_copies import WorkingCopies
 
 CAPACITY_TIMEOUT_S = 2.0
+FETCH_RETRY_DELAY_S = 1.0
 # A publication waits for the hash of the weights, and then for their write.
 HASHED_BYTES_PER_THREAD = 8 << 20
 MAX_HASHING_THREAD_COUNT = 8
@@ -46,10 +51,12 @@ class BlobStore:
         self.working_copies = WorkingCopies(directory, self.directory.space, network.token)
         self.peers = PeerGroup(network, self.directory)
         self.archive = open_archive(options)
+        self.unreadable_blobs = UnreadableBlobs(directory)
+        self._archive_reader = ArchiveReader(self.archive) if self.archive else None
         self._network = network
         self._replicator = Replicator(self.peers)
         self._receiver = UploadReceiver(self._replicator, self.working_copies)
-        self._path_tasks: dict[BlobRef, asyncio.Task[Path]] = {}
+        self._path_tasks: dict[tuple[BlobRef, bool], asyncio.Task[bool]] = {}
         self._registration = ExitStack()
 
     async def __aenter__(self) -> Self:
@@ -57,6 +64,8 @@ class BlobStore:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        if self._archive_reader is not None:
+            await self._archive_reader.close()
         await asyncio.gather(*self._path_tasks.values(), return_exceptions=True)
         await self._replicator.close()
         await self.peers.close()
@@ -84,23 +93,34 @@ class BlobStore:
         """Return the verified content, read-only. Its memory is reused after the last reference is dropped."""
         data = await run_disk_task(self._read_local_blob, blob)
         if data is None:
-            data = await self._fetch_blob(blob)
-            if blob.kind is not BlobKind.SUBMISSION:
+            data, is_evicted = await self._fetch_blob(blob)
+            if blob.kind is not BlobKind.SUBMISSION and not is_evicted:
                 with suppress(RefusalError):  # A full disk must not fail a read.
                     await run_disk_task(self.directory.store_piece, Piece(blob, FULL_COPY), data)
         return data.toreadonly()
 
     async def get_local_path(self, blob: BlobRef) -> Path:
         """Return a verified file with the content. Concurrent calls share one check, and one fetch if it is needed."""
-        if blob not in self._path_tasks:
-            self._path_tasks[blob] = asyncio.create_task(self._provide_full_copy(blob))
-            self._path_tasks[blob].add_done_callback(lambda _: self._path_tasks.pop(blob))
-        return await asyncio.shield(self._path_tasks[blob])
+        await self._share_full_copy(blob, is_required=True)
+        return self.directory.get_path(Piece(blob, FULL_COPY))
+
+    async def prepare_download(self, blob: BlobRef) -> bool:
+        """Return whether ``read_block`` can serve ``blob``. It cannot if it is evicted, or the disk has no room."""
+        return await self._share_full_copy(blob, is_required=False)
+
+    async def read_block(self, blob: BlobRef, block_index: int) -> memoryview:
+        """Return ``BLOCK_SIZE`` checked bytes, after ``prepare_download``. A copy that has been damaged is replaced."""
+        block = await asyncio.to_thread(self.directory.read_block, blob, block_index)
+        if block is None and await self.prepare_download(blob):
+            block = await asyncio.to_thread(self.directory.read_block, blob, block_index)
+        if block is None:
+            raise UnavailableError(f"this node no longer has a full copy of the {blob.kind} blob {blob.digest}")
+        return block
 
     async def read_blob(self, blob: BlobRef) -> memoryview:
         """Like ``get``, but never keeps a local copy."""
         data = await run_disk_task(self._read_local_blob, blob)
-        return await self._fetch_blob(blob) if data is None else data
+        return (await self._fetch_blob(blob))[0] if data is None else data
 
     async def get_upload_offset(self, upload_id: str) -> int:
         return await run_compute_task(self.working_copies.get_upload_offset, upload_id)
@@ -126,23 +146,30 @@ class BlobStore:
 
     async def has_capacity(self, byte_count: int) -> bool:
         """Return whether the reachable nodes can store ``byte_count`` bytes of submissions outside their reserves."""
-        fault_tolerance = self.peers.fault_tolerance
 
         def is_sufficient(replies: dict[int, Reply]) -> bool:
-            available = sorted(
-                (reply.status.available_bytes for reply in replies.values() if reply.status), reverse=True
-            )
-            for node_count in range(len(available), fault_tolerance, -1):
-                data_shard_count = node_count - fault_tolerance if self.options.redundancy is Redundancy.CODED else 1
-                stored_bytes = byte_count * (data_shard_count + fault_tolerance) // data_shard_count
-                if available[node_count - 1] * node_count >= stored_bytes:
-                    return True
-            return False
+            return self._can_store(byte_count, _list_available_bytes(replies))
 
         if is_sufficient(await self.peers.query_nodes(GetStatus(), None, is_sufficient, CAPACITY_TIMEOUT_S)):
             return True
         with suppress(RefusalError):
             await run_compute_task(self.directory.space.request_space)
+        return False
+
+    async def count_spare_nodes(self, byte_count: int, node_indices: Iterable[int]) -> int:
+        """Return how many of the nodes may fail, whichever they are, with ``has_capacity`` still true."""
+        replies = await self.peers.query_nodes(GetStatus(), node_indices, timeout_s=CAPACITY_TIMEOUT_S)
+        available = _list_available_bytes(replies)
+        return sum(self._can_store(byte_count, available[count:]) for count in range(1, len(available)))
+
+    def _can_store(self, byte_count: int, available: list[int]) -> bool:
+        """``available`` has the nodes' available bytes, in descending order."""
+        fault_tolerance = self.peers.fault_tolerance
+        for node_count in range(len(available), fault_tolerance, -1):
+            data_shard_count = node_count - fault_tolerance if self.options.redundancy is Redundancy.CODED else 1
+            stored_bytes = byte_count * (data_shard_count + fault_tolerance) // data_shard_count
+            if available[node_count - 1] * node_count >= stored_bytes:
+                return True
         return False
 
     def get_at_rest_piece(self, blob: BlobRef) -> Piece:
@@ -155,13 +182,27 @@ class BlobStore:
         """Return the piece with the most data shards that a write of ``blob`` may use."""
         return self.get_at_rest_piece(blob) if self.options.redundancy is Redundancy.CODED else Piece(blob, FULL_COPY)
 
-    async def _fetch_blob(self, blob: BlobRef) -> memoryview:
+    async def _fetch_blob(self, blob: BlobRef) -> tuple[memoryview, bool]:
+        """Also return whether only the archive has the blob."""
         try:
-            return await fetch_blob(self.peers, blob)
-        except RefusalError:
-            if self.archive is None or (data := await self.archive.read_blob(blob)) is None:
-                raise
-            return data
+            return await fetch_blob(self.peers, blob), False
+        except RefusalError as error:
+            if self._archive_reader is not None:
+                # The nodes may have failed only briefly, and a blob that they hold must not wait for a silent archive.
+                retries = [] if error.reason is Reason.NOT_FOUND else [self._repeat_fetch(blob)]
+                data, is_evicted = await run_until_first(_read_evicted_blob(self._archive_reader, blob), *retries)
+                if data is not None:
+                    return data, is_evicted
+            if blob.round_number and (self.archive is not None or isinstance(error, CorruptBlobError)):
+                with suppress(RefusalError):
+                    await run_disk_task(self.unreadable_blobs.add_blob, blob)
+            raise
+
+    async def _repeat_fetch(self, blob: BlobRef) -> tuple[memoryview | None, bool]:
+        while True:
+            await asyncio.sleep(FETCH_RETRY_DELAY_S)
+            with suppress(RefusalError):
+                return await fetch_blob(self.peers, blob), False
 
     def _read_local_blob(self, blob: BlobRef) -> memoryview | None:
         with suppress(OSError):  # The other nodes can serve what this disk cannot.
@@ -169,8 +210,28 @@ class BlobStore:
             return self.directory.read_full_copy(blob) if data is None else data
         return None
 
-    async def _provide_full_copy(self, blob: BlobRef) -> Path:
+    async def _share_full_copy(self, blob: BlobRef, is_required: bool) -> bool:
+        if (key := (blob, is_required)) not in self._path_tasks:
+            self._path_tasks[key] = start_task(self._provide_full_copy(blob, is_required))
+            self._path_tasks[key].add_done_callback(lambda _: self._path_tasks.pop(key))
+        return await asyncio.shield(self._path_tasks[key])
+
+    async def _provide_full_copy(self, blob: BlobRef, is_required: bool) -> bool:
         piece = Piece(blob, FULL_COPY)
-        if not await run_disk_task(self.directory.verify_piece, piece):
-            await run_disk_task(self.directory.store_piece, piece, await self.get(blob))
-        return self.directory.get_path(piece)
+        try:
+            if not await run_disk_task(self.directory.verify_piece, piece):
+                data = await (self.read_blob(blob) if is_required else fetch_blob(self.peers, blob))
+                await run_disk_task(self.directory.store_piece, piece, data)
+        except RefusalError:
+            if is_required:
+                raise
+            return False
+        return True
+
+
+async def _read_evicted_blob(reader: ArchiveReader, blob: BlobRef) -> tuple[memoryview | None, bool]:
+    return await reader.read_blob(blob), True
+
+
+def _list_available_bytes(replies: dict[int, Reply]) -> list[int]:
+    return sorted((reply.status.available_bytes for reply in replies.values() if reply.status), reverse=True)

@@ -26,8 +26,10 @@ class StripeFiles:
         self._space = space
         self._pool_directory = directory / "pool"
         self._spare_directory = directory / "spare"
+
+    def create_directories(self) -> None:
         for path in (self._pool_directory, self._spare_directory):
-            path.mkdir(parents=True, exist_ok=True)
+            path.mkdir(exist_ok=True)
 
     def create_file(self, path: Path, size: int, write_class: WriteClass) -> None:
         if path.exists() or (size >= MIN_POOLED_SIZE and self._claim_spare_file(path)):

@@ -44,9 +44,14 @@ class WorkingCopies:
         self._uploads_directory = blobs_directory / _UPLOADS_PATH
         self._complete_directory = blobs_directory / _DIRECTORY_NAME / "complete"
         self.stripe_files = StripeFiles(blobs_directory / _DIRECTORY_NAME, space)
-        for directory in (self._uploads_directory, self._complete_directory, self._files_directory):
-            directory.mkdir(parents=True, exist_ok=True)
+        self.create_directories()
         space.drop_cached_files = self._drop_cached_files
+
+    def create_directories(self) -> None:
+        parent = self._files_directory.parent
+        for directory in (parent, self._uploads_directory, self._complete_directory, self._files_directory):
+            directory.mkdir(exist_ok=True)
+        self.stripe_files.create_directories()
 
     def get_upload_offset(self, upload_id: str) -> int:
         try:

@@ -1,0 +1,13 @@
+# Degraded writes were not recoded beside an archive, or took more space
+
+**IDs:** storage 18, first-pass core 5, and the storage report's lead on a deadlock. **Found by:** models testing the stored data and the core.
+
+**How it showed.** With a reachable archive and `local_round_count = 10`, degraded writes stayed at 2.02 bytes a byte. Beside a full node, the others kept shards as well as their full copies.
+
+**Cause.** Recoding ran only without an archive. All nodes added their shards at once, each in its own order.
+
+**Fix.** Rounds that stay on the nodes are recoded. Nodes without a piece go first, and all nodes use the order of the digests, so nearly full disks complete the same blobs. The deadlock that the order prevents was not reproduced.
+
+**Test.** `tests/storage/blobs/test_archive_faults.py::test_degraded_write_is_recoded_while_its_round_stays_on_the_nodes` and `::test_full_node_does_not_make_the_others_store_shards_beside_their_copies`.
+
+**Cost.** Recoding takes one more pass.

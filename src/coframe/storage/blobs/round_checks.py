@@ -1,0 +1,74 @@
+"""Which rounds maintenance has yet to check, and what the checks so far prove about the failure margin."""
+
+import time
+
+from msgspec import UNSET, UnsetType
+
+from coframe.protocol.status import UNKNOWN_LOSS_COUNT
+from coframe.storage.blobs.repair import RoundCheck
+from coframe.storage.blobs.status import RecodingStatus
+
+
+class RoundChecks:
+    """A round may be scheduled again while its check runs. That check then settles nothing."""
+
+    def __init__(self) -> None:
+        self.pending: dict[int, RoundCheck] = {}
+        self.suspect_rounds: set[int] = set()  # Rounds of which this node may have lost pieces.
+        self.retry_times: dict[int, float] = {}
+        self._repeated_rounds: set[int] = set()  # Scheduled since the running check started.
+        self._outdated_rounds: set[int] = set()  # Those among them whose earlier results no longer count.
+
+    def schedule_check(self, round_number: int, is_suspect: bool = False) -> None:
+        self.pending[round_number] = RoundCheck()
+        self.retry_times.pop(round_number, None)
+        self._outdated_rounds.add(round_number)
+        if is_suspect:
+            self.suspect_rounds.add(round_number)
+
+    def schedule_routine_check(self, round_number: int) -> None:
+        """Schedule a round that was in order at its last check, and counts as such until the next."""
+        if round_number >= 0:
+            self.pending.setdefault(round_number, RoundCheck(is_checked=True, is_examined=True))
+            self._repeated_rounds.add(round_number)
+
+    def start_check(self) -> None:
+        self._repeated_rounds.clear()
+        self._outdated_rounds.clear()
+
+    def record_check(self, round_number: int, check: RoundCheck) -> None:
+        if round_number not in self._outdated_rounds:
+            self.pending[round_number] = check
+
+    def finish_check(self, round_number: int, check: RoundCheck, retry_delay_s: float) -> None:
+        if round_number in self._outdated_rounds:
+            return
+        self.pending[round_number] = check
+        if check.is_repaired:
+            self.suspect_rounds.discard(round_number)
+        if not check.is_repaired or check.is_work_left or round_number in self._repeated_rounds:
+            self.retry_times[round_number] = time.monotonic() + retry_delay_s
+        else:
+            del self.pending[round_number]
+            self.retry_times.pop(round_number, None)
+
+    def count_tolerated_losses(self) -> int | UnsetType:
+        """Return the least among the missing blobs. While any round is unchecked, no failure is known to be safe."""
+        counts = [check.tolerated_loss_count for check in self.pending.values() if check.missing_count]
+        if min(counts, default=0) >= 0 and not all(check.is_conclusive for check in self.pending.values()):
+            return UNKNOWN_LOSS_COUNT
+        return min(counts, default=UNSET)
+
+    def build_recoding_status(self, checked_at_ms: int, generation: int) -> RecodingStatus | None:
+        """A round that has just ended was written for the current nodes, so it counts until a check says otherwise."""
+        checks = [
+            check
+            for round_number, check in self.pending.items()
+            if not check.is_recoded and (round_number in self.suspect_rounds or check.is_checked)
+        ]
+        if not checks:
+            return RecodingStatus(checked_at_ms, generation)
+        absent_nodes = frozenset.intersection(*(check.absent_nodes for check in checks))
+        if absent_nodes and all(check.is_conclusive and check.tolerated_loss_count >= 0 for check in checks):
+            return RecodingStatus(checked_at_ms, generation, absent_nodes=tuple(sorted(absent_nodes)))
+        return None

@@ -1,0 +1,228 @@
+"""An archive directory that is unmounted, blocked or damaged, and disks that must stay small beside it."""
+
+import asyncio
+import os
+import socket
+import threading
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace as replace_fields
+
+from coframe.protocol.blobs import BlobKind
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.storage.blobs import StorageOptions
+from coframe.storage.blobs import archive as archive_module
+from coframe.storage.blobs.layout import Piece
+from tests.storage.blobs.maintained_cluster import MaintainedCluster
+from tests.storage.blobs.store_cluster import create_blob, flip_byte
+
+SIZE = 100_000
+
+
+@pytest.fixture
+def root(tmp_path) -> Path:
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive"
+
+
+async def start_pool(start_cluster, root, node_count=3, **options) -> MaintainedCluster:
+    pool = MaintainedCluster(await start_cluster(node_count, archive_url=str(root), **options))
+    await pool.run_until_idle()
+    return pool
+
+
+async def test_empty_mount_point_is_not_the_archive(start_cluster, root):
+    pool = await start_pool(start_cluster, root, local_round_count=0)
+    evicted_blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    volume = root.rename(root.with_name("volume"))
+    root.mkdir()
+    await pool.save_blob(SIZE)
+    pool.ended_round_number += 1
+    await pool.cluster.wipe_node(0)
+    for _ in range(3):
+        statuses = await pool.run_passes()
+    assert list(root.iterdir()) == []
+    assert all("mount the archive" in status.last_error and not status.lost_count for status in statuses)
+    with pytest.raises(UnavailableError):
+        await pool.cluster.stores[0].get(evicted_blob)
+    root.rmdir()
+    volume.rename(root)
+    await pool.run_until_idle()
+    await pool.check_reads(0)
+
+
+async def test_blocked_archive_stops_neither_repair_nor_writes(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root)
+    evicted_blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    await pool.save_blob(SIZE)
+    await pool.end_round()
+    is_released, read_status = threading.Event(), os.stat
+
+    def block_in_archive(path, *arguments, **options):
+        if str(path).startswith(str(root)):
+            is_released.wait(60)
+        return read_status(path, *arguments, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(archive_module, "CALL_TIMEOUT_S", 0.2, raising=False)
+        patch.setattr(os, "stat", block_in_archive)
+        try:
+            async with asyncio.timeout(20):
+                reads = [pool.cluster.stores[0].archive.read_blob(evicted_blob) for _ in range(40)]
+                errors = await asyncio.gather(*reads, return_exceptions=True)
+                assert all(isinstance(error, UnavailableError) for error in errors)
+                blob = await pool.save_blob(SIZE)
+                pool.ended_round_number += 1
+                pool.cluster.stores[0].directory.delete_piece(Piece(blob, 2))
+                await pool.get_maintenance(0).run_pass()
+                pool.cluster.check_invariant(blob, pool.contents[blob])
+        finally:
+            is_released.set()
+    await pool.run_until_idle()
+    await pool.check_reads(0)
+
+
+async def test_silent_s3_endpoint_fails_within_the_timeout(monkeypatch):
+    monkeypatch.setattr(archive_module, "CALL_TIMEOUT_S", 0.2, raising=False)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        endpoint = f"http://127.0.0.1:{server.getsockname()[1]}"
+        options = {"endpoint": endpoint, "access_key_id": "a", "secret_access_key": "b"}
+        archive = archive_module.open_archive(StorageOptions(archive_url="s3://bucket", archive_options=options))
+        async with asyncio.timeout(20):
+            for request in (archive.list_keys(1), archive.read_blob(create_blob(1)[0])):
+                with pytest.raises(UnavailableError):
+                    await request
+
+
+async def test_read_returns_to_the_nodes_while_the_archive_is_silent(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root)
+    blob, store, has_started = await pool.save_blob(SIZE), pool.cluster.stores[1], asyncio.Event()
+
+    async def block_read(_):
+        has_started.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(store.archive, "read_blob", block_read)
+    for node in (0, 2):
+        await pool.cluster.stop_node(node)
+    read = asyncio.create_task(store.get(blob))
+    await has_started.wait()
+    await pool.cluster.start_node(0)
+    assert bytes(await asyncio.wait_for(read, 20)) == pool.contents[blob]
+
+
+@pytest.mark.parametrize("damage", ["truncated", "deleted", "changed and read"])
+async def test_lost_object_is_reported_until_it_returns(start_cluster, root, damage):
+    pool = await start_pool(start_cluster, root, 1, local_round_count=0)
+    blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    path = root / f"v1/1/submission/{blob.digest}"
+    if damage == "changed and read":
+        flip_byte(path, 0)
+        with pytest.raises(RefusalError):
+            await pool.cluster.stores[0].get(blob)
+    else:
+        path.unlink() if damage == "deleted" else path.write_bytes(b"")
+        await pool.get_maintenance(0).scrub_pieces()
+    assert (await pool.run_passes())[0].lost_count == 1
+    path.write_bytes(pool.contents[blob])
+    assert (await pool.run_until_idle())[0].is_repair_complete
+
+
+async def test_read_of_an_evicted_revision_stores_no_copy(start_cluster, root):
+    pool = await start_pool(start_cluster, root, local_round_count=0)
+    blob = await pool.save_blob(SIZE, BlobKind.REVISION)
+    await pool.end_round()
+    assert bytes(await pool.cluster.stores[0].get(blob)) == pool.contents[blob]
+    assert not pool.cluster.get_holdings(blob)
+    assert not await pool.cluster.stores[0].prepare_download(blob)
+
+
+async def test_evicted_weights_return_to_the_nodes_when_a_revert_needs_them(start_cluster, root):
+    pool = await start_pool(start_cluster, root, local_round_count=0)
+    blob = await pool.save_blob(SIZE, BlobKind.REVISION)
+    await pool.end_round()
+    pool.blobs_in_use = frozenset({blob})
+    await pool.run_until_idle()
+    pool.check_invariant()
+
+
+async def test_cancelled_read_of_the_archive_serves_the_next_request(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, 1, local_round_count=0)
+    blob, store = await pool.save_blob(SIZE), pool.cluster.stores[0]
+    await pool.end_round()
+    read_blob, reads, has_started, may_finish = store.archive.read_blob, [], asyncio.Event(), asyncio.Event()
+
+    async def read_slowly(blob):
+        reads.append(blob)
+        has_started.set()
+        await may_finish.wait()
+        return await read_blob(blob)
+
+    monkeypatch.setattr(store.archive, "read_blob", read_slowly)
+    request = asyncio.create_task(store.get(blob))
+    await has_started.wait()
+    request.cancel()
+    may_finish.set()
+    assert (bytes(await store.get(blob)), reads) == (pool.contents[blob], [blob])
+
+
+@pytest.mark.parametrize("may_evict_reports", [True, False])
+async def test_reports_take_a_bounded_share_of_the_disk(start_cluster, root, monkeypatch, may_evict_reports):
+    pool = await start_pool(start_cluster, root, capacity_bytes=1_000_000)
+    get_progress = pool.get_progress
+
+    async def get_mixed_progress():
+        return replace(await get_progress(), may_evict_reports=False)
+
+    if not may_evict_reports:
+        monkeypatch.setattr(pool, "get_progress", get_mixed_progress)
+    for _ in range(8):
+        await pool.save_blob(20_000, BlobKind.RECORD)
+        statuses = await pool.end_round()
+    assert all(status.is_repair_complete for status in statuses)
+    for store in pool.cluster.stores.values() if may_evict_reports else ():
+        assert len(store.directory.list_rounds()) <= 3
+    for blob in list(pool.contents)[-2 if may_evict_reports else 0 :]:
+        pool.cluster.check_invariant(blob, pool.contents[blob])
+    await pool.check_reads(0)
+
+
+async def test_degraded_write_is_recoded_while_its_round_stays_on_the_nodes(start_cluster, root):
+    pool = await start_pool(start_cluster, root, local_round_count=10)
+    await pool.cluster.stop_node(2)
+    blob = await pool.save_blob(SIZE)
+    await pool.cluster.start_node(2)
+    await pool.end_round()
+    assert pool.cluster.get_holdings(blob) == {node: [2] for node in range(3)}
+
+
+async def test_full_node_does_not_make_the_others_store_shards_beside_their_copies(start_cluster, monkeypatch):
+    pool, (blob, data) = MaintainedCluster(await start_cluster(3)), create_blob(SIZE)
+    pool.contents[blob] = data
+    for node in (0, 1):
+        await pool.cluster.stores[node].put_local(blob.kind, 1, data)
+
+    def refuse_write(*_):
+        raise RefusalError(Reason.STORAGE_FULL, "the disk is full")
+
+    monkeypatch.setattr(pool.cluster.stores[2].directory, "store_piece", refuse_write)
+    pool.ended_round_number += 1
+    for _ in range(3):
+        await pool.run_passes()
+    assert pool.cluster.get_holdings(blob) == {0: [1], 1: [1]}
+
+
+async def test_node_with_a_shorter_retention_repairs_what_the_others_keep(start_cluster):
+    pool = MaintainedCluster(await start_cluster(3))
+    for _ in range(3):
+        await pool.save_blob(SIZE)
+        await pool.end_round()
+    await pool.cluster.wipe_node(0)
+    pool.cluster.stores[0].options = replace_fields(pool.cluster.options, retention_round_count=1)
+    await pool.run_until_idle()
+    pool.check_invariant()
