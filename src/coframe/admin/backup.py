@@ -1,21 +1,25 @@
 """A backup: the pool's records and blobs, without any key. ``docs/formats/backup.md`` specifies it."""
 
 import asyncio
+import fcntl
+import os
+import random
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
 from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
-from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
+from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision, RoundReport
-from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, check_manifest_size, get_blob_path, has_unrelated_files
+from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
-from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history
+from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost
 from coframe.site.transport import PoolClient
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
@@ -26,13 +30,17 @@ from coframe.storage.files import (
 )
 
 MANIFEST_NAME = "backup.json"
+LOCK_FILE_NAME = ".backup.lock"
+# Each run hashes every record and required blob, and this many bytes of the other files of earlier runs.
+SCRUB_BYTES = 1 << 30
+MEMBER_READ_ATTEMPT_COUNT = 5
 
 
 class BackupManifest(Message, frozen=True):
     history: PoolHistory
     members: tuple[Member, ...]
     settings: PoolSettings
-    opened_round: Count  # The newest round that had opened. Only a later roster is newer than ``members``.
+    opened_round: Count  # The newest round that had opened when ``members`` and ``settings`` were read.
     has_submissions: bool
     version: Literal[1] = 1
 
@@ -68,6 +76,8 @@ class Backup:
         blobs = [history.revisions[number].message.weights for number in numbers]
         if last_report and last_report.revision and last_report.revision.update:
             blobs.append(last_report.revision.update)  # The next round's momentum.
+        if last_report and not is_round_lost(history.results[-1].message):
+            blobs += [last_report.record.config, last_report.record.roster]  # The restored pool serves this record.
         for config in _list_configs(history, settings):
             blobs += [config, *decode_message(self.read_blob(config), PoolConfig).list_blobs()]
         return blobs + [result.message.report for result in history.results]
@@ -78,9 +88,13 @@ class Backup:
         for blob in blobs:
             if not (path := get_blob_path(self.directory, blob)).exists():
                 raise IntegrityError(f"{path} is missing from the backup")
+        configs = _list_revision_configs(self.manifest.history)
         for result in self.manifest.history.results:
             report = decode_message(self.read_blob(result.message.report), RoundReport)
-            blobs += [*report.list_blobs(), *_list_config_blobs(self.directory, report)]
+            blobs += report.list_blobs()
+            configs.add(report.record.config)
+        for config in configs:
+            blobs += [config, *_list_config_blobs(self.directory, config)]
         return [blob for blob in dict.fromkeys(blobs) if get_blob_path(self.directory, blob).exists()]
 
 
@@ -89,15 +103,21 @@ def _list_configs(history: PoolHistory, settings: PoolSettings) -> list[BlobRef]
     return [history.revisions[0].message.config, settings.config]
 
 
-def _list_config_blobs(directory: Path, report: RoundReport) -> list[BlobRef]:
-    """Return the assets and the withheld episodes of a round, which a later configuration may have replaced."""
-    return decode_message(_read_verified_blob(directory, report.record.config), PoolConfig).list_blobs()
+def _list_revision_configs(history: PoolHistory) -> set[BlobRef]:
+    """No report names the configuration of a revision that a restore has recovered."""
+    return {revision.message.config for revision in history.revisions}
+
+
+def _list_config_blobs(directory: Path, config: BlobRef) -> list[BlobRef]:
+    """Return the assets and the withheld episodes of ``config``, or nothing if the backup has no intact copy of it."""
+    with suppress(FileNotFoundError, IntegrityError):
+        return decode_message(_read_verified_blob(directory, config), PoolConfig).list_blobs()
+    return []
 
 
 def _read_manifest(path: Path) -> BackupManifest:
     if not path.exists():
         raise IntegrityError(f"{path} is missing: this is not a backup, or its first run did not finish")
-    check_manifest_size(path)
     stored = read_message_file(path, _ManifestFile)
     if (actual_hash := hash_message(stored.manifest)) != stored.manifest_hash:
         raise IntegrityError(f"{path} is damaged: it has hash {actual_hash}, expected {stored.manifest_hash}")
@@ -115,7 +135,7 @@ def _read_verified_blob(directory: Path, blob: BlobRef) -> bytes:
 
 
 def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: bool) -> int:
-    """Return how many rounds an earlier backup in ``directory`` has completed."""
+    """Return how many rounds an earlier backup in ``directory`` has requested."""
     if not (directory / MANIFEST_NAME).exists():
         if has_unrelated_files(directory):
             raise CoframeError(f"{directory} is neither empty nor a backup; choose another directory")
@@ -127,55 +147,162 @@ def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: 
     return len(saved_results) if previous.has_submissions or not has_submissions else 0
 
 
+class _BlobCopier:
+    """Downloads each blob of which ``directory`` has no intact copy."""
+
+    def __init__(self, client: PoolClient, directory: Path, has_submissions: bool) -> None:
+        self._client, self._directory, self._has_submissions = client, directory, has_submissions
+        self._verified_blobs: set[BlobRef] = set()  # Without submissions, which only one report names.
+        self._remaining_scrub_bytes = SCRUB_BYTES
+        self.missing_blobs: set[BlobRef] = set()  # Without submissions too.
+        self.missing_submission_count = 0
+
+    def _has_intact_copy(self, blob: BlobRef, is_sampled: bool) -> bool:
+        with suppress(OSError, IntegrityError):
+            if is_sampled and blob.kind is not BlobKind.RECORD:
+                if self._remaining_scrub_bytes <= 0:
+                    return get_blob_path(self._directory, blob).stat().st_size == blob.size
+                self._remaining_scrub_bytes -= blob.size
+            _read_verified_blob(self._directory, blob)
+            self._record_verified(blob)
+            return True
+        return False
+
+    def _record_verified(self, blob: BlobRef) -> None:
+        if blob.kind is not BlobKind.SUBMISSION:
+            self._verified_blobs.add(blob)
+
+    async def _download_blob(self, blob: BlobRef) -> bool:
+        """Return False if the pool does not have ``blob``. That may be temporary, so the next run asks again."""
+        try:
+            data = await self._client.download_blob(blob)
+        except RefusalError as error:
+            if error.reason is not Reason.NOT_FOUND:
+                raise
+            if blob.kind is BlobKind.SUBMISSION:
+                self.missing_submission_count += 1
+            else:
+                self.missing_blobs.add(blob)
+            return False
+        path = get_blob_path(self._directory, blob)
+        await asyncio.to_thread(create_directory, path.parent, PRIVATE_DIRECTORY_MODE)
+        await asyncio.to_thread(write_file_atomically, path, data, PRIVATE_FILE_MODE)
+        self._record_verified(blob)
+        return True
+
+    async def save_blobs(self, blobs: Iterable[BlobRef], is_saved_round: bool = False) -> None:
+        selected = [
+            blob
+            for blob in dict.fromkeys(blobs)
+            if blob not in self._verified_blobs and blob not in self.missing_blobs
+            if self._has_submissions or blob.kind is not BlobKind.SUBMISSION
+        ]
+        absent = await asyncio.to_thread(
+            lambda: [blob for blob in selected if not self._has_intact_copy(blob, is_saved_round)]
+        )
+        submissions = [blob for blob in absent if blob.kind is BlobKind.SUBMISSION]
+        others = [blob for blob in absent if blob.kind is not BlobKind.SUBMISSION]
+        await map_concurrently(self._download_blob, others, DOWNLOAD_CONCURRENCY)
+        if is_saved_round:  # Retention deletes a whole round, so a sample spares a request for each of its blobs.
+            random.shuffle(submissions)
+            sample, submissions = submissions[:DOWNLOAD_CONCURRENCY], submissions[DOWNLOAD_CONCURRENCY:]
+            if not any(await map_concurrently(self._download_blob, sample, DOWNLOAD_CONCURRENCY)):
+                self.missing_submission_count += len(submissions)
+                return
+        await map_concurrently(self._download_blob, submissions, DOWNLOAD_CONCURRENCY)
+
+    async def save_required_blobs(self, blobs: list[BlobRef]) -> None:
+        await self.save_blobs(blobs)
+        if lost_blob := next((blob for blob in blobs if blob in self.missing_blobs), None):
+            content = "the weights" if lost_blob.kind is BlobKind.REVISION else "a record"
+            raise IntegrityError(
+                f"this backup could not be restored, because the pool has lost {content} of round "
+                f"{lost_blob.round_number} (blob {lost_blob.digest}); any earlier backup in {self._directory} is "
+                "unchanged"
+            )
+
+    async def save_config(self, config: BlobRef) -> None:
+        await self.save_blobs([config])
+        await self.save_blobs(_list_config_blobs(self._directory, config))
+
+
+async def _fetch_opened_round(client: PoolClient) -> int:
+    record = (await client.get_round()).record
+    return record.message.round_number if record else 0
+
+
+async def _fetch_manifest(client: PoolClient, has_submissions: bool) -> BackupManifest:
+    if await client.request("GET", "/v1/admin/restore", object) is not None:
+        raise CoframeError("the restored pool has not recovered its state yet; run `coframe pool reconcile` first")
+    # A restore orders the members and settings among checkpoints and rosters by ``opened_round``. If a round opens
+    # during every attempt, the earlier number makes it prefer those.
+    for _ in range(MEMBER_READ_ATTEMPT_COUNT):
+        opened_round = await _fetch_opened_round(client)
+        members, settings = await client.list_members(), await client.get_settings()
+        if await _fetch_opened_round(client) == opened_round:
+            break
+    return BackupManifest(await fetch_history(client), tuple(members), settings, opened_round, has_submissions)
+
+
+async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressCallback | None) -> int:
+    """Complete every round of ``backup``, and return how many of their blobs the pool does not have."""
+    manifest, history = backup.manifest, backup.manifest.history
+    saved_count = _count_saved_rounds(backup.directory, history, manifest.has_submissions)
+    copier = _BlobCopier(client, backup.directory, manifest.has_submissions)
+    await copier.save_required_blobs(_list_configs(history, manifest.settings))
+    configs = _list_revision_configs(history)
+    # The new rounds come first, because retention may delete them. The random order spreads the scrub over all rounds.
+    results = [*history.results[saved_count:], *random.sample(history.results[:saved_count], saved_count)]
+    for index, result in enumerate(results):
+        await copier.save_required_blobs([result.message.report])
+        report = decode_message(backup.read_blob(result.message.report), RoundReport)
+        await copier.save_blobs(report.list_blobs(), is_saved_round=result.message.round_number <= saved_count)
+        configs.add(report.record.config)
+        if on_progress is not None:
+            on_progress(index + 1, len(results))
+    for config in configs:
+        await copier.save_config(config)
+    await copier.save_required_blobs(backup.list_required_blobs())
+    return len(copier.missing_blobs) + copier.missing_submission_count
+
+
+def _hash_manifest_file(directory: Path) -> str | None:
+    with suppress(FileNotFoundError):
+        return hash_bytes((directory / MANIFEST_NAME).read_bytes())
+    return None
+
+
+def _swap_manifest(directory: Path, expected_hash: str | None, manifest: BackupManifest) -> bool:
+    """Write ``manifest``, unless another run has replaced the file that had ``expected_hash``."""
+    content = encode_message(_ManifestFile(manifest, hash_message(manifest)))
+    # An exclusive lock on NFS needs a descriptor that is open for writing, which a directory cannot have.
+    descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        if _hash_manifest_file(directory) != expected_hash:
+            return False
+        write_file_atomically(directory / MANIFEST_NAME, content, PRIVATE_FILE_MODE)
+        return True
+    finally:
+        os.close(descriptor)
+
+
 async def write_backup(
     client: PoolClient, directory: Path, has_submissions: bool = True, on_progress: ProgressCallback | None = None
 ) -> tuple[BackupManifest, int]:
-    """Create or update a backup. Returns its manifest, and how many blobs of the new rounds the pool no longer has.
+    """Create, update or repair a backup. Returns its manifest, and how many blobs both it and the pool lack.
 
-    The manifest is replaced last, so an interrupted or failed update leaves the previous backup intact.
+    The manifest is replaced last, so an interrupted or failed update leaves the previous backup intact. If another run
+    has replaced it meanwhile, this one reads the pool again.
     """
-    members, settings = await client.list_members(), await client.get_settings()
-    history, record = await fetch_history(client), (await client.get_round()).record
-    saved_round_count = _count_saved_rounds(directory, history, has_submissions)
-    missing_blobs: set[BlobRef] = set()
-
-    async def save_blob(blob: BlobRef) -> None:
-        path = get_blob_path(directory, blob)
-        if path.exists():
-            return
+    while True:
+        previous_hash = _hash_manifest_file(directory)
+        manifest = await _fetch_manifest(client, has_submissions)
         try:
-            data = await client.download_blob(blob)
-        except RefusalError as error:
-            # Retention, or an earlier restore, may have removed anything but a record.
-            if error.reason is not Reason.NOT_FOUND or blob.kind is BlobKind.RECORD:
+            missing_count = await _save_blobs(client, Backup(directory, manifest), on_progress)
+        except CoframeError:
+            if _hash_manifest_file(directory) == previous_hash:
                 raise
-            missing_blobs.add(blob)
-            return
-        await asyncio.to_thread(create_directory, path.parent, PRIVATE_DIRECTORY_MODE)
-        await asyncio.to_thread(write_file_atomically, path, data, PRIVATE_FILE_MODE)
-
-    async def save_blobs(blobs: Iterable[BlobRef]) -> None:
-        selected = [blob for blob in dict.fromkeys(blobs) if has_submissions or blob.kind is not BlobKind.SUBMISSION]
-        await map_concurrently(save_blob, selected, DOWNLOAD_CONCURRENCY)
-
-    await save_blobs(_list_configs(history, settings))
-    new_results = history.results[saved_round_count:]
-    for index, result in enumerate(new_results):
-        await save_blob(result.message.report)
-        report = decode_message(_read_verified_blob(directory, result.message.report), RoundReport)
-        await save_blobs(report.list_blobs())
-        await save_blobs(_list_config_blobs(directory, report))
-        if on_progress is not None:
-            on_progress(index + 1, len(new_results))
-    opened_round = record.message.round_number if record else 0
-    manifest = BackupManifest(history, tuple(members), settings, opened_round, has_submissions)
-    required_blobs = Backup(directory, manifest).list_required_blobs()
-    await save_blobs(required_blobs)
-    if lost_blob := next((blob for blob in required_blobs if blob in missing_blobs), None):
-        raise IntegrityError(
-            f"this backup could not be restored, because the pool has lost the weights of round "
-            f"{lost_blob.round_number} (blob {lost_blob.digest}); any earlier backup in {directory} is unchanged"
-        )
-    stored = _ManifestFile(manifest, hash_message(manifest))
-    write_file_atomically(directory / MANIFEST_NAME, encode_message(stored), PRIVATE_FILE_MODE)
-    return manifest, len(missing_blobs)
+            continue
+        if await asyncio.to_thread(_swap_manifest, directory, previous_hash, manifest):
+            return manifest, missing_count

@@ -1,5 +1,6 @@
 """Builds the node directories of a restored pool. It opens no round until it is reconciled with its sites."""
 
+import errno
 import secrets
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
@@ -25,20 +26,23 @@ from coframe.node.state.reconciliation import RESTORE_KEY, RestoreState
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import Message, encode_message
-from coframe.protocol.errors import CoframeError
-from coframe.protocol.members import Member, Role
+from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.members import KeyChange, Member, Role
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.pool_history import ProgressCallback
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.storage.blobs import store_local_blob
+from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memory.
 READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
 
 
-def _choose_administrator(members: Collection[Member], credentials: Credentials) -> tuple[Credentials, Member]:
+def _choose_administrator(
+    members: Collection[Member], credentials: Credentials, opened_round: int
+) -> tuple[Credentials, Member]:
     """Return the credentials for the restored ``admin/``, and their member record.
 
     A key that is not an administrator's among ``members`` could not reconcile the pool. It may have been rotated after
@@ -51,10 +55,11 @@ def _choose_administrator(members: Collection[Member], credentials: Credentials)
             False,
         ):
             return credentials, member
-    key = SigningKey.generate()
-    return Credentials(credentials.identity, credentials.name, key), Member(
-        credentials.name, Role.ADMINISTRATOR, key.public_key
-    )
+    # The new key must outrank the ``KeyCertificate`` of every earlier key of this member.
+    times_ms = [member.get_key_change().time_ms + 1 for member in members if member.name == credentials.name]
+    key, key_change = SigningKey.generate(), KeyChange(max([get_unix_time_ms(), *times_ms]), opened_round)
+    administrator = Member(credentials.name, Role.ADMINISTRATOR, key.public_key, key_change=key_change)
+    return Credentials(credentials.identity, credentials.name, key), administrator
 
 
 def _recover_members(backup: Backup, checkpoint: Checkpoint | None) -> Collection[Member]:
@@ -92,8 +97,11 @@ def build_initial_records(backup: Backup, recovered: Collection[Member], adminis
 
 def restore_pool(
     backup: Backup, pool_directory: Path, output_directory: Path, on_progress: ProgressCallback | None = None
-) -> None:
-    """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``."""
+) -> list[str]:
+    """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``.
+
+    Returns the error of each damaged file that was left out because the next round does not need it.
+    """
     check_empty_directory(output_directory)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
@@ -103,8 +111,10 @@ def restore_pool(
     pool_key = SigningKey(bytes.fromhex(first_node.load_secrets().signing_key))
     encrypted = load_checkpoint(pool_directory / ADMIN_DIRECTORY_NAME)
     members = _recover_members(backup, decrypt_checkpoint(pool_key, encrypted) if encrypted else None)
-    credentials, administrator = _choose_administrator(members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME))
-    blobs = backup.list_blobs()
+    credentials, administrator = _choose_administrator(
+        members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME), backup.manifest.opened_round
+    )
+    blobs, required_blobs, errors = backup.list_blobs(), set(backup.list_required_blobs()), []
     initial_records = encode_message(build_initial_records(backup, members, administrator))
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
@@ -117,7 +127,13 @@ def restore_pool(
         write_file_atomically(directory.initial_records_path, initial_records, PRIVATE_FILE_MODE)
 
     def copy_blob(index: int, blob: BlobRef) -> None:
-        data = backup.read_blob(blob)
+        try:
+            data = backup.read_blob(blob)
+        except (IntegrityError, OSError) as error:
+            if blob in required_blobs or (isinstance(error, OSError) and error.errno != errno.EIO):
+                raise
+            errors.append(str(error))
+            return
         copy_count = all_settings[0].majority if blob.kind is BlobKind.SUBMISSION else len(directories)
         for offset in range(copy_count):
             store_local_blob(directories[(index + offset) % len(directories)].blobs_directory, blob, data)
@@ -135,3 +151,4 @@ def restore_pool(
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_data_directory(directory, settings.node_index)
+    return sorted(errors)

@@ -1,5 +1,6 @@
 """``coframe pool backup`` and ``restore``."""
 
+import shlex
 from pathlib import Path
 
 import click
@@ -22,13 +23,18 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
         return
     click.echo(f"{directory} holds {round_count} rounds, up to revision {head_revision}.")
     if missing_count:
-        click.echo(f"The pool no longer has {missing_count} of their blobs.")
+        click.echo(
+            f"The pool no longer has {missing_count} of their blobs. Unless retention or a restore explains this, "
+            "check each node's archive; the next backup requests them again."
+        )
 
 
 def restore_backup(backup_directory: Path, pool_directory: Path, output_directory: Path) -> None:
     backup = Backup(backup_directory)
     with show_progress("Copying blobs") as on_progress:
-        restore_pool(backup, pool_directory, output_directory, on_progress)
+        errors = restore_pool(backup, pool_directory, output_directory, on_progress)
+    for error in errors:
+        click.echo(f"warning: the restored pool lacks a damaged file of a past round: {error}", err=True)
     click.echo(f"Restored revisions 0 to {len(backup.manifest.history.revisions) - 1} in {output_directory}.")
     click.echo("Stop every old node for good, start the new ones at the same addresses, then run:")
-    click.echo(f"  coframe pool reconcile --credentials {output_directory / 'admin'}")
+    click.echo(f"  coframe pool reconcile --credentials {shlex.quote(str(output_directory / 'admin'))}")
