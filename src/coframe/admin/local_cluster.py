@@ -18,7 +18,7 @@ from coframe.concurrency.processes import build_module_command, build_parent_dea
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.settings import read_settings
+from coframe.node.settings import is_listed, read_node_set, read_settings, read_settings_file
 from coframe.protocol.errors import CoframeError
 from coframe.site.http_session import create_session
 
@@ -27,6 +27,22 @@ POLL_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 5.0
 READY_TIMEOUT_S = 120.0
 STOP_TIMEOUT_S = 10.0
+
+
+def list_current_nodes(pool_directory: Path) -> list[NodeDirectory]:
+    """Return the pool's node directories, without those whose node has moved to another directory and address."""
+    directories = list_node_directories(pool_directory)
+    node_set = max((read_node_set(directory.path) for directory in directories), key=lambda item: item.generation)
+    if not node_set.generation:  # Until the first change, the operator may edit the addresses in each node.toml.
+        return directories
+    current = [
+        directory
+        for directory in directories
+        if any(is_listed(read_settings_file(directory.path), nodes) for nodes in (node_set.nodes, node_set.target))
+    ]
+    if not current:
+        raise CoframeError(f"every node of {pool_directory} has moved to another address")
+    return current
 
 
 class LocalCluster:
@@ -46,11 +62,17 @@ class LocalCluster:
 
     def refresh_settings(self) -> None:
         """Follow a change of the serving nodes."""
-        self.settings = read_settings(get_node_directory(self.directory, 0))
+        # A node that has moved to another address stops following the node set.
+        self.settings = read_settings(list_current_nodes(self.directory)[0].path)
         self.node_count = self.settings.node_count
 
     def _list_required_nodes(self) -> list[int]:
-        return [read_settings(directory.path).node_index for directory in list_node_directories(self.directory)]
+        return [read_settings(directory.path).node_index for directory in list_current_nodes(self.directory)]
+
+    def _list_moved_nodes(self) -> set[int]:
+        paths = {directory.path for directory in list_node_directories(self.directory)}
+        paths -= {directory.path for directory in list_current_nodes(self.directory)}
+        return {read_settings_file(path).node_index for path in paths}
 
     async def follow_node_set(self) -> list[str]:
         """Start the nodes that have exited or were added, and stop those that were removed. Describe each action."""
@@ -151,7 +173,7 @@ class LocalCluster:
 
     async def restart_nodes(self) -> None:
         """Restart one node at a time, each once all nodes are ready."""
-        for node_index in range(self.node_count):
+        for node_index in sorted(set(range(self.node_count)) - self._list_moved_nodes()):
             await self.wait_until_ready()
             await self.stop_node(node_index)
             self.start_node(node_index)
@@ -180,7 +202,9 @@ class LocalCluster:
         self, node_indices: Iterable[int] | None = None, timeout_s: float = READY_TIMEOUT_S
     ) -> None:
         """Return once each of ``node_indices`` (by default, every node) has answered ``GET /ready``."""
-        pending = set(range(self.node_count) if node_indices is None else node_indices)
+        if node_indices is None:
+            node_indices = set(range(self.node_count)) - self._list_moved_nodes()
+        pending = set(node_indices)
         deadline = time.monotonic() + timeout_s
         async with create_session(self.get_node_directory(0).load_pool_record().identity, None) as session:
             while pending := pending - await self._find_ready_nodes(session, pending):

@@ -41,7 +41,7 @@ def _write_node(pool_directory: Path, node_set: NodeSet, node_index: int, output
     write_file_atomically(output.node_ca_path, first_node.node_ca_path.read_bytes(), PRIVATE_FILE_MODE)
 
 
-def _check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
+def check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
     actual = list_node_directories(pool_directory)[0].load_pool_record().identity.public_key
     if actual != (expected := client.credentials.identity.public_key):
         raise CoframeError(f"{pool_directory} is of pool {actual}, but the credentials are of pool {expected}")
@@ -51,17 +51,21 @@ def _check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
 async def _request_target(
     client: PoolClient, pool_directory: Path, current: NodeSet, target: tuple[NodeAddress, ...]
 ) -> NodeSet:
-    _check_pool_directory(client, pool_directory)
+    check_pool_directory(client, pool_directory)
     if len({is_local([address]) for address in target}) > 1:
         hosts = [address.host for address in target]
         raise CoframeError(f"the hosts would be {hosts}, but other machines cannot reach a loopback address")
     node_set = await client.request("PUT", NODES_PATH, NodeSet, TargetRequest(current.generation, target))
+    update_node_sets(pool_directory, node_set)
+    return node_set
+
+
+def update_node_sets(pool_directory: Path, node_set: NodeSet) -> None:
     for directory in list_node_directories(pool_directory):
         # A node that runs in the pool directory stores the node set by itself.
         with suppress(NodeRunningError), lock_node_directory(directory):
             if read_node_set(directory.path).generation < node_set.generation:
                 save_node_set(directory.path, node_set)
-    return node_set
 
 
 def _check_unused_directory(directory: NodeDirectory, pool: str) -> None:

@@ -1,6 +1,7 @@
 """``coframe pool nodes``, ``add-node``, ``remove-node``, ``replace-node`` and ``rotate-certificates``."""
 
 import asyncio
+import shlex
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import click
 
 from coframe.admin import node_changes
+from coframe.admin.interrupted_changes import finish_change, start_change
 from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
 from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
 from coframe.admin.ports import is_local
@@ -15,8 +17,9 @@ from coframe.cli.addresses import parse_hosts
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, print_table
 from coframe.node.node_directory import get_node_directory
-from coframe.protocol.errors import UnavailableError
-from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus, format_url
+from coframe.protocol.status import STATUS_PATH, Durability, PoolStatus
 from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.transport import PoolClient
 from coframe.storage.blobs.layout import get_fault_tolerance
@@ -44,13 +47,34 @@ async def _wait_for_change(client: PoolClient) -> NodeSetStatus:
     return status
 
 
+async def _fetch_durability(client: PoolClient) -> Durability | None:
+    return (await client.request("GET", STATUS_PATH, PoolStatus)).durability
+
+
+async def _wait_without_loss(client: PoolClient) -> NodeSetStatus:
+    before = await _fetch_durability(client)
+    status = await _wait_for_change(client)
+    if (after := await _fetch_durability(client)) is not None and after.lost_blob_count:
+        if before is not None and after.lost_blob_count > before.lost_blob_count:
+            raise CoframeError(f"blobs were lost during the change; erase no old disk. {after.description}")
+        click.echo(f"warning: {after.description}", err=True)
+    return status
+
+
+def _update_node_urls(credentials: Path, node_set: NodeSet) -> None:
+    """Credentials that have none of the nodes' URLs reach the pool under other names, such as a load balancer's."""
+    identity = load_credentials(credentials).identity
+    known_nodes, tls = (*node_set.nodes, *node_set.target), identity.ca_certificate is not None
+    if any(format_url(node.host, node.api_port, tls) in identity.node_urls for node in known_nodes):
+        with suppress(OSError):  # Read-only credentials keep their addresses.
+            save_node_urls(credentials, node_set.list_api_urls(tls))
+
+
 def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
-    status = run_with_client(credentials, _wait_for_change if should_wait else node_changes.fetch_node_status)
+    status = run_with_client(credentials, _wait_without_loss if should_wait else node_changes.fetch_node_status)
     node_set = status.node_set
     if node_set.generation:
-        with suppress(OSError):  # Read-only credentials keep their addresses.
-            tls = load_credentials(credentials).identity.ca_certificate is not None
-            save_node_urls(credentials, node_set.list_api_urls(tls))
+        _update_node_urls(credentials, node_set)
     if as_json:
         print_json(status)
         return
@@ -61,7 +85,21 @@ def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
         count = node_set.serving_count
         click.echo(f"No change is pending. The pool can lose {get_fault_tolerance(count)} of {count} nodes.")
     else:
-        click.echo(f"Pending: {status.pending_step}. Follow it with: coframe pool nodes --wait -c {credentials}")
+        command = f"coframe pool nodes --wait -c {shlex.quote(str(credentials))}"
+        click.echo(f"Pending: {status.pending_step}. Follow it with: {command}")
+
+
+async def _find_interrupted_change(
+    client: PoolClient, pool_directory: Path, is_growth: bool, node_count: int | None, is_relative: bool
+) -> NodeSet | None:
+    """Return the node set if an interrupted run of this command has requested it."""
+    node_changes.check_pool_directory(client, pool_directory)
+    status = await node_changes.fetch_node_status(client)
+    is_repeated = start_change(pool_directory, status, is_growth, is_relative)
+    if not is_repeated or node_count not in (None, len(status.node_set.target)):
+        return None
+    click.echo(f"Continuing the interrupted change to {len(status.node_set.target)} nodes.", err=True)
+    return status.node_set
 
 
 def add_nodes(
@@ -73,25 +111,48 @@ def add_nodes(
     as_json: bool,
 ) -> None:
     credentials, addresses = credentials or pool_directory / ADMIN_DIRECTORY_NAME, parse_hosts(hosts)
-    node_set = run_with_client(
-        credentials, lambda client: node_changes.add_nodes(client, pool_directory, addresses, node_count)
-    )
+
+    async def request_growth(client: PoolClient) -> NodeSet:
+        is_relative = node_count is None and not addresses
+        requested = await _find_interrupted_change(client, pool_directory, True, node_count, is_relative)
+        if requested is None:
+            return await node_changes.add_nodes(client, pool_directory, addresses, node_count)
+        if requested.serving_count == len(requested.target) and set(addresses) <= set(requested.target):
+            return requested
+        return await node_changes.add_nodes(
+            client, pool_directory, addresses, node_count if addresses else len(requested.target)
+        )
+
+    node_set = run_with_client(credentials, request_growth)
     for index in range(node_set.serving_count, len(node_set.target)):
         path = get_node_directory(pool_directory, index)
         if is_local(node_set.target):
-            click.echo(f"Unless `cluster up` is running, start node {index}: coframe node run {path}", err=True)
+            click.echo(
+                f"Unless `cluster up` is running, start node {index}: coframe node run {shlex.quote(str(path))}",
+                err=True,
+            )
         else:
             click.echo(f"Copy {path} to {node_set.target[index].host}, and run: coframe node run {path.name}", err=True)
     show_nodes(credentials, should_wait, as_json)
+    finish_change(pool_directory)
 
 
 def remove_nodes(
     pool_directory: Path, node_count: int | None, credentials: Path | None, should_wait: bool, as_json: bool
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
-    run_with_client(credentials, lambda client: node_changes.remove_nodes(client, pool_directory, node_count))
+
+    async def request_removal(client: PoolClient) -> None:
+        requested = await _find_interrupted_change(client, pool_directory, False, node_count, node_count is None)
+        if requested is None:
+            await node_changes.remove_nodes(client, pool_directory, node_count)
+        else:
+            node_changes.update_node_sets(pool_directory, requested)
+
+    run_with_client(credentials, request_removal)
     click.echo("Keep all nodes running until no change is pending.", err=True)
     show_nodes(credentials, should_wait, as_json)
+    finish_change(pool_directory)
 
 
 def replace_node(
@@ -105,7 +166,8 @@ def replace_node(
             credentials or pool_directory / ADMIN_DIRECTORY_NAME,
             lambda client: node_changes.move_node(client, pool_directory, node_index, address, output_directory),
         )
-    click.echo(f"Start it at {host or f'the address of node {node_index}'}: coframe node run {output_directory}")
+    command = f"coframe node run {shlex.quote(str(output_directory))}"
+    click.echo(f"Start it at {host or f'the address of node {node_index}'}: {command}")
 
 
 def replace_certificates(pool_directory: Path, authority_step: str | None) -> None:

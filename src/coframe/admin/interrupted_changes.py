@@ -1,0 +1,43 @@
+"""Recognizes a repeated ``add-node`` or ``remove-node``, whose default is relative to the current node count."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+from coframe.protocol.encoding import Message, PositiveCount, encode_message
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.nodes import NodeSetStatus
+from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, read_message_file, write_file_atomically
+
+CHANGE_FILE_NAME = ".coframe-node-change.json"
+
+
+class StartedChange(Message, frozen=True):
+    """The pool directory has this record from before a command's request until the command has succeeded."""
+
+    is_growth: bool
+    initial_count: PositiveCount
+    version: Literal[1] = 1
+
+
+def start_change(pool_directory: Path, status: NodeSetStatus, is_growth: bool, is_relative: bool) -> bool:
+    """Record the command. Return True if an interrupted run of it has already changed the requested node count."""
+    path, node_set = pool_directory / CHANGE_FILE_NAME, status.node_set
+    with suppress(FileNotFoundError):
+        started = read_message_file(path, StartedChange)
+        difference = len(node_set.target) - started.initial_count
+        if started.is_growth == is_growth and difference != 0 and (difference > 0) == is_growth:
+            return True
+    if is_relative and node_set.is_stable and status.pending_step is not None:
+        raise CoframeError(
+            f"the change to {len(node_set.target)} nodes is pending ({status.pending_step}); follow it with "
+            "`coframe pool nodes --wait`, or give --nodes for a further change"
+        )
+    initial_count = node_set.serving_count if is_growth else max(len(node_set.nodes), len(node_set.target))
+    write_file_atomically(path, encode_message(StartedChange(is_growth, initial_count)), PRIVATE_FILE_MODE)
+    return False
+
+
+def finish_change(pool_directory: Path) -> None:
+    (pool_directory / CHANGE_FILE_NAME).unlink(missing_ok=True)
+    fsync_directory(pool_directory)
