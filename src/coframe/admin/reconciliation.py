@@ -11,6 +11,7 @@ from coframe.protocol.restore import RestoreProgress
 from coframe.site.transport import PoolClient
 
 MAX_LISTED_NAME_COUNT = 20
+FINISH_WAIT_MS = 5000  # Ending thousands of lost rounds takes longer than a request may.
 _PROGRESS_TYPE: Any = RestoreProgress | None
 
 
@@ -52,6 +53,7 @@ async def attempt_reconciliation(client: PoolClient, keep_members: bool = False)
             f"after the last checkpoint, in round {progress.members_round}; ask them, repeat any `pool revoke` or "
             "`pool enroll --reissue` that `pool members` does not show, then pass --keep-members"
         )
-    await client.request("POST", "/v1/admin/restore/finish", object)
+    while await client.request("POST", f"/v1/admin/restore/finish?wait_ms={FINISH_WAIT_MS}", object) is False:
+        pass
     revert_to = (await client.get_settings()).revert_to
     return replace(progress, weights_revision=progress.head_revision if revert_to is None else revert_to)

@@ -8,6 +8,7 @@ from typing import Literal
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.encoding import (
@@ -42,6 +43,9 @@ class Checkpoint(Message, frozen=True):
     last_round: Count | None  # As in ``PoolSettings``.
     revert_to: Count | None
     version: Literal[3] = 3
+    head_revision: Count | UnsetType = UNSET
+    is_revert_started: bool | UnsetType = UNSET  # Round ``opened_round`` completes ``revert_to`` if it publishes.
+    earlier_configs: tuple[PoolConfig, ...] | UnsetType = UNSET  # The head's and the newest round's, if they differ.
 
     @property
     def position(self) -> tuple[int, int, int]:
@@ -78,12 +82,17 @@ def decrypt_checkpoint(pool_key: SigningKey, encrypted: EncryptedCheckpoint) -> 
     return decode_message(padded.rstrip(b" "), Checkpoint)
 
 
+def _get_precedence(member: Member) -> tuple[int, bool, bool]:
+    """Up to release 0.3.0 a change of the role kept ``key_change``, so the role that reads least wins a tie."""
+    return member.get_key_change().time_ms, member.public_key is not None, member.role is Role.SITE
+
+
 def merge_members(current: Mapping[str, Member], members: Iterable[Member]) -> dict[str, Member]:
     """Add ``members`` of a checkpoint to ``current``. Each member gets its newest key, and no revocation is lifted."""
     merged = dict(current)
     for member in members:
         known = current.get(member.name, member)
-        newest = max(known, member, key=lambda item: (item.get_key_change().time_ms, item.public_key is not None))
+        newest = max(known, member, key=_get_precedence)
         merged[member.name] = replace(
             newest,
             is_revoked=known.is_revoked or member.is_revoked,

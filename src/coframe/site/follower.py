@@ -13,7 +13,7 @@ from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Revision, RoundRecord
+from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord
 from coframe.protocol.signatures import Signed
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.checkpoint_file import remove_checkpoint, update_checkpoint
@@ -126,7 +126,14 @@ class PoolFollower:
 
     async def _load_roster_entry(self, record: RoundRecord) -> RosterEntry:
         if record.roster not in self._roster_entries:
-            entry = await self.pool.get_roster_entry(record.round_number)
+            try:
+                entry = await self.pool.get_roster_entry(record.round_number)
+            except RefusalError as error:
+                if error.reason != Reason.ROUND_LOST:
+                    raise
+                entry = RosterEntry(None, 0, 0)
+            if entry.roster_size == 0:  # A node of release 0.3.0 gives this for a lost round, whatever its roster.
+                return entry
             if is_roster_replica(entry):
                 await self._copy_roster(record)
             self._roster_entries = {record.roster: entry}
@@ -145,6 +152,9 @@ class PoolFollower:
     def _is_new_record(self, signed: Signed[RoundRecord]) -> bool:
         known, number = self.store.state.record, signed.message.round_number
         if known is not None and number == known.message.round_number and signed.message != known.message:
+            if ZERO_DIGEST in (known.message.secret_hash, signed.message.secret_hash):
+                self._last_round = max(self._last_round, number)  # A restored pool's placeholder for a lost round.
+                return False
             description = f"the pool signed two different records for round {number}"
             evidence = Evidence(Violation.REISSUED_ROUND, description, records=(known, signed))
             self._last_round = max(self._last_round, number)

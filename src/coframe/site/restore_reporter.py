@@ -42,7 +42,9 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
     if not status.has_reported:
         await send_checkpoint(pool, directory)  # First, so that a revoked site cannot read what follows.
     state = await asyncio.to_thread(read_state, directory)
-    first_number, pool_key = status.weights_revision + 1, pool.credentials.identity.public_key
+    # Older weights are offered once, because a pending revert or the best revision may need them.
+    first_number = status.weights_revision + 1 if status.has_reported else 1
+    pool_key = pool.credentials.identity.public_key
     revisions = await asyncio.to_thread(dict, _read_revisions(directory, first_number, pool_key))
     if state.head is not None and state.head.message.number >= first_number:
         revisions[state.head.message.number] = state.head
@@ -53,6 +55,7 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
     for start in range(0, len(chain), MAX_PAGE_SIZE):
         await pool.request("POST", "/v1/restore/revisions", object, chain[start : start + MAX_PAGE_SIZE])
     head_revision = status.head_revision + len(chain)
+    revisions.pop(status.weights_revision, None)
     await _send_weights(
         pool, directory, [item.message for number, item in revisions.items() if number <= head_revision]
     )

@@ -204,7 +204,7 @@ async def test_revision_that_a_completed_revert_discarded_is_not_restored(pool_p
             assert record.base_revision == expected_base and record.best_revision != 1
 
 
-async def test_revert_in_the_restored_pool_survives_the_reconciliation(pool_path):
+async def test_revert_in_the_restored_pool_is_refused_until_the_reconciliation(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1) as pool:
         async with LocalCluster(pool_path):
             await pool.enroll_sites("a")
@@ -212,9 +212,11 @@ async def test_revert_in_the_restored_pool_survives_the_reconciliation(pool_path
             await pool.run_round(1)
 
         async with restore_cluster(pool) as cluster:
-            await run_command(cluster.directory, "revert", 0)
+            with expect_refusal(Reason.CONFLICT, "read-only"):
+                await run_command(cluster.directory, "revert", 0)
             await report_heads(pool, "a")
             await attempt_reconciliation(pool.administrator)
+            await run_command(cluster.directory, "revert", 0)
             assert (await open_next_round(pool, 2)).base_revision == 0
 
 
@@ -312,7 +314,7 @@ async def test_checkpoint_that_no_site_supplies_stops_the_reconciliation(pool_pa
             await report_heads(pool, "a")
             with pytest.raises(CoframeError, match="no site has supplied the members of round 1"):
                 await attempt_reconciliation(pool.administrator)
-            await pool.allow_rounds(None)
+            await pool.allow_rounds(100)
             output = await run_command(cluster.directory, "reconcile", "--keep-members")
             assert "the head is 1." in output and "The pool is paused, because a `pool revert`" in output
             assert (await pool.administrator.get_settings()).last_round == 1

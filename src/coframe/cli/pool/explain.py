@@ -4,7 +4,7 @@ from functools import partial
 from pathlib import Path
 
 import click
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
@@ -85,7 +85,13 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
 
         with Recomputer(client.download_blob) as recomputer, show_progress("Removing each delta") as on_progress:
             effects = await measure_removal_effects(recomputer, report, on_progress)
-    return explain_round(facts, effects)
+    explanation = explain_round(facts, effects)
+    if explanation.summary.skip_reason == Reason.ROUND_LOST:  # Only the result says whether the round had published.
+        [result] = await client.list_results(round_number, 1)
+        if (head := await fetch_revision(client, result.message.head_revision)).round_number == round_number:
+            summary = replace(explanation.summary, revision=head.number, base_revision=head.base_revision)
+            return replace(explanation, summary=summary)
+    return explanation
 
 
 def _print_site_errors(errors: list[SiteError]) -> None:
@@ -104,6 +110,11 @@ def _print_site_errors(errors: list[SiteError]) -> None:
 
 def _print_explanation(explanation: Explanation) -> None:
     summary = explanation.summary
+    if summary.skip_reason == Reason.ROUND_LOST:
+        click.echo(f"The report of round {summary.round} is lost: {summary.skip_message}.")
+        if summary.revision is not None:
+            click.echo(f"The round published revision {summary.revision}.")
+        return
     if summary.revision is None:
         click.echo(f"Round {summary.round} was skipped. {summary.skip_reason}: {summary.skip_message}")
     else:

@@ -27,7 +27,9 @@ def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json
             if time.monotonic() >= deadline:
                 raise CoframeError(
                     f"sites {format_names(progress.pending_sites)} have not reported, and may hold a revision after "
-                    f"{progress.head_revision}; have them start `coframe site run`, or revoke them"
+                    f"{progress.head_revision}; have them start `coframe site run`. Run `coframe pool revoke` for "
+                    "each that is gone or has never joined, even if it is revoked already; `pool reinstate` undoes "
+                    "that after the reconciliation"
                 )
             await asyncio.sleep(POLL_INTERVAL_S)
         last_round = (await client.get_settings()).last_round

@@ -25,7 +25,7 @@ def revert_pool(revision: int | None, credentials: Path, is_cancelled: bool) -> 
         check_revision_number(revision, (await client.get_head()).message.number)
         return replace(settings, revert_to=revision)
 
-    update_settings(credentials, set_revert)
+    update_settings(credentials, set_revert, is_revert=revision is not None)
     base = "the newest revision" if revision is None else f"revision {revision}"
     click.echo(f"The next round starts from the weights of {base}. A round that is open now ends as usual.")
 
@@ -63,7 +63,9 @@ def abort_round(credentials: Path) -> None:
     click.echo(f"Aborted round {result.round_number}. The head is still revision {result.head_revision}.")
 
 
-def update_settings(credentials: Path, change: Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]]) -> None:
+def update_settings(
+    credentials: Path, change: Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]], is_revert: bool = False
+) -> None:
     """Store the result of ``change``, which runs again if the settings changed in the meantime.
 
     An unconditional write could undo another administrator's change, or repeat a revert that a round has completed.
@@ -73,10 +75,9 @@ def update_settings(credentials: Path, change: Callable[[PoolClient, PoolSetting
         for remaining_count in reversed(range(UPDATE_ATTEMPT_COUNT)):
             previous = await client.get_settings()
             settings = await change(client, previous)
+            target = f"/v1/admin/settings?previous={hash_message(previous)}{'&revert=1' if is_revert else ''}"
             try:
-                await client.request(
-                    "PUT", f"/v1/admin/settings?previous={hash_message(previous)}", PoolSettings, settings
-                )
+                await client.request("PUT", target, PoolSettings, settings)
                 return
             except RefusalError as error:
                 if error.reason != Reason.CONFLICT or remaining_count == 0:

@@ -4,15 +4,32 @@ from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, compute_tag, encrypt_checkpoint
+from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
+from coframe.protocol.pool_config import PoolConfig
 
 
-async def _build_checkpoint(
-    context: ApiContext, state: RoundState, settings: PoolSettings, members: list[Member]
-) -> Checkpoint:
-    report = await context.records.get_latest_report(state)
+async def _read_earlier_configs(context: ApiContext, state: RoundState, settings: PoolSettings) -> list[PoolConfig]:
+    configs = []
+    for blob in dict.fromkeys(item.config for item in (state.head, state.record) if item is not None):
+        try:
+            if blob != settings.config:
+                configs.append(await context.records.read_message(blob, PoolConfig))
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:  # An earlier restore may have lost it.
+                raise
+    return configs
+
+
+async def _build_checkpoint(context: ApiContext) -> Checkpoint:
+    while True:  # A round that opened or ended between the reads would misdate the settings.
+        state, settings = await context.ledger.get_state(), await context.ledger.get_settings()
+        is_revert_started = await context.ledger.is_revert_started(state, settings)
+        if (await context.ledger.get_state()).position == state.position:
+            break
+    members, report = await context.ledger.list_members(), await context.records.get_latest_report(state)
     return Checkpoint(
         opened_round=state.round_number,
         ended_round=state.ended_round_number,
@@ -24,24 +41,26 @@ async def _build_checkpoint(
         settings_generation=settings.generation or 0,
         last_round=settings.last_round,
         revert_to=settings.revert_to,
+        head_revision=state.head.number,
+        is_revert_started=is_revert_started,
+        earlier_configs=tuple(await _read_earlier_configs(context, state, settings)),
     )
 
 
 async def get_checkpoint(call: Call, member: Member) -> EncryptedCheckpoint | None:
     """Return None if the caller has the current one, or if it may have a better one than this restored pool."""
-    context, pool_key = call.context, call.context.runtime.signing_key
+    context = call.context
     if await context.ledger.get_read_only_reason() is not None:
         return None
-    state, settings = await context.view.refresh(), await context.ledger.get_settings()
 
     async def read_checkpoint() -> EncryptedCheckpoint:
-        members = await context.ledger.list_members()
-        return encrypt_checkpoint(pool_key, await _build_checkpoint(context, state, settings, members))
+        return encrypt_checkpoint(context.runtime.signing_key, await _build_checkpoint(context))
 
     if member.role == Role.SITE:
+        state, settings = await context.view.refresh(), await context.ledger.get_settings()
         # The process's copy of the members may lag, so it only decides when to read the store again.
-        local = await _build_checkpoint(context, state, settings, context.membership.list_members())
-        checkpoint = await context.checkpoints.get_result(compute_tag(pool_key, local), read_checkpoint)
+        key = f"{state.position} {settings.generation} {context.membership.change_count}"
+        checkpoint = await context.checkpoints.get_result(key, read_checkpoint)
     else:
         checkpoint = await read_checkpoint()
     return None if checkpoint.tag == call.request.query.get("known") else checkpoint

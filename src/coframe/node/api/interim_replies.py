@@ -1,12 +1,17 @@
 """``102 Processing`` tells a site that the node, and not the connection, delays its request."""
 
+import asyncio
 import re
+import time
+from collections.abc import Awaitable
 
 from aiohttp import web
 
+from coframe.concurrency.tasks import run_until_first
 from coframe.protocol.routing import INTERIM_INTERVAL_HEADER
 
 INTERIM_REPLY = b"HTTP/1.1 102 Processing\r\n\r\n"
+POLL_INTERVAL_S = 0.5
 
 
 def get_interim_interval(request: web.Request) -> int | None:
@@ -27,3 +32,15 @@ class InterimReplies:
             self._replied_at = now
             if (transport := self._request.transport) is not None and not transport.is_closing():
                 transport.write(INTERIM_REPLY)
+
+
+async def wait_with_interim_replies(request: web.Request, work: Awaitable[object]) -> None:
+    """Await ``work``, before the reply to ``request`` has started."""
+    replies = InterimReplies(request, time.monotonic())
+
+    async def send_replies() -> None:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            replies.send_if_due(time.monotonic())
+
+    await run_until_first(work, send_replies())

@@ -8,7 +8,9 @@ from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, 
 from coframe.aggregation.version3.config import check_withheld_episodes
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade
+from coframe.node.api import restore_routes
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.state.completed_requests import apply_once
 from coframe.protocol.api import JoinRequest, KeyRotation, PoolSettings
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
@@ -67,6 +69,7 @@ async def list_members(call: Call, _: Member) -> list[Member]:
 
 async def put_members(call: Call, _: Member) -> list[Member]:
     members = await call.read_message(list[Member], MAX_MEMBER_LIST_SIZE)
+    await restore_routes.check_member_changes(call, members)
     await _apply_once(call, partial(call.context.membership.put_members, members, call.request.query.get("previous")))
     return members
 
@@ -74,10 +77,12 @@ async def put_members(call: Call, _: Member) -> list[Member]:
 async def revoke_members(call: Call, _: Member) -> None:
     names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
     await _apply_once(call, partial(call.context.membership.revoke_members, names))
+    await restore_routes.dismiss_members(call, names)
 
 
 async def reinstate_members(call: Call, _: Member) -> None:
     names = await call.read_message(list[MemberName], MAX_MEMBER_LIST_SIZE)
+    await restore_routes.require_reconciled_pool(call, "reinstate a member")
     await _apply_once(call, partial(call.context.membership.reinstate_members, names))
 
 
@@ -94,19 +99,25 @@ async def get_settings(call: Call, _: Member) -> PoolSettings:
     return await call.context.ledger.get_settings()
 
 
+async def _require_weights(call: Call, weights: BlobRef) -> None:
+    """A read from the archive can take minutes. It continues if the request is cancelled."""
+    await wait_with_interim_replies(call.request, call.context.runtime.blobs.get_local_path(weights))
+
+
 async def put_settings(call: Call, _: Member) -> PoolSettings:
     settings, head = await call.read_message(PoolSettings), (await call.context.view.refresh()).head
+    await restore_routes.check_settings_change(call, settings)
     if settings.revert_to is not None:
         if settings.revert_to > head.number:
             raise RefusalError(Reason.NOT_FOUND, f"revert_to is {settings.revert_to}, but the head is {head.number}")
         # Retention may have deleted the weights, and a round that starts from them could never end.
-        await call.context.runtime.blobs.get((await call.context.ledger.get_revision(settings.revert_to)).weights)
+        await _require_weights(call, (await call.context.ledger.get_revision(settings.revert_to)).weights)
     elif (await call.context.ledger.get_settings()).revert_to is not None:
-        await call.context.runtime.blobs.get(head.weights)  # A restore may have lost them.
+        await _require_weights(call, head.weights)  # A restore may have lost them.
     if (settings.config.kind, settings.config.round_number) != (BlobKind.RECORD, 0):
         raise RefusalError(Reason.MALFORMED_REQUEST, "config must be a reference that PUT /v1/admin/config returned")
     await _validate_config(call, await call.context.records.get_config(settings.config))
-    await call.context.ledger.put_settings(settings, call.request.query.get("previous"))
+    await call.context.ledger.put_settings(settings, call.request.query.get("previous"), "revert" in call.request.query)
     return settings
 
 

@@ -24,7 +24,11 @@ async def _get_roster_blob(call: Call) -> BlobRef:
         message = f"round {round_number} does not exist; the newest round is {state.round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
     if round_number <= state.ended_round_number:
-        return (await context.records.get_ended_round(state, round_number)).report.record.roster
+        report = (await context.records.get_ended_round(state, round_number)).report
+        if report.skip is not None and report.skip.reason == Reason.ROUND_LOST:
+            # A site would take the placeholder's empty roster for the real one, which later rounds share.
+            raise RefusalError(Reason.ROUND_LOST, f"the roster of round {round_number} is lost: {report.skip.message}")
+        return report.record.roster
     return state.require_record().roster
 
 

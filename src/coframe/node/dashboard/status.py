@@ -190,7 +190,9 @@ async def _read_live_round(
     contributions: Sequence[Contribution],
 ) -> LiveRound:
     outcomes = Counter(item.outcome for item in contributions)
-    roster = (await context.records.get_roster(record.roster)).public_keys
+    # After a restore, the roster of the real record of the last round may be lost. That of its report is stored.
+    report = await context.records.get_latest_report(state) if state.phase == "ended" else None
+    roster = (await context.records.get_roster((report.record if report else record).roster)).public_keys
     times = await fetch_round_times(control, context.runtime.settings.node_index)
     closes_at_ms = next_opening_at_ms = None
     if times is not None and times.round_number == record.round_number:

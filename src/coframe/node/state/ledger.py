@@ -32,6 +32,7 @@ from coframe.storage.metadata import MetadataStore, ValuePrefix
 STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
 SETTINGS_KEY = "settings"
 READ_ONLY_KEY = "read_only"  # While it exists no round opens. Its value is the reason, in UTF-8.
+REVERT_ROUND_KEY = "revert_round"  # The newest round that had opened at the latest request for a revert, in decimal.
 MEMBER_PREFIX = "members/"
 MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never passes to another member.
 MEMBER_GENERATION_PREFIX = "member_generations/"  # The number of writes to a member's record, in decimal.
@@ -224,11 +225,17 @@ class Ledger:
         if revision is not None:
             revision_key = format_numbered_key(REVISION_PREFIX, revision.number)
             expected[revision_key], puts[revision_key] = None, revision
-            if state.is_revert and (settings := await self.get_settings()).revert_to == revision.base_revision:
+            if state.is_revert and await self.is_revert_started(state, settings := await self.get_settings()):
                 completed = _advance_settings(settings, replace(settings, revert_to=None))
                 expected[SETTINGS_KEY], puts[SETTINGS_KEY] = settings, completed
         prefixes = [SLOT_PREFIX, ROUND_TIME_PREFIX, format_numbered_key(ATTEMPT_PREFIX, result.round_number)]
         return ended if await self._swap_message(expected, puts, prefixes) else None
+
+    async def is_revert_started(self, state: RoundState, settings: PoolSettings) -> bool:
+        """Return whether the round in progress serves the pending revert, and not an earlier one to the same target."""
+        if state.phase == "ended" or not state.is_revert or state.require_record().base_revision != settings.revert_to:
+            return False
+        return int(await self._metadata.get(REVERT_ROUND_KEY) or 0) < state.round_number
 
     async def get_round_time(self, round_number: int) -> int:
         return int(await self._metadata.get(format_numbered_key(ROUND_TIME_PREFIX, round_number)) or 0)
@@ -309,19 +316,26 @@ class Ledger:
     def watch_settings(self) -> AsyncIterator[tuple[bool, list[PoolSettings]]]:
         return self._watch_messages(SETTINGS_KEY, PoolSettings)
 
-    async def put_settings(self, settings: PoolSettings, previous_hash: str | None) -> None:
+    async def put_settings(self, settings: PoolSettings, previous_hash: str | None, is_revert: bool = False) -> None:
         """Replace the settings, if they still have ``previous_hash``. None replaces whatever they are.
 
         Equal settings are written too. The new generation cancels any earlier write that has yet to commit.
+        ``is_revert`` makes an unchanged ``revert_to`` a new request, which no round that has opened completes.
         """
         while True:
             current = await self.get_settings()
             if previous_hash not in (None, current_hash := hash_message(current)):
-                if replace(settings, generation=current.generation) == current:
+                if replace(settings, generation=current.generation) == current and not is_revert:
                     return  # An earlier copy of this request committed.
                 message = f"the settings have hash {current_hash}, but the request expects {previous_hash!a}"
                 raise RefusalError(Reason.CONFLICT, message)
-            if await self._swap_message({SETTINGS_KEY: current}, {SETTINGS_KEY: _advance_settings(current, settings)}):
+            expected: dict[str, bytes | None] = {SETTINGS_KEY: encode_message(current)}
+            puts = {SETTINGS_KEY: encode_message(_advance_settings(current, settings))}
+            if settings.revert_to is not None and (is_revert or settings.revert_to != current.revert_to):
+                state = await self.get_state()
+                expected |= _build_state_conditions(state)
+                puts[REVERT_ROUND_KEY] = b"%d" % state.round_number
+            if await self._metadata.transact(expected, puts):
                 return
 
     async def get_member(self, name: str) -> Member | None:

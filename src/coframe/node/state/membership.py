@@ -39,6 +39,7 @@ class Membership:
         self._names_by_key: dict[str, str] = {}
         self._names_by_invitation: dict[str, str] = {}
         self._changes = Notifier()
+        self.change_count = 0  # Increases with each change of this copy.
         self._lookup_budget = TokenBucket(UNKNOWN_CALLER_LOOKUPS_PER_S, 4 * UNKNOWN_CALLER_LOOKUPS_PER_S)
 
     async def run(self) -> None:
@@ -49,6 +50,7 @@ class Membership:
                     self._names_by_key[member.public_key] = member.name
                 if member.invitation_hash is not None:
                     self._names_by_invitation[member.invitation_hash] = member.name
+            self.change_count += 1
             self._changes.notify()
 
     def list_members(self) -> list[Member]:

@@ -4,7 +4,8 @@ Sites supply only messages that the pool itself had signed, so a site can hide w
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
@@ -14,6 +15,7 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.formats import get_round_format
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import (
+    MEMBERS_PER_TRANSACTION,
     READ_ONLY_KEY,
     RESULT_PREFIX,
     REVISION_PREFIX,
@@ -25,13 +27,13 @@ from coframe.node.state.ledger import (
 )
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
-from coframe.protocol.api import PoolSettings
+from coframe.protocol.api import MAX_PAGE_SIZE, PoolSettings
 from coframe.protocol.blobs import BlobRef, describe_blob
 from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, decrypt_checkpoint
 from coframe.protocol.encoding import Bytes, Count, Digest, Message, decode_message, encode_message, hash_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import GateHistory, RoundReview
-from coframe.protocol.members import MemberName, Role, Roster, Standing
+from coframe.protocol.members import Member, MemberName, Role, Roster, Standing
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
@@ -39,6 +41,8 @@ from coframe.protocol.signatures import Signed, verify_message
 RESTORE_PREFIX = "restore/"
 RESTORE_KEY = RESTORE_PREFIX + "state"
 REPORT_PREFIX = RESTORE_PREFIX + "sites/"  # A site's name to the newest revision number that it knows of.
+DISMISSED_PREFIX = RESTORE_PREFIX + "dismissed/"  # The members that the administrator has revoked in the restored pool.
+WEIGHTS_PREFIX = RESTORE_PREFIX + "weights/"  # The numbers of the revisions whose weights a site has supplied.
 LOST_ROUND_CONCURRENCY = 8
 
 
@@ -54,7 +58,8 @@ class RestoreState(Message, frozen=True):
     roster_round: Count | UnsetType = UNSET  # The round of ``roster``; UNSET means that of ``record``.
     backup_settings: PoolSettings | UnsetType = UNSET
     other_administrators: tuple[MemberName, ...] | UnsetType = UNSET  # Those that the restore has revoked.
-    checkpoint: BlobRef | UnsetType = UNSET  # The newest that a member has supplied, decrypted and without members.
+    # The newest that a member has supplied, decrypted. Its members are only the names of the unrevoked sites.
+    checkpoint: BlobRef | UnsetType = UNSET
     checkpoint_round: Count | UnsetType = UNSET  # Its ``opened_round``.
 
     def get_roster_round(self) -> int:
@@ -86,13 +91,36 @@ def _has_current_settings(state: RestoreState, checkpoint: Checkpoint) -> bool:
 
 def _recover_pending_revert(state: RestoreState, settings: PoolSettings, checkpoint: Checkpoint | None) -> int | None:
     """Return the target of the administrator's latest revert, unless a later round is known to have completed it."""
-    if state.backup_settings is not UNSET and settings.revert_to != state.backup_settings.revert_to:
-        return settings.revert_to  # It was requested or cancelled in the restored pool.
     revert_to, opened_round = settings.revert_to, state.backup_opened_round
     if checkpoint is not None and _has_current_settings(state, checkpoint):
-        revert_to, opened_round = checkpoint.revert_to, checkpoint.opened_round
+        revert_to, opened_round = checkpoint.revert_to, checkpoint.opened_round - bool(checkpoint.is_revert_started)
     # A round that had already opened may have ignored the revert.
-    return revert_to if state.head.round_number <= opened_round else None
+    if revert_to is None or state.head.round_number > opened_round:
+        return None
+    return min(revert_to, state.head.number)  # Only dismissed sites may hold the target.
+
+
+def _merge_checkpoints(known: Checkpoint | None, checkpoint: Checkpoint) -> Checkpoint:
+    """Return the newer one as ``RestoreState`` keeps it. If their order is unknown, it has the sites of both."""
+    names = {member.name for member in checkpoint.members if member.role is Role.SITE and not member.is_revoked}
+    if known is not None and known.position > checkpoint.position:
+        return known
+    if known is not None and known.position == checkpoint.position:
+        names.update(member.name for member in known.members)
+        checkpoint = checkpoint if known.head_revision is UNSET else known
+    return replace(checkpoint, members=tuple(map(Member, sorted(names))), earlier_configs=UNSET)
+
+
+def _walk_ancestors(chain: Sequence[Revision], number: int) -> Iterator[Revision]:
+    """Yield revision ``number``, its base, that one's base and so on. This omits what a revert has discarded."""
+    yield (revision := chain[number])
+    while revision.number > 0:
+        yield (revision := chain[revision.base_revision])
+
+
+def _name_weights(record: RoundRecord, revision: Revision) -> RoundRecord:
+    number, weights = revision.number, revision.weights
+    return replace(record, base_revision=number, base_weights=weights, best_revision=number, best_weights=weights)
 
 
 class Reconciliation:
@@ -103,12 +131,12 @@ class Reconciliation:
         self._records = records
         self._pool_key = runtime.identity.public_key
 
-    async def _get_state(self) -> RestoreState | None:
+    async def get_state(self) -> RestoreState | None:
         value = await self._metadata.get(RESTORE_KEY)
         return None if value is None else decode_message(value, RestoreState)
 
     async def require_open_state(self) -> RestoreState:
-        state = await self._get_state()
+        state = await self.get_state()
         if state is None or state.is_final:
             raise RefusalError(Reason.CONFLICT, "the pool is not waiting for the reports of a restore")
         return state
@@ -117,10 +145,13 @@ class Reconciliation:
         puts = puts | {RESTORE_KEY: encode_message(updated)}
         return await self._metadata.transact({RESTORE_KEY: encode_message(state)}, puts)
 
+    async def _list_suffixes(self, prefix: str) -> set[str]:
+        return {key.removeprefix(prefix) for key in await self._metadata.list_keys(prefix)}
+
     # The sites' calls.
 
     async def get_status(self, name: str) -> RestoreStatus | None:
-        state = await self._get_state()
+        state = await self.get_state()
         if state is None or state.is_final:
             return None
         has_reported = await self._metadata.get(REPORT_PREFIX + name) is not None
@@ -143,18 +174,24 @@ class Reconciliation:
                 return
 
     async def find_missing_weights(self, number: int) -> Revision | None:
-        """Return revision ``number`` if its weights would be the newest that the pool has."""
+        """Return revision ``number`` if the pool lacks its weights. A revert or the best revision may need any."""
         state = await self.require_open_state()
         if number > state.head.number:
             raise RefusalError(Reason.NOT_FOUND, f"revision {number} is after the head, revision {state.head.number}")
         # Weights from before the end of the backup would undo a pending revert.
-        is_newest = number > max(state.weights_revision.number, (await self._ledger.get_state()).head.number)
-        return await self._ledger.get_revision(number) if is_newest else None
+        if number <= (await self._ledger.get_state()).head.number:
+            return None
+        is_stored = await self._metadata.get(format_numbered_key(WEIGHTS_PREFIX, number)) is not None
+        return None if is_stored else await self._ledger.get_revision(number)
 
     async def store_weights(self, revision: Revision, data: Bytes) -> None:
         await self._store_blob(revision.weights, data)
-        while (state := await self.require_open_state()).weights_revision.number < revision.number:
-            await self._swap_state(state, replace(state, weights_revision=revision), {})
+        puts = {format_numbered_key(WEIGHTS_PREFIX, revision.number): b"1"}
+        while True:
+            state = await self.require_open_state()
+            newest = max(state.weights_revision, revision, key=lambda item: item.number)
+            if await self._swap_state(state, replace(state, weights_revision=newest), puts):
+                return
 
     async def _store_blob(self, blob: BlobRef, data: Bytes) -> None:
         actual = await asyncio.to_thread(describe_blob, blob.kind, blob.round_number, data)
@@ -171,6 +208,8 @@ class Reconciliation:
         # A site cannot check its copy, so a damaged one must not block its report.
         if (checkpoint := decrypt_checkpoint(self._runtime.signing_key, encrypted)) is None:
             return
+        for config in (checkpoint.config, *(checkpoint.earlier_configs or ())):  # Recovered revisions name them.
+            await self._records.store_message(config)
         while True:
             state = await self.require_open_state()
             if checkpoint.opened_round < state.members_round:
@@ -181,9 +220,10 @@ class Reconciliation:
             readers = {member.name for member in await self._ledger.list_members() if not member.is_revoked}
             names = {member.name for member in checkpoint.members if member.is_active_administrator} - readers
             updated = replace(state, other_administrators=tuple(sorted(names.union(state.other_administrators or ()))))
-            if (known := await self._read_checkpoint(state)) is None or checkpoint.position > known.position:
-                blob = await self._records.store_message(replace(checkpoint, members=()))
-                updated = replace(updated, checkpoint=blob, checkpoint_round=checkpoint.opened_round)
+            known = await self._read_checkpoint(state)
+            if (merged := _merge_checkpoints(known, checkpoint)) != known:
+                blob = await self._records.store_message(merged)
+                updated = replace(updated, checkpoint=blob, checkpoint_round=merged.opened_round)
             if updated == state or await self._swap_state(state, updated, {}):
                 return
 
@@ -216,21 +256,45 @@ class Reconciliation:
     # The administrator's calls.
 
     async def get_progress(self) -> RestoreProgress | None:
-        state = await self._get_state()
+        state = await self.get_state()
         return None if state is None else await self._describe_state(state)
 
-    async def _describe_state(self, state: RestoreState) -> RestoreProgress:
+    async def dismiss_members(self, names: Iterable[str]) -> None:
+        """Stop waiting for ``names``, which the administrator has revoked. It does nothing outside a restore."""
+        keys = [DISMISSED_PREFIX + name for name in names]
+        while keys and (state := await self.get_state()) is not None and not state.is_final:
+            if await self._swap_state(state, state, dict.fromkeys(keys[:MEMBERS_PER_TRANSACTION], b"1")):
+                del keys[:MEMBERS_PER_TRANSACTION]
+
+    async def _read_reports(self) -> dict[str, int]:
+        """Return the newest revision that each site knows of, which is 0 for a dismissed site."""
         values = await self._metadata.get_prefix(REPORT_PREFIX)
         reports = {key.removeprefix(REPORT_PREFIX): int(value) for key, value in values.items()}
-        roster = None
+        return reports | dict.fromkeys(await self._list_suffixes(DISMISSED_PREFIX), 0)
+
+    async def _list_pending_sites(
+        self, state: RestoreState, roster: Roster | None, reported: Iterable[str]
+    ) -> set[str]:
+        """Return the sites outside ``reported`` that may hold a revision after the head."""
+        members = [member for member in await self._ledger.list_members() if member.role == Role.SITE]
+        revoked = {member.name for member in members if member.is_revoked}
+        # An invited site may have joined since. It recovers its key by itself.
+        sites = {member.name for member in members} - revoked
+        sites |= roster.public_keys.keys() if roster else set()
+        checkpoint = await self._read_checkpoint(state)
+        if checkpoint is not None and checkpoint.opened_round >= state.get_roster_round():
+            # A restore lifts no revocation, so a site that is revoked here may have been reinstated.
+            sites.update(member.name for member in checkpoint.members)
+        if pending := sites.difference(reported):
+            return pending
+        is_head_behind = checkpoint is not None and (checkpoint.head_revision or 0) > state.head.number
+        return revoked.difference(reported) if is_head_behind else set()
+
+    async def _describe_state(self, state: RestoreState) -> RestoreProgress:
+        reports, roster = await self._read_reports(), None
         if state.roster and state.get_roster_round() > state.members_round:
             roster = await self._records.get_roster(state.roster)
-        members = await self._ledger.list_members()
-        sites = {member.name for member in members if member.is_active_site}
-        # If every site joined after the backup, no other site can name them. Each recovers its key by itself.
-        sites = sites or {member.name for member in members if member.role == Role.SITE}
-        sites |= roster.public_keys.keys() if roster else set()
-        sites -= {member.name for member in members if member.is_revoked}
+        pending_sites = set() if state.is_final else await self._list_pending_sites(state, roster, reports)
         backup_state = await self._ledger.get_state()
         return RestoreProgress(
             backup_revision=backup_state.head.number,
@@ -239,7 +303,7 @@ class Reconciliation:
             weights_revision=state.weights_revision.number,
             reported_revision=max(reports.values(), default=0),
             round_number=state.round_number,
-            pending_sites=tuple(sorted(sites - reports.keys())),
+            pending_sites=tuple(sorted(pending_sites)),
             roster=roster,
             roster_round=state.get_roster_round(),
             is_roster_outdated=state.is_checkpoint_outdated,
@@ -247,9 +311,16 @@ class Reconciliation:
             other_administrators=state.other_administrators or (),
         )
 
+    async def find_lost_version(self, state: RestoreState) -> int | None:
+        """Return the format version of a ``pool upgrade`` after the backup, unless it has been repeated."""
+        checkpoint = await self._read_checkpoint(state)
+        version = max(item.version for item in (state.head, state.record, checkpoint and checkpoint.config) if item)
+        config = await self._records.get_config((await self._ledger.get_settings()).config)
+        return version if version > config.version else None
+
     async def finish_restore(self) -> None:
         """Let rounds open again. Raises ``RefusalError`` while a site may hold a revision that the pool lacks."""
-        while (state := await self._get_state()) is not None:
+        while (state := await self.get_state()) is not None:
             if state.is_final:
                 await self._adopt_recovered_chain(state)
                 continue
@@ -258,13 +329,14 @@ class Reconciliation:
                 message = f"{len(pending)} sites have not reported their heads, among them {pending[0]!r}"
                 raise RefusalError(Reason.CONFLICT, message)
             if progress.reported_revision > progress.head_revision:
+                reports = await self._read_reports()
                 message = (
-                    f"a site knows of revision {progress.reported_revision}, "
-                    f"but none has supplied the header of revision {progress.head_revision + 1}"
+                    f"site {max(reports, key=reports.__getitem__)!r} knows of revision {progress.reported_revision}, "
+                    f"but none has supplied the header of revision {progress.head_revision + 1}; if no site has it, "
+                    "revoke that site"
                 )
                 raise RefusalError(Reason.CONFLICT, message)
-            config = await self._records.get_config((await self._ledger.get_settings()).config)
-            if (version := max(state.head.version, state.record.version if state.record else 1)) > config.version:
+            if (version := await self.find_lost_version(state)) is not None:
                 message = (
                     f"the pool was upgraded to version {version} after the backup; run `coframe pool upgrade` again"
                 )
@@ -275,9 +347,23 @@ class Reconciliation:
         """End each round after the backup as lost, and move the head. Every step is safe to repeat."""
         round_state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
         head, checkpoint = state.head, await self._read_checkpoint(state)
-        base = await self._find_available_ancestor(state, round_state, head.number)
+        chain: list[Revision] = []
+        for start in range(0, head.number + 1, MAX_PAGE_SIZE):
+            chain += await self._ledger.list_revisions(start, MAX_PAGE_SIZE)
+        supplied_numbers = {*map(int, await self._list_suffixes(WEIGHTS_PREFIX)), state.weights_revision.number}
+
+        async def find_ancestor(number: int) -> Revision:
+            """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""
+            for revision in _walk_ancestors(chain, number):
+                is_stored = revision.number <= round_state.head.number or revision.number in supplied_numbers
+                if is_stored and await self._has_blob(revision.weights):
+                    return revision
+            message = f"no node has the weights of revision {number} or of any of its ancestors"
+            raise RefusalError(Reason.NOT_FOUND, message)
+
+        base = await find_ancestor(head.number)
         if (revert_to := _recover_pending_revert(state, settings, checkpoint)) is not None:
-            revert_to = (await self._find_available_ancestor(state, round_state, revert_to)).number
+            revert_to = (await find_ancestor(revert_to)).number
         elif base != head:
             revert_to = base.number
         last_round = settings.last_round  # No pause is lifted.
@@ -292,61 +378,80 @@ class Reconciliation:
             updated_settings = replace(updated_settings, generation=generation)
         puts = {SETTINGS_KEY: encode_message(updated_settings)}
         if lost_rounds := range(round_state.ended_round_number + 1, state.round_number + 1):
-            report = await self._build_placeholder_report(state, round_state, checkpoint, base)
-            first_number = round_state.head.number
-            revisions = await self._ledger.list_revisions(first_number, head.number - first_number + 1)
-
-            async def end_lost_round(round_number: int) -> RoundResult:
-                round_report = replace(report, record=replace(report.record, round_number=round_number))
-                blob = await self._records.store_message(round_report, round_number)
-                round_head = next(item for item in reversed(revisions) if item.round_number <= round_number)
-                result = RoundResult(round_number, blob, round_head.number, hash_message(round_head), report.skip)
-                key = format_numbered_key(RESULT_PREFIX, round_number)
-                await self._metadata.transact({RESTORE_KEY: encode_message(state)}, {key: encode_message(result)})
-                return result
-
-            results = await map_concurrently(end_lost_round, lost_rounds, LOST_ROUND_CONCURRENCY)
+            report = await self._build_placeholder_report(state, round_state, checkpoint, base, config)
+            best = await find_ancestor(min(report.best_revision, head.number))
+            # The newest revision replaces a lost best one, unless the pool had found it to be a regression.
+            is_usable = best.number == report.best_revision or report.get_next_history().reverts_to_best
+            if not is_usable or best not in _walk_ancestors(chain, base.number):  # A revert may have discarded it.
+                best = base
+            report = replace(report, best_revision=best.number)
+            result = await self._end_lost_rounds(state, lost_rounds, report, chain, supplied_numbers)
             # Sites hold the real record of the last round, and would take another one for a reissued round.
             record = state.record if state.record and state.record.round_number == lost_rounds[-1] else report.record
-            puts[STATE_KEY] = encode_message(RoundState("ended", head, record, result=results[-1]))
+            puts[STATE_KEY] = encode_message(RoundState("ended", head, record, result=result))
         expected = {RESTORE_KEY: encode_message(state), SETTINGS_KEY: encode_message(settings)}
         await self._metadata.transact(expected, puts, [RESTORE_PREFIX], [READ_ONLY_KEY])
 
-    async def _walk_ancestors(self, number: int) -> AsyncIterator[Revision]:
-        """Yield revision ``number``, its base, that one's base and so on. This omits what a revert has discarded."""
-        yield (revision := await self._ledger.get_revision(number))
-        while revision.number > 0:
-            yield (revision := await self._ledger.get_revision(revision.base_revision))
+    async def _end_lost_rounds(
+        self,
+        state: RestoreState,
+        lost_rounds: range,
+        report: RoundReport,
+        chain: Sequence[Revision],
+        supplied_numbers: set[int],
+    ) -> RoundResult:
+        """Store the results that no earlier or concurrent attempt has stored, and return the last round's."""
+        ended_rounds: set[int] = set()
+        for start in lost_rounds[::MAX_PAGE_SIZE]:
+            ended_rounds.update(item.round_number for item in await self._ledger.list_results(start, MAX_PAGE_SIZE))
 
-    async def _find_available_ancestor(self, state: RestoreState, backup_state: RoundState, number: int) -> Revision:
-        """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""
-        async for revision in self._walk_ancestors(number):
-            if revision == state.weights_revision:
-                return revision
-            if revision.number <= backup_state.head.number:
-                try:
-                    await self._runtime.blobs.get(revision.weights)
-                except RefusalError as error:  # Retention may have deleted them before the backup.
-                    if error.reason != Reason.NOT_FOUND:
-                        raise
-                else:
-                    return revision
-        raise RefusalError(Reason.NOT_FOUND, f"no node has the weights of revision {number} or of any of its ancestors")
+        async def end_lost_round(round_number: int) -> None:
+            head = chain[bisect_right(chain, round_number, key=lambda item: item.round_number) - 1]
+            record = replace(report.record, round_number=round_number)
+            if head.round_number == round_number and head.number in supplied_numbers:
+                record = _name_weights(record, head)  # Collection deletes what the report of its round does not name.
+            blob = await self._records.store_message(replace(report, record=record), round_number)
+            result = RoundResult(round_number, blob, head.number, hash_message(head), report.skip)
+            key = format_numbered_key(RESULT_PREFIX, round_number)
+            await self._metadata.transact(
+                {RESTORE_KEY: encode_message(state), key: None}, {key: encode_message(result)}
+            )
+
+        remaining_rounds = [number for number in lost_rounds if number not in ended_rounds]
+        await map_concurrently(end_lost_round, remaining_rounds, LOST_ROUND_CONCURRENCY)
+        return await self._ledger.get_result(lost_rounds[-1])
+
+    async def _has_blob(self, blob: BlobRef) -> bool:
+        try:
+            await self._runtime.blobs.get(blob)
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:
+                raise
+            return False
+        return True
 
     async def _recover_config(
         self, state: RestoreState, settings: PoolSettings, checkpoint: Checkpoint | None
     ) -> BlobRef:
-        """Return the newest configuration, unless the administrator has configured or upgraded the restored pool."""
+        """Return the newest configuration, with assets and withheld episodes that the pool has."""
         backup = state.backup_settings
-        if checkpoint is None or backup is UNSET or settings.config != backup.config:
+        if checkpoint is None or backup is UNSET:
             return settings.config
-        config = await self._records.get_config(settings.config)
-        if checkpoint.settings_generation <= (backup.generation or 0) or checkpoint.config.version != config.version:
+        config, recovered = await self._records.get_config(settings.config), checkpoint.config
+        if checkpoint.settings_generation <= (backup.generation or 0) or recovered.version != config.version:
             return settings.config
-        return await self._records.store_message(replace(checkpoint.config, withheld=config.withheld))
+        if recovered.withheld is not UNSET and not await self._has_blob(recovered.withheld):
+            recovered = replace(recovered, withheld=config.withheld)
+        # A repeated upgrade from format version 1 derives other assets.
+        return await self._records.store_message(replace(recovered, assets=config.assets))
 
     async def _build_placeholder_report(
-        self, state: RestoreState, backup_state: RoundState, checkpoint: Checkpoint | None, base: Revision
+        self,
+        state: RestoreState,
+        backup_state: RoundState,
+        checkpoint: Checkpoint | None,
+        base: Revision,
+        config: BlobRef,
     ) -> RoundReport:
         """It carries the standings, the best revision and the gates' history on, and names only blobs that exist."""
         previous = await self._records.get_latest_report(backup_state)
@@ -362,7 +467,7 @@ class Reconciliation:
             base_weights=base.weights,
             best_revision=base.number,
             best_weights=base.weights,
-            config=backup_state.head.config,
+            config=config,
             roster=await self._records.store_message(Roster({})),
             quorum=1,
             deadline_ms=1,
@@ -375,13 +480,7 @@ class Reconciliation:
             standings, history, version = previous.standings, previous.get_next_history(), previous.version
         if checkpoint is not None and checkpoint.ended_round > backup_state.ended_round_number:
             standings, history, version = checkpoint.standings, checkpoint.history, checkpoint.config.version
-            if checkpoint.best_revision == (previous.best_revision if previous else 0):  # The backup has its weights.
-                best_revision = checkpoint.best_revision
-        async for ancestor in self._walk_ancestors(base.number):
-            if ancestor.number <= best_revision:
-                break
-        if ancestor.number != best_revision:  # A revert after the checkpoint has discarded it.
-            best_revision = base.number
+            best_revision = checkpoint.best_revision
         skip = Refusal(Reason.ROUND_LOST, message)
         report = RoundReport(record, ZERO_DIGEST, (), None, skip, None, best_revision, standings)
         if version is None:

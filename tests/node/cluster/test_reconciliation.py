@@ -1,0 +1,237 @@
+"""The reconciliation waits for every holder of a revision, and leaves a pool in which every command works."""
+
+import asyncio
+import json
+import shutil
+
+import pytest
+
+from coframe.admin.backup import Backup, write_backup
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.reconciliation import attempt_reconciliation
+from coframe.admin.restored_pool import restore_pool
+from coframe.protocol.errors import CoframeError, Reason
+from coframe.protocol.members import Member
+from coframe.protocol.rounds import RoundReport
+from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
+from coframe.site.client import SiteClient
+from coframe.site.connection import Request
+from coframe.site.credentials import load_credentials
+from coframe.site.enrollment import rotate_key
+from coframe.site.evidence import load_evidence
+from coframe.site.key_recovery import recover_key
+from coframe.site.transport import PoolClient
+from tests.administration.live_pool import invoke_command
+from tests.node.api_pool import expect_refusal
+from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command
+from tests.node.cluster.training_pool import TrainingPool
+
+
+@pytest.fixture
+async def pool(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        yield pool
+
+
+async def back_up_pool(pool: TrainingPool) -> int:
+    return (await write_backup(pool.administrator, pool.directory.parent / "backup"))[1]
+
+
+async def test_site_that_was_invited_at_the_backup_is_awaited(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("early")
+        await pool.administrator.put_members([Member("late", invitation_hash="1" * 64)])
+        await back_up_pool(pool)
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, ["early"])
+        assert (await attempt_reconciliation(pool.administrator)).pending_sites == ("late",)
+        await run_command(cluster.directory, "revoke", "late")
+        assert not (await attempt_reconciliation(pool.administrator)).pending_sites
+
+
+@pytest.mark.parametrize("is_reinstated", [True, False])
+async def test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it(pool, is_reinstated):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        if is_reinstated:
+            await run_command(pool.directory, "revoke", "a")
+        await back_up_pool(pool)
+        await run_command(pool.directory, "reinstate", "a")
+        await pool.run_round(1)
+        head = await pool.administrator.get_head()
+        if not is_reinstated:
+            await run_command(pool.directory, "revoke", "a")
+    async with restore_cluster(pool) as cluster:
+        with pytest.raises(CoframeError, match="sites 'a' have not reported"):
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0)
+        await report_heads(pool, "a")
+        with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+            await pool.sites["a"].pool.get_head()
+        assert "from the weights of revision 1." in await run_command(cluster.directory, "reconcile")
+        assert await pool.administrator.get_head() == head
+        with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
+            await report_heads(pool, "a")
+
+
+async def test_site_that_missed_the_last_lost_round_takes_part_in_the_next(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await back_up_pool(pool)
+        site = pool.sites["a"]
+        await pool.allow_rounds(1)
+        await site.wait_for_round()
+        await update_checkpoint(site.pool, site.store.directory)
+        await site.close()
+    restarted = SiteClient(site.store.directory, site.pool.credentials, site.contributor)
+    pool.sites["a"] = await pool.enter_async_context(restarted)
+    async with restore_cluster(pool):
+        await report_heads(pool, "a")
+        await attempt_reconciliation(pool.administrator)
+        with expect_refusal(Reason.ROUND_LOST):  # A site of release 0.3.0 would keep any entry.
+            await restarted.pool.get_roster_entry(1)
+        assert not (await restarted.wait_for_round()).is_open
+        assert (await pool.run_round(2))[0].revision == 1
+
+
+async def test_supplied_weights_of_a_pending_revert_are_kept(pool, tmp_path):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await back_up_pool(pool)
+        await pool.run_round(1)
+        target = (await pool.administrator.get_head()).message
+        weights = await pool.administrator.download_blob(target.weights)
+        await run_command(pool.directory, "revert", 0)
+        await pool.run_round(2)
+        await run_command(pool.directory, "revert", 1)
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, "a")
+        request = Request("PUT", "/v1/restore/weights/1", object, body=weights)  # As a site that was offline does.
+        await pool.sites["a"].pool.connection.run_operation(lambda attempt: attempt.send_request(request))
+        assert "from the weights of revision 1." in await run_command(cluster.directory, "reconcile")
+        [result] = await pool.administrator.list_results(1, 1)
+        report = await pool.administrator.download_message(result.message.report, RoundReport)
+        assert target.weights in report.list_blobs()  # Collection deletes every other blob of the round.
+        assert await back_up_pool(pool) == 0
+        await pool.run_round(3)
+        assert (await pool.administrator.get_head()).message.base_revision == 1
+
+
+async def test_revert_that_the_last_lost_round_completed_is_not_repeated(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await back_up_pool(pool)
+        await run_command(pool.directory, "revert", 0)
+        await pool.run_round(2)  # The site's checkpoint is of the opening, and has the revert as pending.
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, "a")
+        assert "from the weights of revision 2." in await run_command(cluster.directory, "reconcile")
+
+
+async def test_revert_during_a_round_from_the_same_revision_applies_to_the_next(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await run_command(pool.directory, "revert", 0)
+        await open_next_round(pool, 2)
+        await run_command(pool.directory, "revert", 0)
+        await pool.run_round(2)
+        assert (await open_next_round(pool, 3)).base_revision == 0
+        await run_command(pool.directory, "pause")  # It writes the same ``revert_to``, but requests no revert.
+        await pool.run_round(3)
+        assert (await open_next_round(pool, 4)).base_revision == 3
+
+
+async def test_replaced_administrator_key_cannot_displace_the_generated_one(pool, tmp_path):
+    async with LocalCluster(pool.directory):
+        shutil.copytree(pool.directory / "admin", tmp_path / "laptop")
+        await rotate_key(tmp_path / "laptop")
+        shutil.copytree(tmp_path / "laptop", tmp_path / "replaced")
+        await rotate_key(tmp_path / "laptop")
+        async with PoolClient(load_credentials(tmp_path / "laptop")) as client:
+            await write_backup(client, tmp_path / "backup")
+    async with restore_cluster(pool) as cluster, PoolClient(load_credentials(tmp_path / "replaced")) as client:
+        assert not await recover_key(client, tmp_path / "replaced")
+        await run_command(cluster.directory, "reconcile")
+
+
+async def test_commands_that_the_reconciliation_would_undo_are_refused(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await run_command(pool.directory, "revoke", "a")
+        await run_command(pool.directory, "resume")
+        await back_up_pool(pool)
+    async with restore_cluster(pool) as cluster:
+        for command in [
+            ("reinstate", "a"),
+            ("enroll", "a", "--reissue", "--public-key", "1" * 64),
+            ("resume",),
+            ("revert", 0),
+            ("revert", "--cancel"),
+            ("configure", "--set", "rounds.deadline_s=200"),
+            ("backup", cluster.directory / "backup"),
+        ]:
+            with pytest.raises(CoframeError, match="run `coframe pool reconcile`"):
+                await run_command(cluster.directory, *command)
+        await run_command(cluster.directory, "pause")
+        assert "The pool is paused." in await run_command(cluster.directory, "reconcile")
+
+
+async def check_commands(pool: TrainingPool, directory, revision: int) -> None:
+    assert json.loads(await run_command(directory, "status", "--json"))["head_revision"] == revision
+    assert f"ublished revision {revision}." in await run_command(directory, "explain")
+    arguments = "model", "export", directory / "model.safetensors", "-c", directory / "admin"
+    assert f"Wrote revision {revision}" in await asyncio.to_thread(invoke_command, *arguments)
+    assert await back_up_pool(pool) == 0
+
+
+async def test_commands_work_after_each_of_two_restores_that_lost_a_roster_and_a_configuration(pool, tmp_path):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await back_up_pool(pool)
+        await run_command(pool.directory, "configure", "--set", "rounds.deadline_s=200")
+        await pool.run_round(1)
+        await run_command(pool.directory, "configure", "--set", "rounds.deadline_s=210")
+        (pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME).unlink()
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, "a")
+        await run_command(cluster.directory, "reconcile")
+        await check_commands(pool, cluster.directory, 1)
+    restore_pool(Backup(tmp_path / "backup"), cluster.directory, tmp_path / "second")
+    async with LocalCluster(tmp_path / "second") as cluster:
+        site = pool.sites["a"]
+        assert not site._is_new_record((await site.pool.get_round()).record)  # The placeholder of round 1.
+        await report_heads(pool, "a")
+        await run_command(cluster.directory, "reconcile")
+        await check_commands(pool, cluster.directory, 1)
+        await pool.run_round(2)
+        await check_commands(pool, cluster.directory, 2)
+    assert not load_evidence(site.store.directory)
+
+
+async def test_stalled_uploads_of_a_site_do_not_block_the_reconciliation(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a", "b")
+        await run_command(pool.directory, "pause")
+        await back_up_pool(pool)
+    async with restore_cluster(pool) as cluster:
+        stalled_count = asyncio.Semaphore(0)
+
+        async def stall_upload(offset: int) -> None:
+            if offset:
+                stalled_count.release()
+                await asyncio.Future()
+
+        request = Request("POST", "/v1/restore/checkpoint", object, body=bytes(30 << 20), before_chunk=stall_upload)
+        uploads = [
+            asyncio.create_task(site.pool.connection.run_operation(lambda attempt: attempt.send_request(request)))
+            for site in pool.sites.values()
+        ]
+        for _ in uploads:
+            await stalled_count.acquire()
+        await run_command(cluster.directory, "revoke", "a", "b")
+        await run_command(cluster.directory, "reconcile")
+        assert not any(upload.done() for upload in uploads)
+        for upload in uploads:
+            upload.cancel()
+        await asyncio.gather(*uploads, return_exceptions=True)
