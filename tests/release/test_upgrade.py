@@ -159,7 +159,7 @@ async def test_restore_across_an_upgrade(pool, is_upgrade_in_backup):
         if not is_upgrade_in_backup:
             with expect_refusal(Reason.CONFLICT, "run `coframe pool upgrade` again"):
                 await attempt_reconciliation(pool.administrator)
-            await pool.upgrade()
+            await pool.run_command("upgrade", "--force")  # The checkpoint has the gates.
         await attempt_reconciliation(pool.administrator)
         head = await pool.publish_round(old_head.round_number + 1)
         assert (head.number, head.base_revision, head.version) == (old_head.number + 1, old_head.number, 3)

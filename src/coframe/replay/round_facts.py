@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol, TypeVar
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Message
 from coframe.protocol.error_reports import ErrorReport
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import list_changes
@@ -44,7 +44,12 @@ class RoundFacts(NamedTuple):
 async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundFacts:
     record, number = report.record, report.record.round_number
     base = await source.read_revision(record.base_revision)
-    configs = [await source.read_message(blob, PoolConfig) for blob in (base.config, record.config)]
+    base_config = config = await source.read_message(record.config, PoolConfig)
+    try:
+        base_config = await source.read_message(base.config, PoolConfig)
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND:  # A restore may have lost it.
+            raise
     attempts = assign_attempts(report.refused_attempts or (), number)
     for listing_round in range(number + 1, number + 1 + MAX_LATE_ROUND_COUNT):
         if (following := await source.read_report(listing_round)) is None:
@@ -55,7 +60,7 @@ async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundF
     return RoundFacts(
         report,
         await source.read_report(base.round_number) if base.number else None,
-        list_changes(*configs),
+        list_changes(base_config, config),
         (await source.read_message(record.roster, Roster)).public_keys,
         [item for round_number, item in attempts if round_number == number],
         {member.name: member.state for member in await source.list_members()} if is_below_quorum else {},

@@ -95,7 +95,7 @@ class Route:
     path: str
     roles: frozenset[Role]
     handler: Callable[[Call, Member], Awaitable[object]]
-    admits_revoked: bool = False  # The handler then decides what the last key of a revoked member may do.
+    admits_revoked: bool = False  # The handler then decides what the last key of a revoked site may do.
 
 
 ANY_ROLE = frozenset(Role)

@@ -24,6 +24,7 @@ from coframe.storage.clock import get_unix_time_ms
 
 MAX_MEMBER_LIST_SIZE = 16 << 20  # About 50,000 members.
 MAX_ASSETS_SIZE = 1 << 30
+WEIGHTS_TIMEOUT_S = 100.0  # A client abandons a request after 120 s of interim replies.
 MAX_UNENROLLED_BODY_SIZE = 2 << 10  # A certificate for the longest name, with every character escaped.
 
 
@@ -101,7 +102,12 @@ async def get_settings(call: Call, _: Member) -> PoolSettings:
 
 async def _require_weights(call: Call, weights: BlobRef) -> None:
     """A read from the archive can take minutes. It continues if the request is cancelled."""
-    await wait_with_interim_replies(call.request, call.context.runtime.blobs.get_local_path(weights))
+    try:
+        async with asyncio.timeout(WEIGHTS_TIMEOUT_S):
+            await wait_with_interim_replies(call.request, call.context.runtime.blobs.get_local_path(weights))
+    except TimeoutError:
+        message = f"the node is still reading the weights of round {weights.round_number}; repeat the command later"
+        raise RefusalError(Reason.UNAVAILABLE, message) from None
 
 
 async def put_settings(call: Call, _: Member) -> PoolSettings:

@@ -154,7 +154,7 @@ def _build_report_route(
     """During a restore it also admits a revoked site, which may hold the newest revision."""
 
     async def handle_report(call: Call, member: Member) -> object:
-        if member.is_revoked and (member.role is not Role.SITE or await get_status(call, member) is None):
+        if member.is_revoked and await get_status(call, member) is None:
             message = f"key {call.public_key} of {member.name!r} was revoked or replaced"
             raise RefusalError(Reason.UNAUTHENTICATED, message)
         return await handler(call, member)

@@ -287,7 +287,8 @@ def build_caller_condition(caller: Member, admits_revoked: bool = False) -> Writ
 def _require_key(member: Member | None, public_key: str | None, admits_revoked: bool) -> Member:
     if member is None:
         raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} is not enrolled in this pool")
-    if (member.is_revoked and not admits_revoked) or member.public_key != public_key:
+    is_admitted = not member.is_revoked or (admits_revoked and member.role is Role.SITE)
+    if not is_admitted or member.public_key != public_key:
         raise RefusalError(Reason.UNAUTHENTICATED, f"key {public_key} of {member.name!r} was revoked or replaced")
     return member
 
