@@ -15,6 +15,7 @@ VERSION_2_FILES = {
     "pool/node/memory.current": f"{70 * MIB}\n",
     "pool/node/memory.stat": f"anon 1\ninactive_file {10 * MIB}\n",
 }
+HIGH_LIMIT_FILES = VERSION_2_FILES | {"pool/node/memory.max": "max\n", "pool/node/memory.high": f"{100 * MIB}\n"}
 # A container of version 1 lists the host's path, but mounts its own cgroup at the root.
 VERSION_1_FILES = {
     "list": "4:memory:/docker/1\n1:cpu,cpuacct:/docker/1\n",
@@ -26,7 +27,9 @@ VERSION_1_FILES = {
 }
 
 
-@pytest.mark.parametrize("files", [VERSION_2_FILES, VERSION_1_FILES], ids=["version 2", "version 1"])
+@pytest.mark.parametrize(
+    "files", [VERSION_2_FILES, HIGH_LIMIT_FILES, VERSION_1_FILES], ids=["version 2", "memory.high", "version 1"]
+)
 def test_cgroup_limits_apply(files: dict[str, str], tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     for name, text in files.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)

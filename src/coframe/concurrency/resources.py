@@ -15,6 +15,7 @@ CGROUP_ROOT = Path("/sys/fs/cgroup")
 # For cgroup version 2, then version 1: the limit's file, the usage's file, and the reclaimable part in memory.stat.
 _MEMORY_NAMES = (
     ("memory.max", "memory.current", "inactive_file"),
+    ("memory.high", "memory.current", "inactive_file"),  # Above it, the kernel throttles the process.
     ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"),
 )
 _CPU_NAMES = (("cpu.max",), ("cpu.cfs_quota_us", "cpu.cfs_period_us"))
