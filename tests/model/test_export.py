@@ -69,6 +69,39 @@ def test_two_cameras_and_a_state_vector_match_the_integer_model(tmp_path):
         model.encode_frames(frames[0], states)
 
 
+@pytest.mark.parametrize("activation", ["relu", "leaky_relu"])
+def test_deep_model_equals_the_integer_model(tmp_path, activation):
+    config, path = ModelConfig(256, 16, 128, Architecture(3, 8, 1, activation=activation)), tmp_path / "model"
+    weights, raw = initialize_weights(config, 0), generate_raw_episodes(99, 64)
+    weights = train(
+        config, Recipe(20), weights, EpisodeSource(generate_mixed_episodes(STEM, [0], 16)).sample_transitions(1280, b"")
+    )
+    path.write_bytes(export_model(config, STEM, weights, {}))
+    model, network = WorldModel.load(path), Network(config, weights)
+    expected = network.encode(STEM.compute_frame_features(raw.frames[:, 0]))
+    for step in range(5):
+        expected = network.predict(expected, STEM.compute_action_features(raw.actions[:, step]))
+    rollout = model.predict_rollout(model.encode_frames(raw.frames[:, 0]), raw.actions[:, :5])
+    assert rollout.dtype == np.float32
+    np.testing.assert_array_equal(rollout[:, -1], expected / 1024)
+
+
+@pytest.mark.parametrize(
+    ("method", "arguments"),
+    [
+        ("predict_step", (np.zeros((3, 64)), np.zeros((4, 3)))),
+        ("predict_rollout", (np.zeros((3, 64)), np.zeros((4, 5, 3)))),
+        ("predict_step", (np.zeros(64), [[0, 0, 0], [0]])),
+        ("predict_step", (np.zeros(64), ["a", "b", "c"])),
+        ("decode_latents", ([[0], []],)),
+        ("encode_features", (np.zeros(7),)),
+    ],
+)
+def test_wrong_shape_is_a_shape_error(path, method, arguments):
+    with pytest.raises(ShapeError):
+        getattr(WorldModel.load(path), method)(*arguments)
+
+
 def test_version_1_export_loads(tmp_path):
     config, path = ModelConfig(256, 16, 128), tmp_path / "model.safetensors"
     weights, frames = initialize_weights(config, 0), generate_raw_episodes(99, 4).frames

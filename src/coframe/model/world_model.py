@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -12,6 +13,7 @@ from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMI
 from coframe.model.layout import LATENT_WIDTH, Part
 from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels, quantize_actions
 from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.model_config import Architecture
 from coframe.protocol.releases import UPGRADE_ADVICE
 
 Float32Array = NDArray[np.float32]
@@ -28,13 +30,27 @@ _FORMATS = {
 
 
 def _apply_weight(values: Int16Array | Float32Array, weight: Float32Array) -> Float32Array:
-    """Return `values @ weight.T` as one matrix product over all leading axes."""
-    products = np.asarray(values, np.float32).reshape(-1, values.shape[-1]) @ weight.reshape(len(weight), -1).T
+    """Return `values @ weight.T` as one matrix product over all leading axes, in the precision of `weight`."""
+    products = np.asarray(values, weight.dtype).reshape(-1, values.shape[-1]) @ weight.reshape(len(weight), -1).T
     return products.reshape(*values.shape[:-1], len(weight))
 
 
+def _convert_array(name: str, values: ArrayLike, dtype: type[np.generic] | None = None) -> NDArray[Any]:
+    try:
+        array = np.asarray(values, dtype)
+    except (ValueError, TypeError) as error:
+        raise ShapeError(f"{name} are not a rectangular array of numbers: {error}") from error
+    if array.dtype.kind not in "biuf":
+        raise ShapeError(f"{name} have the type {array.dtype}, expected numbers")
+    return array
+
+
+def _count_layers(tensors: Mapping[str, Float32Array], part: Part) -> int:
+    return sum(name.startswith(part) and name.endswith(".bias") for name in tensors)
+
+
 def _convert_latents(latents: ArrayLike) -> Float32Array:
-    values = np.asarray(latents, np.float32)
+    values = _convert_array("latents", latents, np.float32)
     check_shape("latents", values, (*values.shape[:-1], LATENT_WIDTH))
     return values
 
@@ -46,6 +62,18 @@ class WorldModel:
         self.tensors, self.metadata = tensors, metadata
         has_encoder = "stem.encoder.model" in tensors
         self._encoder = EncoderMap.from_tensors(tensors, "stem.encoder.", thread_count=0) if has_encoder else None
+        # Rounding errors grow with the depth. Beyond the presets', only the integer model's own rounding keeps the
+        # tolerance of docs/model.md. That needs exact sums, and so float64.
+        presets = Architecture()
+        self._is_exact = (
+            _count_layers(tensors, "encoder") > presets.encoder_depth + 1
+            or _count_layers(tensors, "predictor") > presets.predictor_depth + 1
+        )
+        self._weights: dict[str, Any] = {
+            name: tensor.astype(np.float64) if self._is_exact else tensor
+            for name, tensor in tensors.items()
+            if name.endswith(".weight")
+        }
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> "WorldModel":
@@ -82,17 +110,17 @@ class WorldModel:
 
     def compute_features(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
         """Map the arguments of `encode_frames` to the stem's features [..., feature]."""
-        weight = self.tensors["stem.frame.weight"]
+        weight = self._weights["stem.frame.weight"]
         if self._encoder is None:
             pixels = prepare_pixels(frames, self.camera_count, (weight.shape[1] // self.camera_count, weight.shape[2]))
         else:
             pixels = self._encoder.compute_levels(frames)
         features = _apply_weight(pixels, weight) + self.tensors["stem.frame.bias"]
-        state_values = np.empty((*pixels.shape[:-1], 0)) if states is None else np.asarray(states)
+        state_values = np.empty((*pixels.shape[:-1], 0)) if states is None else _convert_array("states", states)
         check_shape("states", state_values, (*pixels.shape[:-1], self.state_width))
         if self.state_width:
             features += self._project_vectors("state", state_values)
-        return features.clip(-_FEATURE_LIMIT, _FEATURE_LIMIT)
+        return self._round_values(features, _FEATURE_LIMIT)
 
     def encode_frames(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
         """Map RGB frames [..., height, width, 3] of any size to latents [..., 64].
@@ -103,7 +131,9 @@ class WorldModel:
 
     def encode_features(self, features: Float32Array) -> Float32Array:
         """Map the result of `compute_features` to latents. All revisions of a pool have the same features."""
-        return self._run_layers("encoder", features)
+        values = _convert_array("features", features, np.float32)
+        check_shape("features", values, (*values.shape[:-1], len(self.tensors["stem.frame.bias"])))
+        return self._run_layers("encoder", values)
 
     def decode_latents(self, latents: ArrayLike) -> Float32Array:
         """Map latents [..., 64] to estimates of the stem's features [..., feature]."""
@@ -112,15 +142,22 @@ class WorldModel:
     def predict_step(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
         """Map latents [..., 64] and actions [..., action] in the logs' units to the next latents. Axes broadcast."""
         current = _convert_latents(latents)
-        features = self._project_vectors("action", np.asarray(actions)).clip(-_FEATURE_LIMIT, _FEATURE_LIMIT)
-        shape = np.broadcast_shapes(current.shape[:-1], features.shape[:-1])
+        features = self._project_vectors("action", _convert_array("actions", actions))
+        features = self._round_values(features, _FEATURE_LIMIT)
+        try:
+            shape = np.broadcast_shapes(current.shape[:-1], features.shape[:-1])
+        except ValueError as error:
+            raise ShapeError(
+                f"latents and actions have the leading axes {current.shape[:-1]} and {features.shape[:-1]}, "
+                "expected axes that broadcast"
+            ) from error
         inputs = np.concatenate([np.broadcast_to(part, (*shape, part.shape[-1])) for part in (current, features)], -1)
         increments = self._run_layers("predictor", inputs)
         return (current + increments).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
 
     def predict_rollout(self, latents: ArrayLike, actions: ArrayLike) -> Float32Array:
         """Apply actions [..., step, action] in turn. Return the latents [..., step, 64] after each."""
-        sequence = np.asarray(actions)
+        sequence = _convert_array("actions", actions)
         if sequence.ndim < 2 or sequence.shape[-2] == 0:
             raise ShapeError(f"actions have shape {sequence.shape}, expected (..., steps, {self.action_width})")
         predictions = []
@@ -130,16 +167,21 @@ class WorldModel:
         return np.stack(predictions, axis=-2)
 
     def _project_vectors(self, kind: str, values: NDArray[np.number]) -> Float32Array:
-        center, scale, weight = (self.tensors[f"stem.{kind}.{name}"] for name in ("center", "scale", "weight"))
-        return _apply_weight(quantize_actions(values, center, scale, f"{kind}s"), weight)
+        center, scale = (self.tensors[f"stem.{kind}.{name}"] for name in ("center", "scale"))
+        return _apply_weight(quantize_actions(values, center, scale, f"{kind}s"), self._weights[f"stem.{kind}.weight"])
+
+    def _round_values(self, values: Float32Array, limit: float) -> Float32Array:
+        if self._is_exact:
+            values = (np.floor(values * BIAS_INPUT + 0.5) / BIAS_INPUT).astype(np.float32)
+        return values.clip(-limit, limit)
 
     def _run_layers(self, part: Part, values: Float32Array) -> Float32Array:
-        layer_count = sum(name.startswith(part) and name.endswith(".bias") for name in self.tensors)
-        if not layer_count:
+        if not (layer_count := _count_layers(self.tensors, part)):
             raise CoframeError(f"the model has no {part}, expected the tensor '{part}.0.bias'")
         for position in range(layer_count):
             if position:
-                values = np.maximum(values, _NEGATIVE_SLOPES[self.metadata["activation"]] * values)
-            values = _apply_weight(values, self.tensors[f"{part}.{position}.weight"])
-            values = (values + self.tensors[f"{part}.{position}.bias"]).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
+                leak = _NEGATIVE_SLOPES[self.metadata["activation"]] * values
+                values = np.maximum(values, np.floor(leak * BIAS_INPUT) / BIAS_INPUT if self._is_exact else leak)
+            values = _apply_weight(values, self._weights[f"{part}.{position}.weight"])
+            values = self._round_values(values + self.tensors[f"{part}.{position}.bias"], _ACTIVATION_LIMIT)
         return values
