@@ -61,6 +61,7 @@ def measure_start(directory: Path, stem: Stem, thread_count: int) -> str:
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())
     start, cpu_start = time.perf_counter(), time.process_time()
     with closing(SiteLogs(directory, SiteSettings(directory / "logs", thread_count))) as logs:
+        logs.load_index()
         index_s = time.perf_counter() - start
         source = logs.select_stem(stem, create_open_config(MODEL_PRESETS["small"], Recipe()))
         with source.suspend_refill():

@@ -3,6 +3,7 @@
 import json
 import shutil
 from collections.abc import Callable, Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -13,10 +14,12 @@ from coframe.formats import get_round_format
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Bytes, encode_message, hash_message
-from coframe.protocol.errors import IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Standing
 from coframe.protocol.report_extracts import build_extract
-from coframe.protocol.rounds import Refusal, RoundReport, Verdict
+from coframe.protocol.rounds import Receipt, Refusal, RoundReport, Verdict
+from coframe.protocol.signatures import Signed
+from coframe.replay import verification
 from coframe.replay.bundle import Bundle
 from coframe.replay.cosigning import load_own_cosignature
 from coframe.replay.recomputation import Recomputer
@@ -25,6 +28,8 @@ from coframe.site.credentials import load_credentials
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.settings import load_settings
+from coframe.site.state import HistoryEntry, SiteStore
+from coframe.storage.files import read_message_file
 from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool
 from tests.node.api_pool import expect_refusal
@@ -144,7 +149,8 @@ def test_cosignature_counts_the_rounds_that_the_auditor_skipped(
     assert run_replay(pool.sites["a"].store.directory)["unchecked"][1].startswith("2 rounds that auditor")
     monkeypatch.setattr("coframe.replay.verification.MIN_DELTAS_FOR_PROCESSES", 0)
     run_replay(auditor_directory)
-    assert load_own_cosignature(auditor_directory).message.unchecked_round_count == 0
+    signed = load_own_cosignature(auditor_directory, load_credentials(auditor_directory))
+    assert signed.message.unchecked_round_count == 0
 
 
 @pytest.mark.parametrize("last_round", [1, 3])
@@ -233,3 +239,79 @@ def test_token_from_a_machine_with_a_slow_clock_is_valid(pool: LivePool, monkeyp
         patches.setattr("time.time", lambda: 1e9)
         token = pool.run_command("token").strip()
     assert pool.send_request("GET", "/metrics", f"Bearer {token}")[0] == 200
+
+
+def test_follow_trusts_only_an_auditors_own_cosignature(
+    pool: LivePool, auditor_directory: Path, tmp_path: Path
+) -> None:
+    run_replay(auditor_directory)
+    options = "--follow", "--last-round=3"
+    with pytest.raises(IntegrityError, match="the pool key is"):
+        run_replay(auditor_directory, *options, "--pool-key", "0" * 64)
+    site_directory = shutil.copytree(pool.sites["a"].store.directory, tmp_path / "site")
+    shutil.copy(path := auditor_directory / "cosignature.json", site_directory)
+    assert run_replay(site_directory, *options)["round_count"] == 3
+
+    auditor = load_credentials(auditor_directory)
+    for changes, expected in (
+        ({"round_number": 4}, "the history ends before that round"),
+        ({"head_hash": "22" * 32}, "another head after round 3"),
+        ({"auditor": "other"}, "is of auditor 'other'"),
+    ):
+        cosignature = read_message_file(site_directory / path.name, Signed[Cosignature]).message
+        path.write_bytes(encode_message(auditor.key.sign_message(replace(cosignature, **changes))))
+        with pytest.raises(IntegrityError, match=expected):
+            run_replay(auditor_directory, *options)
+
+
+def test_following_auditor_catches_up_over_a_link_that_fails_in_every_second_round(
+    auditor_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    recompute_round, round_numbers = verification.recompute_round, []
+
+    async def fail_every_second_round(recomputer: Recomputer, report: RoundReport) -> None:
+        round_numbers.append(report.record.round_number)
+        assert len(round_numbers) < 20
+        if len(round_numbers) % 2 == 0:
+            raise UnavailableError("the link failed")
+        await recompute_round(recomputer, report)
+
+    monkeypatch.setattr(verification, "recompute_round", fail_every_second_round)
+    monkeypatch.setattr("coframe.cli.replay.RETRY_DELAY_S", 0)
+    invoke_command("replay", "--credentials", auditor_directory, "--follow", "--last-round=3")
+    assert read_message_file(auditor_directory / "cosignature.json", Signed[Cosignature]).message.round_number == 3
+
+
+def test_required_auditor_is_not_hidden_by_another(pool: LivePool, auditor_directory: Path) -> None:
+    run_replay(auditor_directory, "--first-round=3")
+    run_replay(pool.add_member("thorough", "--role", "auditor"))
+    try:
+        key = load_credentials(auditor_directory).key.public_key
+        assert run_replay(pool.sites["a"].store.directory, "--auditor-key", key)["unchecked"][-1].startswith("2 rounds")
+    finally:
+        pool.run_command("revoke", "thorough")
+
+
+@pytest.mark.parametrize("stored_message", ["receipt", "record"])
+def test_site_replay_fails_if_the_pool_lacks_a_round_that_the_site_knows(
+    pool: LivePool, tmp_path: Path, stored_message: str
+) -> None:
+    directory, key = shutil.copytree(pool.sites["a"].store.directory, tmp_path / "site"), Forgery(pool, 3).key
+    with closing(SiteStore(directory)) as store:
+        if stored_message == "receipt":
+            store.append_history(HistoryEntry(4, 0, None, None, key.sign_message(Receipt(4, "a", "0" * 64)), None))
+        else:
+            record = key.sign_message(replace(store.state.record.message, round_number=4))
+            pool.run_coroutine(store.update_state(record=record))
+    with pytest.raises(IntegrityError, match=f"{stored_message} of round 4"):
+        run_replay(directory)
+    assert run_replay(directory, "--last-round=3")["round_count"] == 3
+
+
+def test_site_replay_names_an_aborted_round(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_definition(20, 1, format_version=3)) as pool:
+        directory = pool.add_site("a")
+        pool.open_round()
+        pool.run_command("abort")
+        pool.finish_round()
+        assert "the verdicts of round 1, which an administrator aborted" in run_replay(directory)["unchecked"]

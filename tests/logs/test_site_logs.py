@@ -13,7 +13,7 @@ from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config
 from coframe.simulation.warehouse import create_stem
 from coframe.site.disclosure_policy import DisclosurePolicy
-from coframe.site.logs import LogError, LogOptions, discovery, hdf5, lerobot
+from coframe.site.logs import LogError, LogOptions, discovery, episode_keys, hdf5, lerobot
 from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.ros import bag
 from coframe.site.settings import SiteSettings
@@ -168,6 +168,24 @@ def test_episodes_keep_their_side_when_renamed_copied_or_renumbered(tmp_path):
     assert read_sides(tmp_path) == sides
     for path in paths[:-1]:
         path.unlink()
+    assert read_sides(tmp_path) == sides
+
+
+def test_copy_that_is_unreadable_while_it_is_indexed_is_not_trained_on(tmp_path, monkeypatch):
+    def fail_in_the_copy(episode, episode_id, compute_key=episode_keys._compute_content_key):
+        with monkeypatch.context() as patches:
+            patches.setattr(type(episode.source.reader), "read_images", raise_log_error)
+            return compute_key(episode, episode_id)
+
+    def raise_log_error(*_):
+        raise LogError("the video is truncated")
+
+    write_random_logs(tmp_path / "logs/a.hdf5", 20)
+    sides = read_sides(tmp_path)
+    shutil.copy(tmp_path / "logs/a.hdf5", tmp_path / "logs/copy.hdf5")
+    with monkeypatch.context() as patches:
+        patches.setattr(episode_keys, "_compute_content_key", fail_in_the_copy)
+        assert read_sides(tmp_path) == sides
     assert read_sides(tmp_path) == sides
 
 

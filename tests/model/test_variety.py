@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from coframe.model.data import EpisodeSource
+from coframe.model.stem import StateMap
 from coframe.model.variety import InsufficientVarietyError, check_variety, measure_variety
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import Warehouse, create_stem, generate_episodes, generate_mixed_episodes
@@ -44,3 +45,15 @@ def test_sensor_noise_is_no_variety():
 def test_constant_action_is_refused():
     with pytest.raises(InsufficientVarietyError, match="distinct actions is 1, expected at least 2"):
         check_variety(replace(VARIED, actions=VARIED.actions[:1].repeat(2000, axis=0)), PUBLIC)
+
+
+@pytest.mark.parametrize(("frozen_columns", "expected"), [(slice(0, -32), "frames"), (slice(-32, None), "states")])
+def test_image_and_state_each_need_variety(frozen_columns, expected):
+    frame_projection, state_projection = STEM.frame_projection.copy(), np.zeros((2, STEM.feature_width), np.int16)
+    frame_projection[..., -32:], state_projection[:, -32:] = 0, 1
+    state_map = StateMap(np.zeros(2, np.float32), np.ones(2, np.float32), state_projection)
+    stem, features = replace(STEM, frame_projection=frame_projection, state=state_map), VARIED.current.copy()
+    check_variety(VARIED, PUBLIC, stem)
+    features[:, frozen_columns] = features[0, frozen_columns]
+    with pytest.raises(InsufficientVarietyError, match=f"distinct {expected} is 1,"):
+        check_variety(replace(VARIED, current=features), PUBLIC, stem)

@@ -64,6 +64,7 @@ class MockNode:
                 web.get("/v1/checkpoint", self._reply_null),
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
+                web.get("/v1/next-round", self._refuse_endpoint),
                 web.get("/v1/revisions", self._list_revisions),
                 web.post("/v1/rounds/{round}/commitment", self._pin_commitment),
                 web.put("/v1/rounds/{round}/payload", self._receive_payload),
@@ -153,6 +154,9 @@ class MockNode:
         (name,) = self.pool.roster.public_keys
         certificate = KeyCertificate(name, request.headers["Authorization"].split()[1], KeyChange())
         return build_reply(self.pool.key.sign_message(certificate))
+
+    async def _refuse_endpoint(self, _: web.Request) -> web.Response:
+        return build_reply(Refusal(Reason.NOT_FOUND, "there is no endpoint"), 404)
 
     async def _reply_null(self, _: web.Request) -> web.Response:
         return build_reply(None)

@@ -76,7 +76,7 @@ async def test_join_warns_of_small_logs_and_names_the_setting(administrator, tmp
     arguments = "site", "join", *(tmp_path / "i").iterdir(), "-d", tmp_path / "site", "--data", logs_path
     result = await asyncio.to_thread(CliRunner().invoke, ROOT_GROUP, list(map(str, arguments)))
     assert result.exit_code == 0 and "the logs are too small" in result.stderr
-    assert "--min-transition-count 0" in result.stderr
+    assert "min_transition_count = 0" in result.stderr and "site join" not in result.stderr
     assert "20 local_steps, min_local_steps is 100" in result.stderr
     assert "set min_local_steps = 20 under [disclosure]" in result.stderr
     assert "quorum is 1, min_quorum is 3" in result.stderr

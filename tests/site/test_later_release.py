@@ -15,7 +15,7 @@ from coframe.site.state import read_history
 from tests.site import mock_node, mock_pool
 from tests.site.test_client import run_audited_round
 
-LATER_RELEASE = "0.4.0"
+LATER_RELEASE = "9.0.0"
 
 
 def add_field(message):

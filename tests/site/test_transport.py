@@ -121,6 +121,24 @@ async def test_long_poll_moves_to_another_node(pool, nodes, client, exchanges, f
     assert exchanges[-1].node_index == 1
 
 
+async def test_download_that_advances_does_not_time_out(pool, nodes, credentials):
+    async def cut_connection(name, request):
+        if name == "download_record":
+            await wait_until(lambda: received_size > (request.http_range.start or 0))
+            request.transport.abort()
+
+    def count_chunk(offset, chunk):
+        nonlocal received_size
+        received_size = offset + len(chunk)
+
+    received_size, blob = 0, pool.add_blob(DATA[: 5 << 16])
+    for node in nodes:
+        node.on_point = cut_connection
+    async with PoolClient(credentials, ClientOptions(retry_timeout_s=0.02)) as client:
+        await client.download_chunks(blob, count_chunk)
+    assert received_size == blob.size
+
+
 async def test_upload_resumes_on_the_same_node_after_a_connection_reset(pool, nodes, client, commitment, exchanges):
     arm_fault(nodes[0], "upload", "reset")
     await client.submit_payload(commitment, DATA)

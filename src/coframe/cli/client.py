@@ -17,6 +17,7 @@ from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import Revision
 from coframe.site.checkpoint_file import update_checkpoint
 from coframe.site.credentials import load_credentials
+from coframe.site.enrollment import complete_key_change
 from coframe.site.key_recovery import recover_key
 from coframe.site.network_settings import NetworkSettings, build_client_options, load_network_settings
 from coframe.site.transport import ClientOptions, PoolClient
@@ -47,8 +48,11 @@ def run_with_client(
             try:
                 return await operation(client)
             except RefusalError as error:
-                if error.reason != Reason.UNAUTHENTICATED or not await recover_key(client, directory):
+                if error.reason != Reason.UNAUTHENTICATED or not (
+                    await recover_key(client, directory) or await complete_key_change(directory, options)
+                ):
                     raise
+        async with PoolClient(load_credentials(directory), options) as client:
             return await operation(client)
 
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)

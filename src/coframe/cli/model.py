@@ -2,37 +2,43 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from pathlib import Path
-from typing import NamedTuple
 
 import click
 import numpy as np
 
 from coframe.aggregation.assets import decode_assets
 from coframe.cli.client import check_revision_number, choose_source, fetch_revision, run_with_client
+from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import print_json
 from coframe.model.export import export_model
 from coframe.protocol.blobs import BlobRef
+from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import Bytes, decode_message, hash_message
+from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
 from coframe.replay.bundle import Bundle
 from coframe.replay.history_checks import check_chain
+from coframe.site.input_layout import load_input_layout
+from coframe.site.network_settings import SETTINGS_FILE_NAME
+from coframe.site.pool_cache import PoolCache
+from coframe.site.settings import load_settings
+from coframe.site.site_export import Export, build_site_export, describe_revision
+from coframe.site.site_logs import SiteLogs
+from coframe.site.site_model import load_action_map
 from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
 
 
-class Export(NamedTuple):
-    content: bytes
-    metadata: dict[str, str]
-
-
+@interrupt_immediately()
 def export_revision(
     output_path: Path, credentials: Path | None, bundle_directory: Path | None, revision: int | None, as_json: bool
 ) -> None:
     source = choose_source(credentials, bundle_directory)
     if bundle_directory is None:
-        content, metadata = run_with_client(source, lambda client: _export_from_pool(client, revision))
+        content, metadata = run_with_client(source, lambda client: _export_from_pool(client, source, revision))
     else:
         content, metadata = asyncio.run(_export_from_bundle(source, revision))
     write_output_file(output_path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
@@ -42,9 +48,11 @@ def export_revision(
         click.echo(f"Wrote revision {metadata['revision']} ({metadata['revision_hash']}) to {output_path}.")
 
 
-async def _export_from_pool(client: PoolClient, number: int | None) -> Export:
+async def _export_from_pool(client: PoolClient, directory: Path, number: int | None) -> Export:
     revision = await fetch_revision(client, number)
-    return await _build_export(client.credentials.identity.public_key, revision, client.download_blob)
+    site_directory = directory if (await client.get_member()).role == Role.SITE else None
+    config, pool_key = await PoolCache().get_revision_config(client, revision), client.credentials.identity.public_key
+    return await _build_export(pool_key, revision, config, client.download_blob, site_directory)
 
 
 async def _export_from_bundle(directory: Path, number: int | None) -> Export:
@@ -55,12 +63,31 @@ async def _export_from_bundle(directory: Path, number: int | None) -> Export:
     async def read_blob(blob: BlobRef) -> Bytes:
         return bundle.read_blob(blob)
 
-    return await _build_export(bundle.pool, bundle.revisions[-1 if number is None else number].message, read_blob)
+    revision = bundle.revisions[-1 if number is None else number].message
+    config = decode_message(bundle.read_blob(revision.config), PoolConfig)
+    return await _build_export(bundle.pool, revision, config, read_blob)
 
 
-async def _build_export(pool: str, revision: Revision, read_blob: Callable[[BlobRef], Awaitable[Bytes]]) -> Export:
-    config = decode_message(await read_blob(revision.config), PoolConfig)
-    stem = decode_assets(await read_blob(config.assets)).stem
+async def _build_export(
+    pool: str,
+    revision: Revision,
+    config: PoolConfig,
+    read_blob: Callable[[BlobRef], Awaitable[Bytes]],
+    site_directory: Path | None = None,
+) -> Export:
+    assets = decode_assets(await read_blob(config.assets))
     weights = np.frombuffer(await read_blob(revision.weights), np.int32)
-    metadata = {"pool": pool, "revision": str(revision.number), "revision_hash": hash_message(revision)}
-    return Export(export_model(config.model, stem, weights, metadata), metadata)
+    metadata = describe_revision(pool, revision.number, hash_message(revision))
+    if site_directory is None:
+        return Export(export_model(config.model, assets.stem, weights, metadata), metadata)
+    settings, layout = load_settings(site_directory), None
+    if settings.data is not None:
+        with closing(SiteLogs(site_directory, settings)) as logs:
+            layout = logs.resolve_layout(assets.stem)
+    elif (layout := load_input_layout(site_directory, None, settings.logs, assets.stem)) is None and (
+        settings.logs.action_scale or settings.logs.state_scale
+    ):
+        path = site_directory / SETTINGS_FILE_NAME
+        raise ConfigError(f"action_scale and state_scale apply to the logs' columns; set `data` in {path}")
+    action_map = load_action_map(site_directory, settings, assets.stem)
+    return build_site_export(site_directory, settings, config.model, assets, weights, layout, action_map, metadata)

@@ -11,18 +11,25 @@ from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.cosignatures import Cosignature
+from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.signatures import Signed
 from coframe.replay.bundle import Bundle
-from coframe.replay.cosigning import load_own_cosignature
 from coframe.replay.history_checks import is_blob_missing
-from coframe.replay.member_replay import Expectations, MemberReplay, describe_lost_rounds, record_cosignatures
+from coframe.replay.member_replay import (
+    Expectations,
+    MemberReplay,
+    describe_lost_rounds,
+    record_cosignatures,
+    resume_replay,
+)
 from coframe.replay.verification import ReplaySummary, create_pool_recomputer, replay_bundle
 from coframe.site.network_settings import load_network_settings
 from coframe.site.transport import PoolClient
 from coframe.storage.files import read_message_file
 
 RETRY_DELAY_S = 5.0
+MAX_BATCH_ROUND_COUNT = 32  # With --follow, an auditor cosigns after each batch, and a failure repeats the batch.
 
 
 def replay_history(
@@ -44,6 +51,8 @@ def replay_history(
         raise CoframeError("--follow, --first-round and --last-round need --credentials; a bundle is replayed whole")
     if is_following and (head_hash or auditor_keys):
         raise CoframeError("--head-hash and --auditor-key apply to one head, so they cannot be used with --follow")
+    if last_round is not None and last_round < first_round:
+        raise CoframeError(f"the last round, {last_round}, is before the first round, {first_round}")
     cosignatures = [read_message_file(path, Signed[Cosignature]) for path in cosignature_paths]
     expectations = Expectations(pool_key, head_hash, auditor_keys, cosignatures, allows_lost_rounds)
 
@@ -66,15 +75,20 @@ def replay_history(
         return summary.last_round
 
     async def follow_pool(client: PoolClient) -> None:
-        own = load_own_cosignature(directory)
-        start = max(first_round, own.message.round_number + 1 if own else 1)
+        start, batch_round_count, has_resumed = first_round, MAX_BATCH_ROUND_COUNT, False
         while last_round is None or start <= last_round:
             try:
-                if await client.get_outcome(start, MAX_WAIT_MS) is not None:
-                    has_last_round = last_round is not None and await client.get_outcome(last_round) is not None
-                    start = await replay_live(client, start, last_round if has_last_round else None) + 1
+                if not has_resumed:
+                    start, has_resumed = max(start, await resume_replay(client, directory, expectations) + 1), True
+                    if start > first_round:
+                        click.echo(f"The pool's chain has this auditor's cosignature of round {start - 1}.", err=True)
+                elif await client.get_outcome(start, MAX_WAIT_MS) is not None:
+                    end = min(start + batch_round_count - 1, last_round or MAX_INTEGER)
+                    start = await replay_live(client, start, end if await client.list_results(end, 1) else None) + 1
+                    batch_round_count = min(2 * batch_round_count, MAX_BATCH_ROUND_COUNT)
             except UnavailableError as error:
                 click.echo(f"warning: retrying from round {start}: {error}", err=True)
+                batch_round_count = 1
                 await asyncio.sleep(RETRY_DELAY_S)
 
     if bundle_directory is not None:

@@ -3,16 +3,19 @@
 A delta and its audit disclose sums over batches. A sum hides its terms only if they differ.
 """
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from coframe.model.data import Episodes, Transitions
 from coframe.model.formats import Int16Array
+from coframe.model.stem import Stem
 from coframe.protocol.errors import CoframeError
 
 MIN_DISTINCT_FRAME_COUNT = 16  # journal/frame-recovery.md has the measurements behind these values.
 MIN_DISTINCT_ACTION_COUNT = 2
+MIN_DISTINCT_STATE_COUNT = 2
 # Two frames count as equal below this fraction of the squared change in a public step, which covers sensor noise.
 _FRAME_DISTANCE_FRACTION = 1 / 16
 # Only this share of the examples must be varied, so a robot may be idle in the rest. A batch of 64 then lacks a varied
@@ -50,10 +53,24 @@ def measure_variety(transitions: Transitions, public_episodes: Episodes) -> Vari
     )
 
 
-def check_variety(transitions: Transitions, public_episodes: Episodes) -> None:
-    """Raise `InsufficientVarietyError` if a site must not submit a delta that it trained on `transitions`."""
-    minimums = {"frames": MIN_DISTINCT_FRAME_COUNT, "actions": MIN_DISTINCT_ACTION_COUNT}
-    for (name, minimum), count in zip(minimums.items(), measure_variety(transitions, public_episodes), strict=True):
+def check_variety(transitions: Transitions, public_episodes: Episodes, stem: Stem | None = None) -> None:
+    """Raise `InsufficientVarietyError` if a site must not submit a delta that it trained on `transitions`.
+
+    If `stem` has a state, its features are counted apart from the image's, so that neither stands in for the other.
+    """
+    state_counts = []
+    if stem is not None and stem.state is not None:
+        is_state = stem.state.projection.any(axis=0)
+        state_counts = [("states", _count_distinct_rows(transitions.current[:, is_state], 0), MIN_DISTINCT_STATE_COUNT)]
+        is_image = stem.frame_projection.any(axis=(0, 1, 2))
+        transitions = replace(transitions, current=transitions.current[:, is_image])
+        public_episodes = replace(public_episodes, frame_features=public_episodes.frame_features[..., is_image])
+    variety = measure_variety(transitions, public_episodes)
+    for name, count, minimum in (
+        ("frames", variety.frame_count, MIN_DISTINCT_FRAME_COUNT),
+        ("actions", variety.action_count, MIN_DISTINCT_ACTION_COUNT),
+        *state_counts,
+    ):
         if count < minimum:
             raise InsufficientVarietyError(
                 f"the logs have too little variety: their effective number of distinct {name} is {int(count)}, "

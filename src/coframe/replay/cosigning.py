@@ -10,15 +10,27 @@ from coframe.protocol.signatures import Signed, verify_message
 from coframe.replay.history_checks import check_chain, locate_errors, require_equal
 from coframe.replay.pool_history import PoolHistory, fetch_history
 from coframe.replay.verification import ReplaySummary
+from coframe.site.credentials import Credentials
 from coframe.site.transport import PoolClient
 from coframe.storage.files import read_message_file, write_file_atomically
 
 COSIGNATURE_FILE_NAME = "cosignature.json"
 
 
-def load_own_cosignature(directory: Path) -> Signed[Cosignature] | None:
+def load_own_cosignature(directory: Path, credentials: Credentials) -> Signed[Cosignature] | None:
+    """Return the auditor's newest cosignature. It can be from an earlier key."""
     path = directory / COSIGNATURE_FILE_NAME
-    return read_message_file(path, Signed[Cosignature]) if path.exists() else None
+    if not path.exists():
+        return None
+    signed = read_message_file(path, Signed[Cosignature])
+    with locate_errors(f"{path} is damaged"):
+        cosignature = verify_message(signed, signed.message.public_key)
+    if (cosignature.pool, cosignature.auditor) != (credentials.identity.public_key, credentials.name):
+        raise IntegrityError(
+            f"{path} is of auditor {cosignature.auditor!r} in pool {cosignature.pool[:16]}, expected "
+            f"{credentials.name!r} in pool {credentials.identity.public_key[:16]}; move it out of the directory"
+        )
+    return signed
 
 
 async def cosign_head(client: PoolClient, directory: Path, history: PoolHistory, summary: ReplaySummary) -> Cosignature:
@@ -26,7 +38,7 @@ async def cosign_head(client: PoolClient, directory: Path, history: PoolHistory,
 
     Raises ``IntegrityError`` if ``history`` contradicts what the auditor signed before.
     """
-    credentials, signed = client.credentials, load_own_cosignature(directory)
+    credentials, signed = client.credentials, load_own_cosignature(directory, client.credentials)
     signed_round, unchecked_count = 0, 0
     if signed is not None:
         await check_cosignature(client, history, signed)

@@ -10,11 +10,18 @@ from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.members import Role
 from coframe.protocol.signatures import Signed
-from coframe.replay.cosigning import check_cosignature, cosign_head, list_uncosigned_rounds, require_auditors
+from coframe.replay.cosigning import (
+    check_cosignature,
+    cosign_head,
+    list_uncosigned_rounds,
+    load_own_cosignature,
+    require_auditors,
+)
+from coframe.replay.history_checks import check_chain
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.site_replay import SiteReplay
-from coframe.replay.verification import ReplaySummary, replay_live_history
+from coframe.replay.verification import ReplaySummary, replay_live_history, summarize_history
 from coframe.site.transport import PoolClient
 
 
@@ -32,12 +39,8 @@ class Expectations:
         self, client: PoolClient | None, history: PoolHistory, summary: ReplaySummary
     ) -> list[Cosignature]:
         """Raise ``IntegrityError`` unless the replay meets the expectations. Return the cosignatures that count."""
-        for name, actual, expected in (
-            ("pool key", summary.pool, self.pool_key),
-            ("head hash", summary.head_hash, self.head_hash),
-        ):
-            if expected is not None and actual != expected.strip().lower():
-                raise IntegrityError(f"the {name} is {actual}, expected {expected}")
+        _require_expected("pool key", summary.pool, self.pool_key)
+        _require_expected("head hash", summary.head_hash, self.head_hash)
         if summary.lost_rounds and not self.allows_lost_rounds:
             message = f"{describe_lost_rounds(summary)}; the other rounds match, and --allow-lost-rounds accepts that"
             raise IntegrityError(message)
@@ -52,6 +55,31 @@ class Expectations:
         cosignatures = [signed.message for signed in signed_cosignatures if signed.message.public_key in known_keys]
         require_auditors(summary, cosignatures, required_keys)
         return cosignatures
+
+
+def _require_expected(name: str, actual: str, expected: str | None) -> None:
+    if expected is not None and actual != expected.strip().lower():
+        raise IntegrityError(f"the {name} is {actual}, expected {expected}")
+
+
+async def resume_replay(client: PoolClient, directory: Path, expectations: Expectations) -> int:
+    """Return the last round that this member has cosigned, or 0, once the pool's chain is seen to still have it."""
+    credentials = client.credentials
+    _require_expected("pool key", credentials.identity.public_key, expectations.pool_key)
+    if (await client.get_member()).role != Role.AUDITOR:  # Only an auditor's file records the member's own replay.
+        return 0
+    if (signed := load_own_cosignature(directory, credentials)) is None or not signed.message.round_number:
+        return 0
+    round_number = signed.message.round_number
+    if not await client.list_results(round_number, 1):
+        raise IntegrityError(f"the auditor has cosigned round {round_number}, but the history ends before that round")
+    check_chain(history := await fetch_history(client, round_number, round_number))
+    await check_cosignature(client, history, signed)
+    summary = replace(summarize_history(history, 0, 0, ()), lost_rounds=())  # The earlier replay accepted them.
+    await expectations.check_replay(client, history, summary)
+    if signed.message.public_key == credentials.key.public_key:
+        await client.put_cosignature(signed)  # The earlier replay may have ended before it published the file.
+    return round_number
 
 
 def describe_lost_rounds(summary: ReplaySummary) -> str:
@@ -84,5 +112,7 @@ class MemberReplay:
         if role == Role.AUDITOR:
             cosignatures.append(await cosign_head(client, self.directory, history, summary))
         elif role == Role.SITE:
-            summary = replace(summary, unchecked=(*summary.unchecked, *list_uncosigned_rounds(summary, cosignatures)))
+            required_keys = {public_key.strip().lower() for public_key in self.expectations.auditor_keys}
+            trusted = [item for item in cosignatures if not required_keys or item.public_key in required_keys]
+            summary = replace(summary, unchecked=(*summary.unchecked, *list_uncosigned_rounds(summary, trusted)))
         return record_cosignatures(summary, cosignatures)

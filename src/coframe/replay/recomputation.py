@@ -102,7 +102,7 @@ class Recomputer:
         """Use up to one worker process for each submission from now on, if there is a source."""
         if self._source is not None and self.thread_count > 1:
             for index in range(len(self._workers), min(self.thread_count, submission_count)):
-                self._workers.append(ReplayWorker(self._source, index, self.thread_count))
+                self._workers.append(ReplayWorker(self._source, index))
 
     async def start_round(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundComputation:
         """``record`` has the round's penalties."""
@@ -130,10 +130,13 @@ class Recomputer:
         blobs = {blob: await self.read_cached_blob(blob) for blob in references}
         window_size = max(1, min(MAX_WINDOW_SIZE, min(MAX_DOWNLOAD_COUNT, len(submissions)) // len(self._workers)))
         queue = iter(list(submissions))  # A list's iterator is thread-safe.
+        workers = self._workers[: len(submissions)]
         shares = await asyncio.gather(
             *(
-                self.run_in_thread(partial(worker.evaluate_submissions, context, blobs, queue, window_size))
-                for worker in self._workers[: len(submissions)]
+                self.run_in_thread(
+                    partial(worker.evaluate_submissions, context, blobs, queue, window_size, len(workers))
+                )
+                for worker in workers
             )
         )
         verdicts = {name: verdict for worker_verdicts, _ in shares for name, verdict in worker_verdicts.items()}

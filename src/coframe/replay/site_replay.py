@@ -7,7 +7,7 @@ from msgspec import UNSET
 from coframe.formats import get_round_format
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.entry_proofs import EntryProof, SiteEntry
-from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.rounds import Receipt, RoundReport, RoundResult
@@ -19,13 +19,14 @@ from coframe.replay.history_checks import (
     locate_errors,
     require_equal,
 )
-from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_round_aborted, is_round_lost
+from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_recomputable, is_round_aborted, is_round_lost
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.round_replay import recompute_header, recompute_open_round, recompute_verdicts
 from coframe.replay.verification import ReplaySummary, check_base_weights, start_useful_workers, summarize_history
 from coframe.site.reports import describe_dropped_delta, find_quorum_defect
-from coframe.site.state import read_history, read_state
+from coframe.site.state import CORRUPT_HISTORY_FILE_NAME, read_history, read_state
 from coframe.site.transport import PoolClient
+from coframe.site.work_directory import get_work_directory
 
 
 class SiteReplay:
@@ -35,7 +36,13 @@ class SiteReplay:
         self._client, self._name = client, client.credentials.name
         state = read_state(directory)
         self._head = state.head.message if state.head else None
-        receipts = [entry.receipt for entry in (*read_history(directory).entries, state.pending) if entry]
+        entries, self._record = read_history(directory).entries, state.record.message if state.record else None
+        receipts = [entry.receipt for entry in (*entries, state.pending) if entry]
+        self._last_ended_round = max(
+            (item.receipt.message.round_number for item in entries if item.receipt is not None), default=0
+        )
+        self._corrupt_history_path = get_work_directory(directory) / CORRUPT_HISTORY_FILE_NAME
+        self._omissions: list[str] = []
         self._receipts: dict[int, Receipt] = {item.message.round_number: item.message for item in receipts if item}
         self._previous: ReportExtract | None = None
         self._submission_count = self._accepted_count = self._unread_count = self._deleted_count = 0
@@ -45,7 +52,10 @@ class SiteReplay:
     ) -> ReplaySummary:
         """``is_complete`` says that the pool presented ``history`` as reaching its newest round."""
         check_chain(history)
+        if is_complete:
+            await self._check_newest_rounds(history)
         recomputer.omit_withheld_episodes()
+        self._previous = await self._fetch_previous_extract(history)
         for index, result in enumerate(signed.message for signed in history.results):
             with locate_errors(f"round {result.round_number}"):
                 self._previous = None if is_round_lost(result) else await self._check_round(recomputer, history, result)
@@ -57,8 +67,45 @@ class SiteReplay:
             require_equal(f"revision {head.number}, which the site holds,", actual_hash, hash_message(head))
         return summary
 
+    async def _check_newest_rounds(self, history: PoolHistory) -> None:
+        """Raise ``IntegrityError`` if the pool lacks a round that the site has a receipt or the signed record of."""
+        if self._last_ended_round > history.last_round:
+            raise IntegrityError(
+                f"the site has a receipt of round {self._last_ended_round}, which had ended, but the pool's history "
+                f"ends with round {history.last_round}"
+            )
+        if (stored := self._record) is None or stored.round_number <= history.last_round:
+            return
+        signed = (await self._client.get_round()).record
+        if signed is None or (
+            signed.message.round_number <= stored.round_number and hash_message(signed.message) != hash_message(stored)
+        ):
+            raise IntegrityError(
+                f"the site has the signed record of round {stored.round_number}, but the pool does not have that "
+                f"round; its history ends with round {history.last_round}"
+            )
+        if stored.round_number in self._receipts:
+            self._omissions.append(f"the site's receipt of round {stored.round_number}, which has not ended")
+
+    async def _fetch_previous_extract(self, history: PoolHistory) -> ReportExtract | None:
+        """Return the extract of the round before ``history``, from which the penalty and the standing carry over."""
+        if history.first_round == 1:
+            return None
+        results = await self._client.list_results(history.first_round - 1, 1)
+        if not results or is_round_lost(results[0].message):
+            return None
+        try:
+            return await self._client.get_report_extract(history.first_round - 1)
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:
+                raise
+        self._omissions.append(f"what round {history.first_round} carries over from a round that the pool has deleted")
+        return None
+
     def _list_unchecked(self) -> list[str]:
-        unchecked = []
+        unchecked = list(self._omissions)
+        if self._corrupt_history_path.exists():
+            unchecked.append(f"the receipts in the damaged file {self._corrupt_history_path}")
         if self._submission_count:
             subject = "the validation of each result"
             if self._unread_count:
@@ -83,6 +130,7 @@ class SiteReplay:
         if entry is not None:
             await self._check_entry(result, extract, entry)
         if is_round_aborted(result):
+            self._omissions.append(f"the verdicts of round {result.round_number}, which an administrator aborted")
             return extract
         await check_base_weights(recomputer, history, record, config)
         if config.has_open_deltas:
@@ -92,7 +140,11 @@ class SiteReplay:
             await recompute_open_round(recomputer, report)
         else:
             self._unread_count += submission_count - (entry is not None)
-            if entry is not None:
+            if entry is not None and not is_recomputable(entry.submission):
+                self._omissions.append(
+                    f"the site's delta of round {result.round_number}, which the nodes failed to evaluate"
+                )
+            elif entry is not None:
                 await self._recompute_own_verdict(recomputer, extract, entry)
         if result.skip is None:
             revision = history.revisions[result.head_revision].message

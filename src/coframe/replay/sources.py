@@ -4,10 +4,9 @@ import asyncio
 import os
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from coframe.formats.loading import BlobReader
 from coframe.protocol.blobs import BlobRef
@@ -17,6 +16,7 @@ from coframe.protocol.members import PoolIdentity
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import read_bundle_blob
 from coframe.site.credentials import Credentials
+from coframe.site.link import Link, RateLimiter
 from coframe.site.network_settings import NetworkSettings, build_client_options
 from coframe.site.transport import PoolClient
 
@@ -48,15 +48,19 @@ async def download_blob(client: PoolClient, blob: BlobRef) -> Bytes:
     return buffer
 
 
+def share_download_cap(source: BlobSource, link: Link, worker_count: int) -> None:
+    """Give ``link`` its share of the cap, while ``worker_count`` processes download."""
+    if isinstance(source, PoolSource) and source.network.download_mbit_s is not None:
+        link.downlink = RateLimiter(source.network.download_mbit_s / worker_count)
+
+
 @asynccontextmanager
-async def open_source(source: BlobSource, worker_index: int, worker_count: int) -> AsyncIterator[BlobReader]:
+async def open_source(source: BlobSource, worker_index: int, link: Link) -> AsyncIterator[BlobReader]:
     if isinstance(source, BundleSource):
         directory = Path(os.fsdecode(source.directory))
         yield lambda blob: asyncio.to_thread(read_bundle_blob, directory, blob)
         return
-    limit = source.network.download_mbit_s
-    network = replace(source.network, download_mbit_s=limit and limit / worker_count)
-    options = build_client_options(network, source.identity, source.retry_timeout_s)
+    options = replace(build_client_options(source.network, source.identity, source.retry_timeout_s), link=link)
     async with PoolClient(Credentials(source.identity, source.name, SigningKey(source.key_seed)), options) as client:
         # A node rebuilds each blob that it serves from its peers' shards, so one node alone would limit the rate.
         client.connection.select_node(worker_index)

@@ -26,7 +26,8 @@ from coframe.protocol.encoding import Bytes, Message, decode_message, encode_mes
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import RoundRecord, Submission, Verdict
 from coframe.replay.history_checks import is_blob_missing, locate_errors
-from coframe.replay.sources import BlobSource, open_source
+from coframe.replay.sources import BlobSource, open_source, share_download_cap
+from coframe.site.link import Link
 
 SIZE_BYTES = 8
 PIPE_SIZE = 1 << 20
@@ -35,7 +36,6 @@ PIPE_SIZE = 1 << 20
 class _Setup(Message, frozen=True):
     source: BlobSource
     worker_index: int
-    worker_count: int
 
 
 class _StartRound(Message, frozen=True, tag=True):
@@ -44,6 +44,7 @@ class _StartRound(Message, frozen=True, tag=True):
     record: RoundRecord
     secret: str
     blobs: tuple[BlobRef, ...]
+    worker_count: int  # Those that evaluate this round.
 
 
 class _Evaluate(Message, frozen=True, tag=True):
@@ -76,7 +77,7 @@ async def read_submission(read_blob: BlobReader, submission: Submission) -> tupl
 class ReplayWorker:
     """The parent's handle. Its methods block, and one thread at a time may use it."""
 
-    def __init__(self, source: BlobSource, worker_index: int, worker_count: int) -> None:
+    def __init__(self, source: BlobSource, worker_index: int) -> None:
         self._process = subprocess.Popen(
             build_module_command(__name__),
             stdin=subprocess.PIPE,
@@ -86,10 +87,15 @@ class ReplayWorker:
         )
         assert self._process.stdin is not None and self._process.stdout is not None
         self._requests, self._replies = self._process.stdin, self._process.stdout
-        _write_frames(self._requests, [encode_message(_Setup(source, worker_index, worker_count))])
+        _write_frames(self._requests, [encode_message(_Setup(source, worker_index))])
 
     def evaluate_submissions(
-        self, context: RoundContext, blobs: Mapping[BlobRef, Bytes], queue: Iterator[Submission], window_size: int
+        self,
+        context: RoundContext,
+        blobs: Mapping[BlobRef, Bytes],
+        queue: Iterator[Submission],
+        window_size: int,
+        worker_count: int,
     ) -> tuple[dict[str, Verdict], bytes]:
         """Take from ``queue`` until it is empty. Return the verdicts by site, and the export of their partial sum.
 
@@ -98,7 +104,7 @@ class ReplayWorker:
         """
         verdicts: dict[str, Verdict] = {}
         try:
-            start = _StartRound(context.record, context.secret, tuple(blobs))
+            start = _StartRound(context.record, context.secret, tuple(blobs), worker_count)
             _write_frames(self._requests, [encode_message(start), *blobs.values()])
             sent_count = 0
             for sent_count, submission in enumerate(queue, 1):
@@ -197,12 +203,13 @@ async def _serve_requests(requests: IO[bytes], replies: IO[bytes]) -> None:
             os._exit(1)
 
     tasks: set[asyncio.Task[None]] = set()
-    setup = decode_message(await read_frame(), _Setup)
-    async with open_source(setup.source, setup.worker_index, setup.worker_count) as read_blob:
+    setup, link = decode_message(await read_frame(), _Setup), Link()
+    async with open_source(setup.source, setup.worker_index, link) as read_blob:
         evaluator = _Evaluator(read_blob, replies)
         while True:
             match decode_message(await read_frame(), _REQUEST_TYPE):
-                case _StartRound(record, secret, blobs):
+                case _StartRound(record, secret, blobs, worker_count):
+                    share_download_cap(setup.source, link, worker_count)
                     await evaluator.start_round(record, secret, {blob: await read_frame() for blob in blobs})
                 case _Evaluate(submission):
                     tasks.add(task := asyncio.create_task(evaluator.send_verdict(submission)))

@@ -22,7 +22,10 @@ _CHECK_LOGS = (
 )
 _SEND_EVIDENCE = "Send the file with the proof to the pool's administrator and its other members."
 _ADVICE = {
-    Reason.LATE: "If this recurs while the site is running, raise thread_count or upload_mbit_s in site.toml.",
+    Reason.LATE: (
+        "If this recurs while the site is running, its log shows whether the download, the training or the upload "
+        "takes the time. Raise download_mbit_s, thread_count or upload_mbit_s in site.toml accordingly."
+    ),
     Reason.NOT_ON_ROSTER: (
         "A new site or key takes part from the next round. If this recurs, the site is suspended: ask the "
         "administrator to reinstate it."
@@ -82,9 +85,19 @@ def classify_failure(failure: Exception) -> tuple[str, str]:
 
 
 def summarize_entry(entry: HistoryEntry) -> EntrySummary:
-    if entry.error_code is not None and (entry.verdict is None or entry.error_code != Reason.LATE):
+    verdict = entry.verdict
+    # An error is no cause if the delta was accepted after all, or if the pool ended or lost the round.
+    is_error_irrelevant = (
+        verdict is not None
+        and entry.error_code not in list(Violation)
+        and (entry.error_code == Reason.LATE or verdict.refusal is None or verdict.refusal.reason == Reason.ROUND_LOST)
+    )
+    if entry.error_code is not None and not is_error_irrelevant:
         message = entry.error_message or ""
         advice = DISK_FULL_ADVICE if message.startswith(_DISK_FULL_PREFIXES) else get_advice(entry.error_code)
+        if verdict is not None and verdict.refusal is not None:
+            message += f"; the pool's verdict is {verdict.refusal.reason}: {verdict.refusal.message}"
+            advice += f" {get_advice(verdict.refusal.reason)}"
         return EntrySummary(entry.error_code, message, advice)
     if entry.verdict is None:
         return EntrySummary(Reason.LATE, "the round ended before a delta was saved", get_advice(Reason.LATE))

@@ -1,7 +1,10 @@
 """The daemon behind ``coframe site run``: it takes part in every round until it is stopped."""
 
 import asyncio
+import glob
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -9,26 +12,37 @@ from pathlib import Path
 import msgspec
 import structlog
 
+from coframe.aggregation.assets import PoolAssets
+from coframe.audit.disclosure import DisclosureError
+from coframe.model.formats import Int32Array
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Role
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal
-from coframe.site.advice import ACCEPTED_CODE, summarize_entry
+from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.client import Round, SiteClient
-from coframe.site.credentials import Credentials, load_credentials
+from coframe.site.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials
+from coframe.site.disclosure_policy import check_submission, load_confirmed_quorum
+from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
+from coframe.site.input_layout import INPUT_LAYOUT_FILE_NAME
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.log_contributor import LogContributor
+from coframe.site.logs import LogError
 from coframe.site.network_settings import build_client_options
+from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
 from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
+from coframe.site.site_export import build_site_export, describe_revision
 from coframe.site.site_logs import SiteLogs
-from coframe.site.state import HistoryEntry
+from coframe.site.site_model import load_action_map
+from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, read_state
 from coframe.site.transport import ClientOptions, Exchange, PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path, write_output_file
 
@@ -95,6 +109,19 @@ def check_export_paths(settings: SiteSettings) -> None:
         check_output_path(path, MODEL_EXPORT_SIGNATURE)
 
 
+def remove_partial_exports(settings: SiteSettings) -> None:
+    """Delete the temporary files of exports that a killed daemon was writing."""
+    for path in filter(None, (settings.export_path, settings.tuned_export_path)):
+        target = path.resolve()
+        for temporary_path in target.parent.glob(f".{glob.escape(target.name)}.{'[0-9a-f]' * 16}.tmp"):
+            temporary_path.unlink(missing_ok=True)
+
+
+def _is_fatal(error: Exception) -> bool:
+    """Return whether ``error`` ends the session with the current key."""
+    return isinstance(error, ForkError) or getattr(error, "reason", None) == Reason.UNAUTHENTICATED
+
+
 class SiteAgent:
     """Killing the process at any instant is a valid way to stop it. ``round_count`` of None never returns."""
 
@@ -103,27 +130,23 @@ class SiteAgent:
         self._settings = settings
         self._remaining_round_count = round_count
         self._exported_revision: int | None = None
+        self._scored_revision: int | None = None
         self._revision_jobs = RevisionJobs()
         self._error_delay_s = MIN_ERROR_DELAY_S
+        self._has_ended_round = False
+        self._is_declining = False
 
     async def run(self) -> None:
-        load_credentials(self._directory)  # Fails before the logs are indexed, which can take long.
+        load_credentials(self._directory)
         check_export_paths(self._settings)
-        contributor = await asyncio.to_thread(LogContributor, self._directory, self._settings)
+        contributor = LogContributor(self._directory, self._settings, is_daemon=True)
         try:
-            while True:
-                credentials = load_credentials(self._directory)
-                options = build_client_options(self._settings.network, credentials.identity, retry_timeout_s=None)
-                poller = asyncio.create_task(poll_pool(credentials, self._directory, options))
-                try:
-                    await self._run_rounds(credentials, options, contributor)
-                    return await self._revision_jobs.wait_for_jobs()
-                except RefusalError as error:
-                    # The key may have been rotated, or the member may be reinstated or restored later.
-                    await self._wait_after_error(error)
-                finally:
-                    poller.cancel()
-                    await asyncio.wait([poller])
+            # A pending audit and a restored pool must not wait for the logs. A new site reports bad settings at once.
+            if read_state(self._directory).record is None and not (self._directory / INPUT_LAYOUT_FILE_NAME).exists():
+                await asyncio.to_thread(contributor.logs.load_index)
+            while self._remaining_round_count != 0:
+                await self._run_session(load_credentials(self._directory), contributor)
+            await self._revision_jobs.wait_for_jobs()
         finally:
             self._revision_jobs.cancel_jobs()
             contributor.close()
@@ -133,68 +156,178 @@ class SiteAgent:
         await asyncio.sleep(self._error_delay_s)
         self._error_delay_s = min(2 * self._error_delay_s, MAX_ERROR_DELAY_S)
 
-    async def _run_rounds(
-        self, credentials: Credentials, client_options: ClientOptions, contributor: LogContributor
-    ) -> None:
+    async def _run_session(self, credentials: Credentials, contributor: LogContributor) -> None:
+        """Take part with one key. After a refusal, wait and return: the key may be rotated, reinstated or restored."""
         settings = self._settings
 
         def record_full_pool(exchange: Exchange) -> None:
             if isinstance(exchange.reply, Refusal) and exchange.reply.reason == Reason.STORAGE_FULL:
                 site.delay_cause = RefusalError(exchange.reply.reason, exchange.reply.message)
 
+        client_options = build_client_options(settings.network, credentials.identity, retry_timeout_s=None)
         options = SiteOptions(
             replace(client_options, observer=record_full_pool),
             max_submissions_per_day=settings.max_submissions_per_day,
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
         async with SiteClient(self._directory, credentials, contributor, options) as site:
-            logger.info("connecting", name=credentials.name, nodes=" ".join(credentials.identity.node_urls))
-            await recover_key(site.pool, self._directory)
-            if (role := (await site.pool.get_member()).role) != Role.SITE:
-                raise CoframeError(f"{credentials.name!r} has the role {role}, but only a site can submit deltas")
-            config, _ = await options.cache.get_current_config(site.pool)
-            await save_certificate(site.pool, self._directory)
-            policy = pin_disclosure_policy(self._directory, settings.disclosure, config)
-            self._settings = msgspec.structs.replace(settings, disclosure=policy)
-            site.options = replace(options, disclosure_limits=policy)
-            site.before_training = partial(wait_for_transitions, site, contributor.logs)
-            # Logs that do not fit the pool's model are a configuration error, which ends the process.
-            stem = (await options.cache.get_assets(site.pool, config.assets)).stem
-            await asyncio.to_thread(contributor.logs.prepare_sample, stem, config)
-            while self._remaining_round_count != 0:
-                try:
-                    self._record_entry(await site.run_round())
-                    await self._process_revision(site, contributor)
-                    await asyncio.to_thread(contributor.logs.rescan_if_due)
-                    self._error_delay_s = MIN_ERROR_DELAY_S
-                except (CoframeError, OSError) as error:
-                    if isinstance(error, ForkError) or getattr(error, "reason", None) == Reason.UNAUTHENTICATED:
-                        raise
-                    site.delay_cause = error
-                    await self._wait_after_error(error)
+            poller = asyncio.create_task(poll_pool(credentials, self._directory, client_options))
+            try:
+                await self._connect_site(site)
+                await self._run_rounds(site, contributor)
+            except RefusalError as error:
+                if error.reason == Reason.UNAUTHENTICATED:
+                    with suppress(RefusalError, OSError):
+                        await complete_key_change(self._directory, replace(client_options, retry_timeout_s=10))
+                    if load_credentials(self._directory).key.public_key != credentials.key.public_key:
+                        return
+                    notice = (
+                        f"The pool refuses the key in {self._directory / CREDENTIALS_FILE_NAME}: {error.message}. Ask "
+                        "the administrator to reinstate the site or to reissue its invitation; the site keeps retrying."
+                    )
+                    save_notice(self._directory, NoticeKind.KEY, notice)
+                await self._wait_after_error(error)
+            finally:
+                poller.cancel()
+                await asyncio.wait([poller])
+
+    async def _connect_site(self, site: SiteClient) -> None:
+        credentials = site.pool.credentials
+        logger.info("connecting", name=credentials.name, nodes=" ".join(credentials.identity.node_urls))
+        await recover_key(site.pool, self._directory)
+        if (role := (await site.pool.get_member()).role) != Role.SITE:
+            raise CoframeError(f"{credentials.name!r} has the role {role}, but only a site can submit deltas")
+        save_notice(self._directory, NoticeKind.KEY, None)
+        await save_certificate(site.pool, self._directory)
+        policy = self._settings.disclosure
+        if not load_confirmed_quorum(self._directory):
+            policy = pin_disclosure_policy(self._directory, policy, await site.options.cache.get_next_terms(site.pool))
+        self._settings = msgspec.structs.replace(self._settings, disclosure=policy)
+        site.options = replace(site.options, disclosure_limits=policy)
+
+    async def _run_rounds(self, site: SiteClient, contributor: LogContributor) -> None:
+        logs = contributor.logs
+        site.before_training = partial(wait_for_transitions, site, logs)
+        save_notice(self._directory, NoticeKind.EXPORT, None)
+        with suppress(OSError):
+            remove_partial_exports(self._settings)
+        opening = asyncio.create_task(self._open_logs(site, logs))
+        try:
+            while site.store.state.pending is not None:  # The audit is answered from the trace, and needs no logs.
+                await self._run_round(site)
+            await opening
+        except RefusalError:
+            await asyncio.wait([opening])  # Its thread cannot be cancelled, and the next session uses the same logs.
+            raise
+        finally:
+            opening.cancel()
+            await asyncio.gather(opening, return_exceptions=True)
+        while True:
+            await self._process_revision(site, contributor)
+            if self._remaining_round_count == 0:
+                return
+            with self._record_failure(NoticeKind.LOGS, "the logs are unusable", clears_notice=False):
+                await asyncio.to_thread(logs.rescan_if_due)
+            await self._run_round(site)
+
+    async def _open_logs(self, site: SiteClient, logs: SiteLogs) -> None:
+        """Logs that have never matched the pool with these settings end the process, as a configuration error."""
+        config, _ = await site.options.cache.get_current_config(site.pool)
+        stem = (await site.options.cache.get_assets(site.pool, config.assets)).stem
+        try:
+            await asyncio.to_thread(logs.prepare_sample, stem, config)
+        except LogError as error:
+            self._report_failure(NoticeKind.LOGS, "the logs are unusable", error)
+            if logs.load_stored_layout(stem) is None:
+                raise
+            return
+        with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
+            await asyncio.to_thread(logs.resolve_layout, stem)
+
+    async def _run_round(self, site: SiteClient) -> None:
+        try:
+            self._record_entry(await site.run_round())
+            self._error_delay_s = MIN_ERROR_DELAY_S
+        except (CoframeError, OSError) as error:
+            if _is_fatal(error):
+                raise
+            site.delay_cause = error
+            await self._wait_after_error(error)
+
+    def _report_failure(self, kind: NoticeKind, event: str, error: Exception) -> None:
+        logger.error(event, cause=str(error))
+        save_notice(
+            self._directory, kind, f"{event.capitalize()}: {error}\n  What to do: {get_advice(LOCAL_ERROR_CODE)}"
+        )
+
+    @contextmanager
+    def _record_failure(self, kind: NoticeKind, event: str, clears_notice: bool = True) -> Iterator[None]:
+        """Keep a failure between two rounds from the other work, and show it in ``site status``."""
+        try:
+            yield
+        except (CoframeError, OSError) as error:
+            if _is_fatal(error):
+                raise
+            self._report_failure(kind, event, error)
+        else:
+            if clears_notice:
+                save_notice(self._directory, kind, None)
 
     def _record_entry(self, entry: HistoryEntry) -> None:
         code, message, advice = summarize_entry(entry)
         details = {key: value for key, value in {"cause": message, "advice": advice}.items() if value}
         log = logger.info if code == ACCEPTED_CODE and not advice else logger.warning
         log("round ended", round=entry.round_number, result=str(code), revision=entry.revision, **details)
+        self._has_ended_round = True
+        if entry.receipt is not None:
+            save_notice(self._directory, NoticeKind.LOGS, None)
+        if entry.receipt is not None or code in (DISCLOSURE_LIMIT_CODE, INSUFFICIENT_VARIETY_CODE):
+            self._is_declining = code in (DISCLOSURE_LIMIT_CODE, INSUFFICIENT_VARIETY_CODE)
         is_nonparticipant = entry.receipt is None and code in (Reason.LATE, Reason.NOT_ON_ROSTER)
         if self._remaining_round_count is not None and not is_nonparticipant:
             self._remaining_round_count -= 1
 
     async def _process_revision(self, site: SiteClient, contributor: LogContributor) -> None:
-        """Export a new revision, and start its background jobs."""
-        head, pool_key = site.get_head(), site.pool.credentials.identity.public_key
-        if head.number == self._exported_revision or site.weights.digest != head.weights.digest:
+        """Export the head and start its background jobs, unless that is done. Each goes on if the other fails."""
+        if site.chain.head is None or site.weights.digest != (head := site.get_head()).weights.digest:
             return
-        config = await site.options.cache.get_config(site.pool, head.config)
-        assets = await site.options.cache.get_assets(site.pool, config.assets)
-        weights = await asyncio.to_thread(site.weights.get_weights().copy)  # The next update changes them in place.
+        needs_export = self._settings.export_path is not None and head.number != self._exported_revision
+        needs_jobs = self._has_ended_round and head.number != self._scored_revision
+        if not (needs_export or needs_jobs):
+            return
+        with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported or scored"):
+            config = await site.options.cache.get_revision_config(site.pool, head)
+            assets = await site.options.cache.get_assets(site.pool, config.assets)
+            await site.restore_weights(head.weights)
+            weights = await asyncio.to_thread(site.weights.get_weights().copy)  # The next update changes them in place.
+            if needs_jobs:
+                with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
+                    await self._start_revision_jobs(site, contributor, config, assets, weights)
+            if needs_export:
+                await asyncio.to_thread(self._write_export, site, contributor.logs, config, assets, weights)
+
+    async def _start_revision_jobs(
+        self, site: SiteClient, contributor: LogContributor, config: PoolConfig, assets: PoolAssets, weights: Int32Array
+    ) -> None:
+        head, record, may_report = site.get_head(), site.store.state.record, not self._is_declining
         model = await asyncio.to_thread(contributor.create_model, config, assets, head.number, weights)
-        self._revision_jobs.submit_revision(
-            replace(model, on_step=contributor.gate.wait_while_suspended), pool_key, hash_message(head)
-        )
-        if (path := self._settings.export_path) is not None:
-            content = await asyncio.to_thread(model.encode_export, pool_key, hash_message(head))
-            await asyncio.to_thread(write_output_file, path, content, MODEL_EXPORT_SIGNATURE)
+        try:
+            quorum = config.rounds.quorum if record is None else record.message.quorum
+            check_submission(config, quorum, model.source.transition_count, self._settings.disclosure)
+        except DisclosureError:
+            may_report = False
+        model = replace(model, on_step=contributor.gate.wait_while_suspended)
+        pool_key = site.pool.credentials.identity.public_key
+        self._revision_jobs.submit_revision(model, pool_key, hash_message(head), may_report)
+        self._scored_revision = head.number
+
+    def _write_export(
+        self, site: SiteClient, logs: SiteLogs, config: PoolConfig, assets: PoolAssets, weights: Int32Array
+    ) -> None:
+        directory, settings, head = self._directory, self._settings, site.get_head()
+        assert settings.export_path is not None
+        metadata = describe_revision(site.pool.credentials.identity.public_key, head.number, hash_message(head))
+        layout, action_map = logs.resolve_layout(assets.stem), load_action_map(directory, settings, assets.stem)
+        export = build_site_export(directory, settings, config.model, assets, weights, layout, action_map, metadata)
+        write_output_file(settings.export_path, export.content, MODEL_EXPORT_SIGNATURE)
         self._exported_revision = head.number

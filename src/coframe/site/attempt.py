@@ -83,6 +83,7 @@ class Attempt:
         self._active_at = time.monotonic()
         self._local_wait_count = 0
         self.upload_duration_s = 0.0  # What a failover would have to repeat.
+        self.has_download_advanced = False  # Whether the next attempt resumes at a later offset.
         self.expected_wait_s = 0.0
         self.tcp_socket: socket.socket | None = None  # Of the current request.
         self._transport: asyncio.Transport | None = None
@@ -184,7 +185,10 @@ class Attempt:
         if is_success and request.receive_chunk is not None:
             if request.range_start and response.status != 206:
                 raise UnavailableError(f"the reply to a Range request has status {response.status}, expected 206")
-            await self._read_chunks(response, request.receive_chunk, exchange)
+            try:
+                await self._read_chunks(response, request.receive_chunk, exchange)
+            finally:
+                self.has_download_advanced |= exchange.received_bytes > 0
             return
         content = bytearray()
 

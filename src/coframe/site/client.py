@@ -7,19 +7,22 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import structlog
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
 from coframe.formats import get_round_format
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
+from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, derive_trace_context
 from coframe.protocol.signatures import Signed
 from coframe.site.advice import classify_failure
+from coframe.site.chain import LAGGING_NODE_DELAY_S
 from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
 from coframe.site.credentials import Credentials
-from coframe.site.disclosure_policy import check_quorum, check_round_disclosure
+from coframe.site.disclosure_policy import check_submission, check_submission_rate
 from coframe.site.evidence import save_evidence
 from coframe.site.follower import PoolFollower, Round
 from coframe.site.options import SiteOptions
@@ -32,7 +35,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
 
 __all__ = ["PreparedSubmission", "Round", "SiteClient", "SiteOptions"]
 
-DAY_MS = 86_400_000
+RETRY_INTERVAL_MS = 500  # After a local I/O error, while a delta is pending.
 
 logger = structlog.get_logger()
 
@@ -47,6 +50,7 @@ class PreparedSubmission:
     contributor: Contributor
     warning: Refusal | None = None
     prover: AuditResponder | None = None
+    transition_count: int | None = None
 
     def compute_answer(self, challenge: Challenge) -> Bytes:
         if self.prover is None:
@@ -76,7 +80,7 @@ class SiteClient(PoolFollower):
             round_number = current.record.round_number
         failure: Exception | None = None
         try:
-            await self._contribute_delta(current)
+            await self._contribute_until_done(current, round_number)
         except (CoframeError, OSError) as error:
             logger.warning("no delta was completed", round=round_number, cause=str(error))
             failure = error
@@ -91,6 +95,28 @@ class SiteClient(PoolFollower):
                 raise
             logger.warning("the pool no longer has the revision's weights", round=round_number, cause=error.message)
         return await self.finish_round(outcome, failure)
+
+    async def _contribute_until_done(self, current: Round | None, round_number: int) -> None:
+        """Resume a pending delta after each I/O error, as a restart would. An unanswered audit is an offense."""
+        is_first_error = True
+        while True:
+            try:
+                return await self._contribute_delta(current)
+            except OSError as error:
+                pending, current = self.store.state.pending, None
+                if pending is None or pending.record.message.round_number != round_number:
+                    raise
+                if is_first_error:
+                    logger.warning("retrying until the round ends", round=round_number, cause=str(error))
+                    is_first_error = False
+                if await self.pool.get_outcome(round_number, RETRY_INTERVAL_MS) is not None:
+                    raise
+                await asyncio.sleep(LAGGING_NODE_DELAY_S)
+
+    async def restore_weights(self, weights: BlobRef) -> None:
+        """Like ``synchronize_weights``, and also download them again if the file was damaged since."""
+        await asyncio.to_thread(self.weights.verify_content)
+        await self.synchronize_weights(weights)
 
     async def _contribute_delta(self, current: Round | None) -> None:
         if current is not None:
@@ -122,9 +148,9 @@ class SiteClient(PoolFollower):
         round_format = get_round_format(record.version)
         trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
         self.check_disk_limit(record.base_weights.size + round_format.get_payload_size(config) + trace_size)
-        await self.synchronize_weights(record.base_weights)
         if self.before_training is not None:
             await self.before_training(current)
+        await self.restore_weights(record.base_weights)
         job = TrainingJob(
             record,
             config,
@@ -138,8 +164,12 @@ class SiteClient(PoolFollower):
         def build_submission() -> PreparedSubmission:
             self.store.remove_round_directories()
             create_directory(job.directory, PRIVATE_DIRECTORY_MODE)
-            contribution = contributor.build_contribution(job)
-            payload = write_payload(job.directory, contribution.payload)
+            try:
+                contribution = contributor.build_contribution(job)
+                payload = write_payload(job.directory, contribution.payload)
+            except OSError:
+                self.store.remove_round_directories()  # The trace may have filled the disk that records the cause.
+                raise
             commitment = Commitment(
                 record.round_number,
                 hash_message(record),
@@ -150,11 +180,13 @@ class SiteClient(PoolFollower):
                 contribution.trace_root,
             )
             signed = credentials.key.sign_message(commitment)
-            return PreparedSubmission(signed, payload, job.directory, contributor, contribution.warning)
+            warning, count = contribution.warning, contribution.transition_count
+            return PreparedSubmission(signed, payload, job.directory, contributor, warning, transition_count=count)
 
         submission = await asyncio.get_running_loop().run_in_executor(self.options.training_executor, build_submission)
+        count = UNSET if submission.transition_count is None else submission.transition_count
         await self.store.update_state(
-            pending=PendingSubmission(current.signed_record, submission.commitment, None, submission.warning),
+            pending=PendingSubmission(current.signed_record, submission.commitment, None, submission.warning, count),
             last_committed_round=record.round_number,
             commitment_times_ms=(*commitment_times_ms, get_unix_time_ms()),
         )
@@ -168,23 +200,28 @@ class SiteClient(PoolFollower):
             raise DisclosureError(
                 f"the site has committed in round {state.last_committed_round}, so it cannot in round {round_number}"
             )
-        check_round_disclosure(config, current.record.quorum, self.options.disclosure_limits)
-        limit = self.options.max_submissions_per_day
-        if limit is None:
-            return []
-        times_ms = [time_ms for time_ms in state.commitment_times_ms if time_ms > get_unix_time_ms() - DAY_MS]
-        if len(times_ms) >= limit:
-            raise DisclosureError(f"the site has submitted {len(times_ms)} deltas in 24 hours; its limit is {limit}")
-        return times_ms
+        check_submission(config, current.record.quorum, None, self.options.disclosure_limits)
+        return check_submission_rate(state.commitment_times_ms, self.options.max_submissions_per_day)
+
+    async def _check_pending_limits(self, pending: PendingSubmission) -> None:
+        """The limits may have changed since the commitment. An unanswered audit keeps a saved delta from a revision."""
+        record, count = pending.record.message, None
+        if pending.transition_count is not UNSET:
+            count = pending.transition_count
+        elif pending.receipt is None and self.contributor.has_private_data:
+            count = 0  # Releases up to 0.3.0 stored no count.
+        config = await self.options.cache.get_config(self.pool, record.config)
+        check_submission(config, record.quorum, count, self.options.disclosure_limits)
+        if pending.receipt is None:
+            check_submission_rate(self.store.state.commitment_times_ms[:-1], self.options.max_submissions_per_day)
 
     async def load_submission(self) -> PreparedSubmission:
-        """Return the pending submission. Raises ``IntegrityError`` if its payload is lost."""
+        """Return the pending submission. Raises ``DisclosureError``, or ``IntegrityError`` for a lost payload."""
         pending = self.store.state.pending
         if pending is None:
             raise CoframeError(f"{self.store.directory} has no pending submission")
         get_round_format(pending.record.message.version).require_training()
-        if pending.receipt is None:  # An earlier release may have committed under a lower limit.
-            check_quorum(pending.record.message.quorum, self.options.disclosure_limits)
+        await self._check_pending_limits(pending)
         await self.store.update_state()  # The write that created ``pending`` may have failed.
         commitment = pending.commitment.message
         directory = self.store.get_round_directory(commitment.round_number)

@@ -105,8 +105,10 @@ class Connection(ClientState):
                 errors[attempt.node_url] = failure = error
             if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, failure.message)
-            first_failure_at = first_failure_at or time.monotonic()
-            self._check_retry_timeout(time.monotonic() - first_failure_at, failure, errors)
+            failed_at = time.monotonic()
+            if first_failure_at is None or attempt.has_download_advanced:
+                first_failure_at = failed_at
+            self._check_retry_timeout(failed_at - first_failure_at, failure, errors)
             failure_count += 1
             node_failure_count += 1
             stall_count += isinstance(failure, StallError)

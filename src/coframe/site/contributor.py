@@ -41,6 +41,7 @@ class Contribution:
     payload: Bytes
     trace_root: str
     warning: Refusal | None = None  # The refusal that the gates predict.
+    transition_count: int | None = None  # The distinct transitions that the examples were drawn from.
 
 
 class AuditResponder(Protocol):
@@ -49,6 +50,8 @@ class AuditResponder(Protocol):
 
 class Contributor:
     """Trains on ``source``, starting from the base weights in ``frame``. Simulated behaviors override methods."""
+
+    has_private_data = False  # Whether ``min_transition_count`` applies.
 
     def __init__(self, source: TransitionSource, frame: NDArray[np.int32] | None = None, thread_count: int = 1) -> None:
         self.source = source

@@ -1,5 +1,6 @@
 """The rounds that a site declines because of who would learn what from its delta."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -14,9 +15,15 @@ from coframe.protocol.encoding import Count, Message, encode_message
 from coframe.protocol.gate_config import Q24_ONE
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
+from coframe.site.pool_cache import RoundTerms
+from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 PINNED_LIMITS_FILE_NAME = ".coframe-limits.json"
+CONFIRMED_QUORUM_FILE_NAME = ".coframe-quorum.json"
+DAY_MS = 86_400_000
+# A late correction gives all sites the same limit. Without a margin, one suspension would make them all decline.
+_CORRECTION_MARGIN = 2
 DEFAULT_EXAMPLE_COUNT = Recipe().local_steps * BATCH_SIZE
 # The smallest measured size at which a delta matches training frames no more often than unused ones.
 DEFAULT_MIN_TRANSITION_COUNT = 128_000
@@ -56,6 +63,13 @@ class PinnedLimits(Message, frozen=True):
     version: Literal[2] = 2
 
 
+class ConfirmedQuorum(Message, frozen=True):
+    """A ``min_quorum`` that comes from the quorum of a round. Up to release 0.3.0, ``PinnedLimits`` has a lower one."""
+
+    min_quorum: Count
+    version: Literal[1] = 1
+
+
 # With a quorum of 2, the other site subtracts its own delta. A new pool's default quorum is at least 3.
 LIMIT_FLOORS = {"min_local_steps": PinnedLimits().min_local_steps, "min_quorum": 3}
 
@@ -65,14 +79,28 @@ def load_pinned_limits(directory: Path) -> PinnedLimits:
     return read_message_file(path, PinnedLimits) if path.exists() else PinnedLimits()
 
 
-def pin_limits(directory: Path, config: PoolConfig) -> PinnedLimits:
-    """Lower the default limits to the values of ``config``, unless ``directory`` already has pinned limits."""
-    path, limits = directory / PINNED_LIMITS_FILE_NAME, load_pinned_limits(directory)
-    if not path.exists():
+def load_confirmed_quorum(directory: Path) -> int:
+    """Return 0 if ``directory`` has none."""
+    path = directory / CONFIRMED_QUORUM_FILE_NAME
+    return read_message_file(path, ConfirmedQuorum).min_quorum if path.exists() else 0
+
+
+def pin_limits(directory: Path, terms: RoundTerms) -> PinnedLimits:
+    """Lower the default limits to ``terms``, unless ``directory`` already has pinned limits.
+
+    A ``min_quorum`` that was pinned without a round's quorum is corrected once, and only upward.
+    """
+    path, limits, quorum = directory / PINNED_LIMITS_FILE_NAME, load_pinned_limits(directory), terms.quorum
+    if path.exists():
+        quorum = max(limits.min_quorum, terms.config.rounds.quorum, quorum - _CORRECTION_MARGIN)
+    else:
         limits = PinnedLimits(
-            min(limits.min_local_steps, config.recipe.local_steps), min(limits.min_quorum, config.rounds.quorum)
+            min(limits.min_local_steps, terms.config.recipe.local_steps), min(limits.min_quorum, quorum)
         )
         write_file_atomically(path, encode_message(limits), PRIVATE_FILE_MODE)
+    if terms.is_current and not (confirmed_path := directory / CONFIRMED_QUORUM_FILE_NAME).exists():
+        confirmed = ConfirmedQuorum(min(PinnedLimits().min_quorum, quorum))
+        write_file_atomically(confirmed_path, encode_message(confirmed), PRIVATE_FILE_MODE)
     return limits
 
 
@@ -91,7 +119,7 @@ def check_transition_count(transition_count: int, example_count: int, policy: Di
             f"the logs are too small: they supply {transition_count:,} distinct transitions, expected at least "
             f"{required_count:,}, because a delta of smaller logs discloses more about their frames; add recordings, "
             f"or lower min_transition_count under [disclosure] in site.toml; below {DEFAULT_EXAMPLE_COUNT:,} the site "
-            "is a trial, whose frames can be approximated (`coframe site join --min-transition-count 0`)"
+            "is a trial, whose frames can be approximated, and min_transition_count = 0 allows any size"
         )
 
 
@@ -144,7 +172,7 @@ def _check_network(model: ModelConfig) -> None:
 
 
 def _describe_consent(key: str, value: int) -> str:
-    return f"to accept that, set {key} = {value} under [disclosure] in site.toml, and version = 2 at its top"
+    return f"to accept that, set {key} = {value} under [disclosure] in site.toml, and version = 3 at its top"
 
 
 def check_quorum(quorum: int, policy: DisclosurePolicy) -> None:
@@ -174,3 +202,23 @@ def check_round_disclosure(config: PoolConfig, quorum: int, policy: DisclosurePo
     check_quorum(quorum, policy)
     if config.has_open_deltas and not policy.allow_open_deltas:
         raise DisclosureError("the pool lets every site read every delta, and allow_open_deltas is false")
+
+
+def check_submission(config: PoolConfig, quorum: int, transition_count: int | None, policy: DisclosurePolicy) -> None:
+    """Raise ``DisclosureError`` if ``policy`` forbids a delta from ``transition_count`` distinct transitions.
+
+    None skips the check of the count, for data that is not private or not loaded yet.
+    """
+    check_round_disclosure(config, quorum, policy)
+    if transition_count is not None:
+        check_transition_count(transition_count, config.recipe.local_steps * BATCH_SIZE, policy)
+
+
+def check_submission_rate(commitment_times_ms: Sequence[int], max_count: int | None) -> list[int]:
+    """Raise ``DisclosureError`` if another commitment would exceed ``max_count`` a day. Return the times that count."""
+    if max_count is None:
+        return []
+    times_ms = [time_ms for time_ms in commitment_times_ms if time_ms > get_unix_time_ms() - DAY_MS]
+    if len(times_ms) >= max_count:
+        raise DisclosureError(f"the site has submitted {len(times_ms)} deltas in 24 hours; its limit is {max_count}")
+    return times_ms

@@ -1,6 +1,9 @@
 """Joining a pool and replacing a member's key. A new key is durable before the pool hears of it."""
 
-from collections.abc import Awaitable, Callable
+import asyncio
+import fcntl
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from coframe.protocol.api import KeyRotation
@@ -17,9 +20,24 @@ from coframe.site.credentials import (
 from coframe.site.invitations import Invitation
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.transport import ClientOptions, PoolClient
-from coframe.storage.files import fsync_directory
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory
 
 NEXT_CREDENTIALS_FILE_NAME = "credentials.next.json"
+KEY_CHANGE_LOCK_FILE_NAME = ".coframe-key-change.lock"
+LOCK_POLL_INTERVAL_S = 0.05
+
+
+@asynccontextmanager
+async def _lock_key_change(directory: Path) -> AsyncIterator[None]:
+    """Give one process at a time ``credentials.next.json``, which can be the only copy of the member's key."""
+    with (directory / KEY_CHANGE_LOCK_FILE_NAME).open("a") as file:
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                await asyncio.sleep(LOCK_POLL_INTERVAL_S)
+        yield
 
 
 async def join_pool(
@@ -32,37 +50,73 @@ async def join_pool(
 
     ``check_pool`` runs before the credentials are activated, so the call can also be repeated after it has raised.
     """
-    if (directory / CREDENTIALS_FILE_NAME).exists():
-        current = load_credentials(directory)
-        if (current.identity.public_key, current.name) != (invitation.identity.public_key, invitation.name):
+    create_directory(directory, PRIVATE_DIRECTORY_MODE)
+    async with _lock_key_change(directory):
+        current = load_credentials(directory) if (directory / CREDENTIALS_FILE_NAME).exists() else None
+        if current and (current.identity.public_key, current.name) != (invitation.identity.public_key, invitation.name):
             raise CoframeError(
                 f"{directory} belongs to {current.name!r} in pool {current.identity.public_key[:16]}, but the "
                 f"invitation is for {invitation.name!r} in pool {invitation.identity.public_key[:16]}; "
                 "choose another directory"
             )
-    credentials = _prepare_next_credentials(directory, invitation.identity, invitation.name)
-    async with PoolClient(credentials, options) as client:
-        member = await client.join_pool(invitation.token)
-        if check_pool is not None:
-            await check_pool(client)
-        await save_certificate(client, directory)
-    _activate_next_credentials(directory)
+
+        async def redeem_invitation(credentials: Credentials) -> Member:
+            async with PoolClient(credentials, options) as client:
+                member = await client.join_pool(invitation.token)
+                if check_pool is not None:
+                    await check_pool(client)
+                await save_certificate(client, directory)
+            return member
+
+        try:
+            member = await redeem_invitation(_prepare_next_credentials(directory, invitation.identity, invitation.name))
+        except RefusalError as error:
+            if current is None or error.reason != Reason.UNAUTHENTICATED:
+                raise
+            # An earlier call may have activated its key, for which the pool accepts the invitation again.
+            return await redeem_invitation(current)
+        _activate_next_credentials(directory)
     return member
 
 
 async def rotate_key(directory: Path, options: ClientOptions | None = None) -> Member:
     """Replace the member's key. After an interruption, a second call completes the same rotation."""
-    current = load_credentials(directory)
-    following = _prepare_next_credentials(directory, current.identity, current.name)
-    rotation = KeyRotation(current.identity.public_key, current.name, following.key.public_key)
-    try:
-        async with PoolClient(current, options) as client:
-            await recover_key(client, directory)
-            await client.request("POST", "/v1/member/key", Member, following.key.sign_message(rotation))
-    except RefusalError as error:
-        # The current key is refused if an earlier attempt has already replaced it.
-        if error.reason != Reason.UNAUTHENTICATED:
-            raise
+    load_credentials(directory)  # Fails before a lock file is created.
+    async with _lock_key_change(directory):
+        current = load_credentials(directory)
+        following = _prepare_next_credentials(directory, current.identity, current.name)
+        rotation = KeyRotation(current.identity.public_key, current.name, following.key.public_key)
+        try:
+            async with PoolClient(current, options) as client:
+                await recover_key(client, directory)
+                await client.request("POST", "/v1/member/key", Member, following.key.sign_message(rotation))
+        except RefusalError as error:
+            # The current key is refused if an earlier attempt has already replaced it.
+            if error.reason != Reason.UNAUTHENTICATED:
+                raise
+        return await _activate_accepted_key(directory, following, options)
+
+
+async def complete_key_change(directory: Path, options: ClientOptions | None = None) -> bool:
+    """Activate the key of an interrupted join or rotation, if the pool has it. Return whether it did."""
+    if not (directory / NEXT_CREDENTIALS_FILE_NAME).exists():
+        return False
+    async with _lock_key_change(directory):
+        if not (directory / NEXT_CREDENTIALS_FILE_NAME).exists():
+            return False
+        current, following = load_credentials(directory), load_credentials(directory, NEXT_CREDENTIALS_FILE_NAME)
+        if (current.identity.public_key, current.name) != (following.identity.public_key, following.name):
+            return False
+        try:
+            await _activate_accepted_key(directory, following, options)
+        except RefusalError as error:
+            if error.reason != Reason.UNAUTHENTICATED:
+                raise
+            return False
+    return True
+
+
+async def _activate_accepted_key(directory: Path, following: Credentials, options: ClientOptions | None) -> Member:
     async with PoolClient(following, options) as client:
         member = await client.get_member()
         await save_certificate(client, directory)

@@ -2,6 +2,7 @@
 
 import secrets
 import tempfile
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,7 +11,9 @@ import numpy as np
 from coframe.aggregation.payload import get_delta_offset
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
 from coframe.formats import get_round_format
+from coframe.model.frame_encoder import EncoderError
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
+from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.api import DeltaReader
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
@@ -18,11 +21,19 @@ from coframe.protocol.error_reports import MAX_REPORT_SIZE, MAX_SCORE_COUNT
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.rounds import Commitment, derive_trace_context
 from coframe.site.contributor import TrainingJob
-from coframe.site.disclosure_policy import check_round_disclosure, get_required_transition_count
+from coframe.site.disclosure_policy import (
+    DisclosurePolicy,
+    check_submission,
+    check_submission_rate,
+    get_required_transition_count,
+)
 from coframe.site.log_contributor import LogContributor
+from coframe.site.logs import LogError
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
-from coframe.site.pool_cache import PoolCache
+from coframe.site.pool_cache import PoolCache, RoundTerms
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
+from coframe.site.site_logs import SiteLogs
+from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
@@ -69,9 +80,28 @@ def describe_revision_disclosure(quorum: int) -> str:
     )
 
 
+def _find_exceeded_limit(
+    directory: Path, settings: SiteSettings, policy: DisclosurePolicy, terms: RoundTerms, stem: Stem
+) -> str | None:
+    try:
+        check_submission(terms.config, terms.quorum, None, policy)  # Before the logs are indexed.
+        check_submission_rate(read_state(directory).commitment_times_ms, settings.max_submissions_per_day)
+        if settings.data is not None:
+            with closing(SiteLogs(directory, settings)) as logs:
+                check_submission(terms.config, terms.quorum, logs.select_stem(stem).transition_count, policy)
+    except (DisclosureError, LogError, EncoderError) as error:
+        return str(error)
+    return None
+
+
 async def build_disclosure_report(pool: PoolClient, directory: Path, settings: SiteSettings) -> DisclosureReport:
-    config, record = await PoolCache().get_current_config(pool)
-    policy, quorum = pin_disclosure_policy(directory, settings.disclosure, config), (record or config.rounds).quorum
+    """Describe the open round, or else the next one."""
+    cache, status = PoolCache(), await pool.get_round()
+    terms = await cache.get_next_terms(pool)
+    policy = pin_disclosure_policy(directory, settings.disclosure, terms)
+    if status.record is not None and status.phase == "open":
+        terms = RoundTerms(await cache.get_config(pool, status.record.message.config), status.record.message.quorum)
+    config, quorum = terms.config, terms.quorum
     bounds = get_round_format(config.version).compute_audit_bounds(config)
     parameter_count = get_parameter_count(config.model)
     rules = get_round_format(config.version).combining
@@ -108,11 +138,8 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
         DisclosedCount(name, maximum, getattr(policy, name, None))
         for name, maximum in describe_disclosure(bounds).items()
     ]
-    exceeded_limit = None
-    try:
-        check_round_disclosure(config, quorum, policy)
-    except DisclosureError as error:
-        exceeded_limit = str(error)
+    stem = (await cache.get_assets(pool, config.assets)).stem
+    exceeded_limit = _find_exceeded_limit(directory, settings, policy, terms, stem)
     return DisclosureReport(
         items,
         counts,
@@ -134,7 +161,7 @@ async def write_sample_submission(
 ) -> list[Path]:
     """Train as in the newest round, answer random challenges, and write the bytes that would be sent."""
     names = PAYLOAD_FILE_NAME, *(f"answer-{index}.bin" for index in range(EXCHANGE_COUNT))
-    payload_path, *answer_paths = paths = [output_directory / name for name in names]
+    paths = [output_directory / name for name in names]
     if existing_path := next((path for path in paths if path.exists()), None):
         raise CoframeError(f"{existing_path} exists; delete it or choose another --output-directory")
     cache = PoolCache()
@@ -149,10 +176,11 @@ async def write_sample_submission(
     try:
         with tempfile.TemporaryDirectory(dir=output_directory) as trace_directory:
             job = TrainingJob(record, config, assets, weights, context, secrets.token_bytes(32), Path(trace_directory))
-            write_file_atomically(payload_path, contributor.build_contribution(job).payload, PRIVATE_FILE_MODE)
+            contents = [contributor.build_contribution(job).payload]
             prover = contributor.create_prover(job.directory)
-            for index, path in enumerate(answer_paths):
-                write_file_atomically(path, prover.answer(index, secrets.token_bytes(32)), PRIVATE_FILE_MODE)
+            contents += [prover.answer(index, secrets.token_bytes(32)) for index in range(EXCHANGE_COUNT)]
     finally:
         contributor.close()
+    for path, content in zip(paths, contents, strict=True):
+        write_file_atomically(path, content, PRIVATE_FILE_MODE)
     return paths

@@ -22,28 +22,41 @@ from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import SiteModel
+from coframe.site.trace_checksums import (
+    save_seed_checksum,
+    save_trace_checksums,
+    verify_seed_checksums,
+    verify_trace_checksums,
+)
 
 logger = structlog.get_logger()
 
 
 @dataclass(frozen=True)
 class _PrioritizedResponder:
-    """Answers an audit without competition from the background work."""
+    """Answers an audit without competition from the background work, and only from intact seeds."""
 
     responder: AuditResponder
+    directory: Path
     suspend_background: Callable[[], AbstractContextManager[None]]
 
     def answer(self, exchange_index: int, seed: bytes) -> Bytes:
         with self.suspend_background():
-            return self.responder.answer(exchange_index, seed)
+            verify_seed_checksums(self.directory)
+            answer = self.responder.answer(exchange_index, seed)
+            save_seed_checksum(self.directory, exchange_index, seed)
+            return answer
 
 
 class LogContributor(Contributor):
     """Trains with the site's action rotation and in its fixed frame if it has them, and predicts the gates' verdict."""
 
-    def __init__(self, directory: Path, settings: SiteSettings) -> None:
-        self.logs, self.gate = SiteLogs(directory, settings), BackgroundGate()
-        self._directory, self._settings = directory, settings
+    has_private_data = True
+
+    def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
+        """Only the daemon fits and stores an action rotation: a command may read other logs."""
+        self.logs, self.gate = SiteLogs(directory, settings, is_daemon), BackgroundGate()
+        self._directory, self._settings, self._is_daemon = directory, settings, is_daemon
         super().__init__(self.logs, thread_count=settings.thread_count)
 
     def close(self) -> None:
@@ -52,7 +65,8 @@ class LogContributor(Contributor):
 
     def create_model(self, config: PoolConfig, assets: PoolAssets, revision: int, weights: Int32Array) -> SiteModel:
         source = self.logs.select_stem(assets.stem, config)
-        return SiteModel(self._directory, self._settings, source, config, assets, revision, weights)
+        layout = self.logs.resolve_layout(assets.stem)
+        return SiteModel(self._directory, self._settings, source, layout, config, assets, revision, weights)
 
     def build_contribution(self, job: TrainingJob) -> Contribution:
         self.logs.select_stem(job.assets.stem, job.config)
@@ -61,23 +75,27 @@ class LogContributor(Contributor):
             self.frame = align_to_site_frame(self._directory, job.config.model, job.assets, job.base_weights).rotation
         with self._suspend_background():
             contribution = super().build_contribution(job)
+            save_trace_checksums(job.directory, self.thread_count)
             warning = predict_refusal(job, contribution.payload)
         if warning is not None:
             advice = get_advice(warning.reason)
             logger.warning("a refusal is likely", round=job.record.round_number, cause=warning.message, advice=advice)
-        return replace(contribution, warning=warning)
+        return replace(contribution, warning=warning, transition_count=self.logs.sampled_transition_count)
 
     def sample_transitions(self, job: TrainingJob) -> Transitions:
         transitions = super().sample_transitions(job)
         model = self.create_model(job.config, job.assets, job.record.base_revision, job.base_weights)
         try:
-            model.initialize_rotation(transitions)
+            if self._is_daemon:
+                model.initialize_rotation(transitions)
         except (CoframeError, OSError) as error:
             logger.warning("the action rotation was not fitted", cause=str(error))
         return map_transitions(transitions, model.load_action_map())
 
     def create_prover(self, directory: Path) -> AuditResponder:
-        return _PrioritizedResponder(super().create_prover(directory), self._suspend_background)
+        if self._memory_traces.get(directory) is None:  # The answers come from the files.
+            verify_trace_checksums(directory, self.thread_count)
+        return _PrioritizedResponder(super().create_prover(directory), directory, self._suspend_background)
 
     @contextmanager
     def _suspend_background(self) -> Iterator[None]:

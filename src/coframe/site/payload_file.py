@@ -23,7 +23,10 @@ def load_payload(round_directory: Path, blob: BlobRef) -> memoryview:
         payload = _map_payload(round_directory)
     except (FileNotFoundError, ValueError) as error:
         raise IntegrityError(f"the payload in {round_directory} is missing or empty") from error
-    verify_blob(blob, payload)
+    try:
+        verify_blob(blob, payload)
+    except IntegrityError as error:
+        raise IntegrityError(f"{round_directory / PAYLOAD_FILE_NAME} is damaged: {error}") from error
     return payload
 
 

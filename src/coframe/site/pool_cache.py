@@ -4,21 +4,30 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from coframe.aggregation.assets import PoolAssets, decode_assets
+from coframe.protocol.api import NextRound
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.releases import describe_mismatch
-from coframe.protocol.rounds import RoundRecord
+from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.site.transport import PoolClient
 
 MAX_ENTRY_COUNT = 6
 
 T = TypeVar("T")
+
+
+class RoundTerms(NamedTuple):
+    """What a site's disclosure limits are compared with."""
+
+    config: PoolConfig
+    quorum: int
+    is_current: bool = True  # False if only the genesis is known, whose configuration may have been replaced.
 
 
 @dataclass
@@ -52,6 +61,29 @@ class PoolCache:
         record = None if signed is None else signed.message
         blob = (await pool.get_head()).message.config if record is None else record.config
         return await self.get_config(pool, blob), record
+
+    async def get_revision_config(self, pool: PoolClient, revision: Revision) -> PoolConfig:
+        """Return a configuration with the model and the assets of ``revision``, whose own a restore may have lost."""
+        try:
+            return await self.get_config(pool, revision.config)
+        except RefusalError as error:
+            if error.reason not in (Reason.NOT_FOUND, Reason.FORBIDDEN):
+                raise
+            config = (await self.get_next_terms(pool)).config
+            if config.version != revision.version:  # Only an upgrade changes the model and the assets.
+                raise
+            return config
+
+    async def get_next_terms(self, pool: PoolClient) -> RoundTerms:
+        """Return the terms of the next round. A node of release 0.3.0 tells only those of the newest round."""
+        try:
+            following = await pool.request("GET", "/v1/next-round", NextRound)
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:
+                raise
+            config, record = await self.get_current_config(pool)
+            return RoundTerms(config, (record or config.rounds).quorum, record is not None)
+        return RoundTerms(await self.get_config(pool, following.config), following.quorum)
 
     async def get_assets(self, pool: PoolClient, blob: BlobRef) -> PoolAssets:
         return await self._get_value(pool, blob, decode_assets)

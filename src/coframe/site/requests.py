@@ -34,7 +34,7 @@ class Exchange:
 
 @dataclass(frozen=True)
 class ClientOptions:
-    retry_timeout_s: float | None = 30.0  # Counted from the first failure of an operation; None never gives up.
+    retry_timeout_s: float | None = 30.0  # From the first failure since an operation's progress; None never gives up.
     proxy: str | None = None
     link: Link = field(default_factory=Link)
     observer: Callable[[Exchange], None] | None = None  # Called when each request ends, in any way.

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+import structlog
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
 from coframe.model.data import Episodes
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
 from coframe.site.action_rotation import map_episodes
@@ -23,6 +24,8 @@ from coframe.site.site_logs import SiteLogs, open_site_logs
 from coframe.site.site_model import EVALUATION_SEED, EVALUATION_WINDOW_COUNT, SiteModel, load_action_map
 from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
+
+logger = structlog.get_logger()
 
 
 @dataclass(frozen=True)
@@ -75,14 +78,22 @@ async def evaluate_revisions(
     scores, samples, cache = [], {}, PoolCache()
     for number in sorted(set(numbers or (0, max(0, head.number - 1), head.number))):
         revision = head if number == head.number else (await pool.list_revisions(number, 1))[0].message
-        config = await cache.get_config(pool, revision.config)
+        config = await cache.get_revision_config(pool, revision)
         assets = await cache.get_assets(pool, config.assets)
         if config.assets not in samples:
             samples[config.assets] = sample_logs(config, assets)
         episodes, is_held_out = samples[config.assets]
-        weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
+        try:
+            weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
+        except RefusalError as error:
+            if numbers or number == head.number or error.reason not in (Reason.NOT_FOUND, Reason.FORBIDDEN):
+                raise
+            logger.warning("a revision is left out, because the pool no longer has its weights", revision=number)
+            continue
         ratios, rotated = measure_held_out_ratios(config.model, weights, episodes), None
-        if (action_map := load_action_map(directory, settings, assets.stem)) is not None:
+        if (is_held_out or not uses_held_out) and (
+            action_map := load_action_map(directory, settings, assets.stem)
+        ) is not None:
             rotated = measure_held_out_ratios(config.model, weights, map_episodes(episodes, action_map)).one_step
         measure = "feature" if config.model.has_decoder else "latent"
         scores.append(
@@ -98,12 +109,13 @@ async def write_tuned_revision(
 ) -> TuningResult:
     """Raises ``LogError`` if the site has too few episodes to hold some out."""
     cache, pool_key = PoolCache(), pool.credentials.identity.public_key
-    config = await cache.get_config(pool, revision.config)
+    config = await cache.get_revision_config(pool, revision)
     assets = await cache.get_assets(pool, config.assets)
     weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
     with closing(SiteLogs(directory, settings)) as logs:
         source = logs.select_stem(assets.stem, config)
-        model = SiteModel(directory, settings, source, config, assets, revision.number, weights)
+        layout = logs.resolve_layout(assets.stem)
+        model = SiteModel(directory, settings, source, layout, config, assets, revision.number, weights)
         if source.held_out_episode_count:  # Otherwise `fine_tune` fails at once.
             source.fill_cache(DEFAULT_EXAMPLE_COUNT, b"fine-tuning")
         tuned = model.fine_tune()

@@ -26,8 +26,8 @@ def record_score(model: SiteModel) -> ScoreHistory:
     """Update the action rotation, and add the revision's score to the stored history."""
     model.on_step()
     history = ScoreHistory()
+    model.update_rotation()
     if model.source.held_out_episode_count:
-        model.update_rotation()
         history = (load_record(model.directory, ScoreHistory) or history).add_score(
             model.sample_hash, model.compute_score()
         )
@@ -43,9 +43,9 @@ class RevisionJobs:
         self._reporting = LatestJobRunner("the error report was not sent")
         self._tuning = LatestJobRunner("the tuned export was not updated")
 
-    def submit_revision(self, model: SiteModel, pool_key: str, revision_hash: str) -> None:
-        """``model.weights`` must not change afterwards."""
-        self._scoring.submit_job(partial(self._score_revision, model))
+    def submit_revision(self, model: SiteModel, pool_key: str, revision_hash: str, may_report: bool) -> None:
+        """``model.weights`` must not change afterwards. ``may_report`` is false while the site declines rounds."""
+        self._scoring.submit_job(partial(self._score_revision, model, may_report))
         if (path := model.settings.tuned_export_path) is not None:
             self._tuning.submit_job(partial(asyncio.to_thread, _export_tuned, model, pool_key, revision_hash, path))
 
@@ -57,7 +57,7 @@ class RevisionJobs:
         for runner in (self._scoring, self._reporting, self._tuning):
             runner.cancel_jobs()
 
-    async def _score_revision(self, model: SiteModel) -> None:
+    async def _score_revision(self, model: SiteModel, may_report: bool) -> None:
         history = await asyncio.to_thread(record_score, model)
         if not history.scores:
             return
@@ -66,7 +66,7 @@ class RevisionJobs:
             logger.info("revision scored", revision=error.revision, ratio=round(error.one_step_ratio, 3))
         else:
             logger.warning("the model does poorly here", cause=error.description, advice=error.remedy)
-        if model.settings.disclosure.report_errors:
+        if may_report and model.settings.disclosure.report_errors:
             self._reporting.submit_job(partial(_send_report, model, history))
 
 

@@ -9,17 +9,18 @@ from msgspec.structs import replace
 
 from coframe.protocol.config_files import load_config, read_toml
 from coframe.protocol.encoding import PositiveCount
-from coframe.protocol.pool_config import PoolConfig
 from coframe.site.disclosure_policy import (
     LIMIT_FLOORS,
     PINNED_LIMITS_FILE_NAME,
     DisclosurePolicy,
     PinnedLimits,
+    load_confirmed_quorum,
     load_pinned_limits,
     pin_limits,
 )
 from coframe.site.logs import LogOptions
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings, PositiveNumber
+from coframe.site.pool_cache import RoundTerms
 
 _HEADER = "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change."
 
@@ -39,14 +40,18 @@ class SiteSettings(msgspec.Struct, frozen=True):
     logs: LogOptions = msgspec.field(default_factory=LogOptions)
     network: NetworkSettings = NetworkSettings()
     disclosure: DisclosurePolicy = msgspec.field(default_factory=DisclosurePolicy)
-    version: Literal[1, 2] = 1  # In version 2, `site join` writes no limit below LIMIT_FLOORS.
+    # In version 2, `site join` writes no limit below LIMIT_FLOORS. Only an operator writes version 3.
+    version: Literal[1, 2, 3] = 1
 
 
 def _list_operator_limits(path: Path, table: dict[str, int], version: int, pinned: PinnedLimits) -> set[str]:
     """Return the keys of ``LIMIT_FLOORS`` that ``table`` sets, except those that an earlier ``site join`` wrote."""
     keys = {key for key in LIMIT_FLOORS if key in table}
-    if version >= 2 or _HEADER.encode() not in path.read_bytes():
+    if version >= 3 or _HEADER.encode() not in path.read_bytes():
         return keys
+    if version == 2:
+        is_written_by_join = table.get("min_quorum") == pinned.min_quorum >= LIMIT_FLOORS["min_quorum"]
+        return keys - {"min_quorum"} if is_written_by_join else keys
     # Release 0.1.0 wrote only min_local_steps, and pinned no copy. Without a copy, an edit cannot be recognized.
     if "min_quorum" not in table or not path.with_name(PINNED_LIMITS_FILE_NAME).exists():
         return set()
@@ -58,11 +63,12 @@ def _resolve_limits(directory: Path, settings: SiteSettings) -> dict[str, int]:
     path, pinned = directory / SETTINGS_FILE_NAME, load_pinned_limits(directory)
     table = read_toml(path).get("disclosure", {}) if path.exists() else {}
     operator_keys = _list_operator_limits(path, table, settings.version, pinned) if table else set()
-    return {
+    limits = {
         key: max(table.get(key, getattr(pinned, key)), 0 if settings.disclosure.is_trial else floor)
         for key, floor in LIMIT_FLOORS.items()
-        if key not in operator_keys
     }
+    limits["min_quorum"] = max(limits["min_quorum"], load_confirmed_quorum(directory))
+    return {key: value for key, value in limits.items() if key not in operator_keys}
 
 
 def load_settings(directory: Path) -> SiteSettings:
@@ -78,11 +84,18 @@ def load_settings(directory: Path) -> SiteSettings:
     )
 
 
-def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, config: PoolConfig) -> DisclosurePolicy:
+def pin_disclosure_policy(directory: Path, policy: DisclosurePolicy, terms: RoundTerms) -> DisclosurePolicy:
     """Pin the limits of a site that ``site join`` has not pinned them for, and return its resulting policy."""
     is_from_file = policy == load_settings(directory).disclosure
-    pin_limits(directory, config)
+    pin_limits(directory, terms)
     return load_settings(directory).disclosure if is_from_file else policy
+
+
+def make_data_path_absolute(path: Path) -> Path:
+    """Resolve ``path`` up to its last ``..``, which depends on the directories before it. Later links stay links."""
+    parts = path.absolute().parts
+    length = max((index + 1 for index, part in enumerate(parts) if part == ".."), default=1)
+    return Path(*parts[:length]).resolve().joinpath(*parts[length:])
 
 
 def _format_value(value: object) -> str:
@@ -116,7 +129,7 @@ def format_initial_settings(
     lines = [
         _HEADER,
         format_key("version", 2, None),
-        format_key("data", data and data.absolute(), "/srv/robot-logs"),
+        format_key("data", data and make_data_path_absolute(data), "/srv/robot-logs"),
         *(format_key(key, None, getattr(defaults, key)) for key in ("thread_count", "max_disk_gb", "fixed_frame")),
         format_key("export_path", None, "model.safetensors"),
         "\n[logs]",

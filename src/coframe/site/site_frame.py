@@ -43,5 +43,6 @@ def align_to_site_frame(
         raise IntegrityError(f"{path} is corrupt: {error!r}") from error
     if version != [_VERSION]:
         raise IntegrityError(f"{path} has version {version}, expected {_VERSION} {UPGRADE_ADVICE}")
-    probes = np.pad(probes, [(0, 0), (0, model.feature_width - probes.shape[1])])  # An upgrade can add zero features.
+    # An upgrade can add zero features, and ``weights`` can be from before or after it.
+    probes = np.pad(probes, [(0, 0), (0, model.feature_width)])[:, : model.feature_width].copy()
     return solve_procrustes(embed_probes(model, probes, layers), reference)

@@ -2,11 +2,14 @@
 
 import secrets
 import time
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 
+import numpy as np
 import structlog
 
+from coframe.audit.disclosure import DisclosureError
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, Transitions
 from coframe.model.layout import get_parameter_count
@@ -17,7 +20,8 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
-from coframe.site.logs import Logs, LogSource, open_logs
+from coframe.site.input_layout import InputLayout, load_input_layout, save_input_layout
+from coframe.site.logs import LogError, Logs, LogSource, open_logs
 from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.held_out import HeldOutSplit
 from coframe.site.network_settings import SETTINGS_FILE_NAME
@@ -54,23 +58,43 @@ def open_site_logs(directory: Path, settings: SiteSettings, index_cache: DiskCac
 
 
 class SiteLogs:
-    """The site's logs as a ``TransitionSource``. The index is rebuilt periodically, to include new recordings."""
+    """The site's logs as a ``TransitionSource``.
 
-    def __init__(self, directory: Path, settings: SiteSettings) -> None:
+    The index is built on first use. It is rebuilt periodically, to include new recordings, and after any failure.
+    """
+
+    def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
+        """Only the daemon stores the input layout: a command may read other logs."""
         self._directory = directory
         self._settings = settings
+        self._is_daemon = is_daemon
+        self._logs: Logs | None = None
+        self._indexed_at = time.monotonic()
         self._source: LogSource | None = None
         self._stem: Stem | None = None
         self._config: PoolConfig | None = None
         self._index_cache = _create_index_cache(directory, settings)
         self._feature_cache = DiskCache(directory / CACHE_DIRECTORY_NAME / "features.sqlite")
         self.reference: Episodes | None = None  # The pool's public episodes, which set the scale of the variety check.
-        self._index_logs()
+        self.sampled_transition_count = 0  # The distinct transitions that the latest sample was drawn from.
 
-    def _index_logs(self) -> None:
+    def _discard_index(self) -> None:
+        self._logs = None
+        self.close()
+
+    @contextmanager
+    def _discard_index_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except LogError:
+            self._discard_index()
+            raise
+
+    def load_index(self) -> Logs:
+        if self._logs is not None:
+            return self._logs
         self._indexed_at = time.monotonic()
         self._logs = logs = open_site_logs(self._directory, self._settings, self._index_cache)
-        self.close()
         logger.info(
             "logs indexed",
             episodes=logs.episode_count,
@@ -81,10 +105,12 @@ class SiteLogs:
             logger.warning("a log file is unreadable", cause=problem)
         for note in logs.findings.summarize():
             logger.info("logs", note=note)
+        return logs
 
     def rescan_if_due(self) -> None:
         if time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
-            self._index_logs()
+            self._discard_index()  # Deleted recordings must leave the buffer, also if the rescan fails.
+            self.load_index()
             if self._stem is not None and self._config is not None:
                 self.prepare_sample(self._stem, self._config)
 
@@ -98,9 +124,11 @@ class SiteLogs:
             split = HeldOutSplit(
                 self._directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count, settings.thread_count
             )
-            source = LogSource(
-                self._logs, stem, feature_cache=self._feature_cache, split=split, thread_count=settings.thread_count
-            )
+            logs = self.load_index()
+            with self._discard_index_on_error():
+                source = LogSource(
+                    logs, stem, feature_cache=self._feature_cache, split=split, thread_count=settings.thread_count
+                )
             self._source, self._stem = source, stem
             for note in source.adjustments:
                 logger.info("logs", note=note)
@@ -115,6 +143,20 @@ class SiteLogs:
             self._index_cache.set_max_size(min(free_size, int(_MAX_INDEX_SHARE * max_size)))
             self._feature_cache.set_max_size(max(0, free_size - self._index_cache.get_size()))
         return self._source
+
+    def load_stored_layout(self, stem: Stem) -> InputLayout | None:
+        data = self._settings.data
+        return None if data is None else load_input_layout(self._directory, data, self._settings.logs, stem)
+
+    def resolve_layout(self, stem: Stem) -> InputLayout:
+        """Return the layout of the matched logs. While they are not matched, a stored layout saves reading them."""
+        stored, settings = self.load_stored_layout(stem), self._settings
+        if stored is not None and (self._source is None or stem is not self._stem):
+            return stored
+        layout = InputLayout.from_source(self.select_stem(stem)).keep_column_order(stored)
+        if self._is_daemon and layout != stored and settings.data is not None:
+            save_input_layout(self._directory, settings.data, settings.logs, stem, layout)
+        return layout
 
     def prepare_sample(self, stem: Stem, config: PoolConfig) -> None:
         """Start loading what the next round needs. Raises ``MismatchError`` or ``EncoderError``."""
@@ -136,11 +178,21 @@ class SiteLogs:
         if self._source is None or self.reference is None:
             raise CoframeError("the stem and the reference must be set before sample_transitions")
         policy = self._settings.disclosure
-        check_transition_count(self._source.transition_count, count, policy)  # Before any decoding.
+        try:
+            check_transition_count(self._source.transition_count, count, policy)  # Before any decoding.
+        except DisclosureError:
+            if self._source.unassigned_episode_count:  # They may be readable by the next round.
+                self._discard_index()
+            raise
         cached_count = self._source.fill_cache(get_required_transition_count(policy, count), seed)
-        check_transition_count(cached_count, count, policy)
-        transitions = self._source.sample_transitions(count, seed)
-        check_variety(transitions, self.reference)
+        source = self._source
+        with self._discard_index_on_error():
+            if cached_count:  # Otherwise the sample's error names the cause.
+                check_transition_count(cached_count, count, policy)
+            transitions = source.sample_transitions(count, seed)
+        self.sampled_transition_count = max(cached_count, len(np.unique(transitions.transition_ids)))
+        check_transition_count(self.sampled_transition_count, count, policy)
+        check_variety(transitions, self.reference, self._stem)
         return transitions
 
     def suspend_refill(self) -> AbstractContextManager[None]:

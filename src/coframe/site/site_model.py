@@ -10,9 +10,7 @@ import numpy as np
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.validation import HORIZON, measure_held_out_ratios
-from coframe.alignment.frames import fold_rotation
 from coframe.model.data import Episodes, Transitions
-from coframe.model.export import export_model
 from coframe.model.formats import Int32Array
 from coframe.model.stem import Stem
 from coframe.protocol.encoding import derive_bytes, hash_bytes
@@ -30,11 +28,12 @@ from coframe.site.action_rotation import (
     measure_one_step_ratio,
     select_action_map,
 )
-from coframe.site.evaluation_files import StoredRotation, load_record, save_record
+from coframe.site.evaluation_files import FILE_NAMES, StoredRotation, load_record, save_record
 from coframe.site.fine_tuning import fine_tune_weights
+from coframe.site.input_layout import InputLayout
 from coframe.site.logs import LogSource
 from coframe.site.settings import SiteSettings
-from coframe.site.site_frame import align_to_site_frame
+from coframe.site.site_export import build_site_export, describe_revision
 
 EVALUATION_WINDOW_COUNT = 1024
 EVALUATION_SEED = b"evaluate"
@@ -68,6 +67,7 @@ class SiteModel:
     directory: Path
     settings: SiteSettings
     source: LogSource
+    layout: InputLayout
     config: PoolConfig
     assets: PoolAssets
     revision: int
@@ -85,7 +85,8 @@ class SiteModel:
         return derive_bytes("held-out sample", *(array.tobytes() for array in features)).hex()
 
     def load_action_map(self) -> ActionMap | None:
-        return load_action_map(self.directory, self.settings, self.assets.stem)
+        """A map is used only while held-out episodes can show that it helps."""
+        return load_action_map(self.directory, self.settings, self.assets.stem) if self._can_rotate() else None
 
     def initialize_rotation(self, transitions: Transitions) -> None:
         """Fit the first map before a site's first delta, unless its logs are as predictable as the public ones."""
@@ -99,6 +100,8 @@ class SiteModel:
 
     def update_rotation(self) -> None:
         """Drop a map that no longer helps. Fit another periodically, and after new recordings."""
+        if not self.source.held_out_episode_count:
+            (self.directory / FILE_NAMES[StoredRotation]).unlink(missing_ok=True)  # It was fitted to other logs.
         if not self._can_rotate():
             return
         stored = _load_rotation(self.directory, self.assets.stem)
@@ -150,18 +153,14 @@ class SiteModel:
         return TunedModel(weights, action_map, step_count, published_ratio, tuned_ratio)
 
     def encode_export(self, pool: str, revision_hash: str, tuned: TunedModel | None = None) -> bytes:
-        """Return the revision, or ``tuned``, with the site's action map and in its fixed frame if it has them."""
-        model, weights = self.config.model, tuned.weights if tuned else self.weights
-        action_map = tuned.action_map if tuned else self.load_action_map()
-        metadata = {"pool": pool, "revision": str(self.revision), "revision_hash": revision_hash, "frame": "pool"}
-        if action_map is not None:
-            metadata["actions"] = "rotated"
+        """Return the revision, or ``tuned``, as ``build_site_export`` does."""
+        metadata = describe_revision(pool, self.revision, revision_hash)
         if tuned:
             metadata["tuned_step_count"] = str(tuned.step_count)
-        if self.settings.fixed_frame:
-            alignment = align_to_site_frame(self.directory, model, self.assets, weights)
-            weights, metadata["frame"] = fold_rotation(model, weights, alignment.rotation), "site"
-        return export_model(model, self.assets.stem, weights, metadata, action_map)
+        weights, action_map = (tuned.weights, tuned.action_map) if tuned else (self.weights, self.load_action_map())
+        return build_site_export(
+            self.directory, self.settings, self.config.model, self.assets, weights, self.layout, action_map, metadata
+        ).content
 
     def _can_rotate(self) -> bool:
         return self.settings.action_rotation and self.source.held_out_episode_count > 0

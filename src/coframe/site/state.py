@@ -6,18 +6,21 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
+import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.protocol.encoding import Count, Message, PositiveCount, encode_message
-from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.encoding import Count, Message, PositiveCount, encode_message, hash_message
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
-from coframe.protocol.signatures import Signed
+from coframe.protocol.signatures import Signed, verify_message
 from coframe.protocol.tolerant_decoding import decode_tolerantly
+from coframe.site.credentials import CREDENTIALS_FILE_NAME, load_credentials
 from coframe.site.work_directory import (
     HISTORY_FILE_NAME,
     REVISIONS_FILE_NAME,
@@ -36,6 +39,8 @@ from coframe.storage.files import (
 )
 
 STATE_FILE_NAME = "state.json"
+SITE_LOCK_FILE_NAME = ".coframe-site.lock"
+CORRUPT_HISTORY_FILE_NAME = f"{HISTORY_FILE_NAME}.corrupt"
 MAX_HISTORY_LENGTH = 1000
 DISCLOSURE_LIMIT_CODE = "disclosure_limit"
 LOCAL_ERROR_CODE = "local_error"
@@ -51,6 +56,7 @@ class PendingSubmission(Message, frozen=True):
     commitment: Signed[Commitment]
     receipt: Signed[Receipt] | None = None
     warning: Refusal | None = None  # What the gates predicted on public data.
+    transition_count: Count | UnsetType = UNSET  # The distinct transitions that the examples were drawn from.
 
 
 class SiteState(Message, frozen=True):
@@ -82,17 +88,67 @@ class History(Message, frozen=True):
 
 
 def read_state(directory: Path) -> SiteState:
+    """Raises ``IntegrityError`` with the file's path if it is damaged."""
     path = directory / STATE_FILE_NAME
     state = _read_file(path, SiteState)
     if state == SiteState() and path.exists() and not is_message_file(path, SiteState):
         raise IntegrityError(f"{path} was not written by Coframe; move it, or use another site directory")
+    pending = state.pending
+    messages = [state.head, state.record, *((pending.record, pending.receipt) if pending else ())]
+    if defect := _find_missing_key(path, state) or _find_forgery(directory, messages) or _find_contradiction(state):
+        raise IntegrityError(f"{path} is damaged: {defect}; delete it once the pool's current round has ended")
     return state
 
 
 def read_history(directory: Path) -> History:
+    """Raises ``IntegrityError`` with the file's path if it is damaged."""
     work_directory = get_work_directory(directory)
     is_unmigrated = not work_directory.exists() and is_message_file(directory / HISTORY_FILE_NAME, History)
-    return _read_file((directory if is_unmigrated else work_directory) / HISTORY_FILE_NAME, History)
+    path = (directory if is_unmigrated else work_directory) / HISTORY_FILE_NAME
+    history = _read_file(path, History)
+    receipts = [entry.receipt for entry in history.entries]
+    if defect := _find_missing_key(path, history) or _find_forgery(directory, receipts):
+        raise IntegrityError(f"{path} is damaged: {defect}; a running site replaces it when a round ends")
+    return history
+
+
+def _find_missing_key(path: Path, message: SiteState | History) -> str | None:
+    """Tolerant decoding takes a damaged key for a later release's, and gives the field its default."""
+    if type(message) in (SiteState, History):  # It has no unknown key.
+        return None
+    stored_keys = msgspec.json.decode(path.read_bytes())
+    keys = (SiteState if isinstance(message, SiteState) else History).__struct_fields__
+    return next((f"it lacks the key {key!r}" for key in keys if key not in stored_keys), None)
+
+
+def _find_forgery(directory: Path, messages: Iterable[Signed[Any] | None]) -> str | None:
+    """A stored message is evidence against the pool only if the pool signed it."""
+    if not (directory / CREDENTIALS_FILE_NAME).exists():  # A simulated site keeps its credentials in memory.
+        return None
+    pool_key = load_credentials(directory).identity.public_key
+    for signed in filter(None, messages):
+        try:
+            verify_message(signed, pool_key)
+        except RefusalError:
+            name = type(signed.message).__name__
+            return f"a {name} is not signed by the pool's key in {directory / CREDENTIALS_FILE_NAME}"
+    return None
+
+
+def _find_contradiction(state: SiteState) -> str | None:
+    """Compare the fields that the pool does not sign with those that it does."""
+    if state.record is not None and state.last_committed_round > (number := state.record.message.round_number):
+        return f"last_committed_round is {state.last_committed_round}, expected at most {number}"
+    if (pending := state.pending) is None:
+        return None
+    commitment, record = pending.commitment.message, pending.record.message
+    if (commitment.round_number, commitment.round_record_hash) != (record.round_number, hash_message(record)):
+        return "the pending commitment does not name the pending record"
+    if state.last_committed_round != record.round_number:
+        return f"last_committed_round is {state.last_committed_round}, expected {record.round_number}"
+    if pending.receipt is not None and pending.receipt.message.commitment_hash != hash_message(commitment):
+        return "the pending receipt is not for the pending commitment"
+    return None
 
 
 def _create_work_directory(directory: Path, state: SiteState) -> None:
@@ -119,8 +175,11 @@ class DirectoryLockedError(CoframeError):
 
 
 def _lock_directory(directory: Path, operation: int, timeout_s: float) -> int | None:
-    """Return a descriptor that holds the lock, or None if another process holds it for ``timeout_s``."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    return _lock_descriptor(os.open(directory, os.O_RDONLY | os.O_DIRECTORY), operation, timeout_s)
+
+
+def _lock_descriptor(descriptor: int, operation: int, timeout_s: float) -> int | None:
+    """Return ``descriptor`` with the lock. Close it and return None if another process holds that for ``timeout_s``."""
     deadline = time.monotonic() + timeout_s
     while True:
         try:
@@ -151,7 +210,13 @@ class SiteStore:
         self._lock_descriptor = _lock_directory(directory, fcntl.LOCK_EX, LOCK_TIMEOUT_S)
         if self._lock_descriptor is None:
             raise DirectoryLockedError(f"another process is using the site directory {directory}")
+        self._file_lock_descriptor: int | None = None
         try:
+            # Earlier releases lock only the directory, but over NFS only a regular file's lock reaches other machines.
+            descriptor = os.open(directory / SITE_LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, PRIVATE_FILE_MODE)
+            self._file_lock_descriptor = _lock_descriptor(descriptor, fcntl.LOCK_EX, LOCK_TIMEOUT_S)
+            if self._file_lock_descriptor is None:
+                raise DirectoryLockedError(f"a process on another machine is using the site directory {directory}")
             self.state = read_state(directory)
             if not self.work_directory.exists():
                 _create_work_directory(directory, self.state)
@@ -164,9 +229,10 @@ class SiteStore:
 
     def close(self) -> None:
         with self._write_lock:
-            if self._lock_descriptor is not None:
-                os.close(self._lock_descriptor)
-                self._lock_descriptor = None
+            for descriptor in (self._file_lock_descriptor, self._lock_descriptor):
+                if descriptor is not None:
+                    os.close(descriptor)
+            self._file_lock_descriptor = self._lock_descriptor = None
 
     async def update_state(self, **changes: Any) -> None:
         """Change fields of ``state`` at once, and return when the change is durable."""
@@ -186,7 +252,7 @@ class SiteStore:
             entries = read_history(self.directory).entries
         except IntegrityError:
             # No promise depends on the history, so it must not keep the site from finishing a round.
-            path.replace(path.with_name(f"{path.name}.corrupt"))
+            path.replace(path.with_name(CORRUPT_HISTORY_FILE_NAME))
             entries = ()
         if all(other.round_number != entry.round_number for other in entries):
             history = History((*entries, entry)[-MAX_HISTORY_LENGTH:])

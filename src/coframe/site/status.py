@@ -15,6 +15,7 @@ from coframe.site.capacity_monitor import is_pool_full
 from coframe.site.credentials import load_credentials
 from coframe.site.evaluation_files import ScoreHistory, load_record
 from coframe.site.evidence import load_evidence
+from coframe.site.notices import load_notices
 from coframe.site.state import (
     HistoryEntry,
     PendingSubmission,
@@ -76,7 +77,7 @@ def read_status(directory: Path, round_count: int) -> SiteStatus:
 
 
 def _list_notices(directory: Path, state: SiteState) -> list[str]:
-    notices = []
+    notices = load_notices(directory)
     # A full disk also keeps the site from recording the failure in its history.
     free_bytes = shutil.disk_usage(directory).free
     if free_bytes < max(MIN_FREE_BYTES, state.head.message.weights.size if state.head else 0):

@@ -48,7 +48,7 @@ class UpdateStream:
 
 
 class WeightsFile:
-    """The file is never fsynced. It is hashed when it is opened, and a torn file costs one download."""
+    """The file is never fsynced. It is hashed before each use, and a damaged file costs one download."""
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / WEIGHTS_FILE_NAME
@@ -59,6 +59,15 @@ class WeightsFile:
         if self._path.exists() and (size := self._path.stat().st_size):
             self._map_file(size)
             self.digest = hash_bytes(self._buffer)
+
+    def verify_content(self) -> None:
+        """Hash the file again. The mapping is shared, so any write to the file changes the weights."""
+        if self.digest is None:
+            return
+        if not self._path.exists() or self._path.stat().st_size != len(self._buffer):
+            self._buffer, self.digest = memoryview(bytearray()), None  # A read past the file's end raises SIGBUS.
+        elif hash_bytes(self._buffer) != self.digest:
+            self.digest = None
 
     def get_weights(self) -> NDArray[np.int32]:
         """Return a read-only view, whose content changes with the next download."""

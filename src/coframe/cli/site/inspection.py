@@ -5,11 +5,13 @@ from pathlib import Path
 import click
 
 from coframe.cli.client import run_with_client
+from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.cli.site.settings import load_site_settings
 from coframe.site.inspection import build_disclosure_report, write_sample_submission
 
 
+@interrupt_immediately()
 def show_disclosure(directory: Path, data: Path | None, output_directory: Path | None, as_json: bool) -> None:
     settings = load_site_settings(directory, data)
     report = run_with_client(directory, lambda pool: build_disclosure_report(pool, directory, settings))

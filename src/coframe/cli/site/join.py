@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shlex
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -11,14 +12,14 @@ import click
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
-from coframe.cli.client import run_with_client, run_with_options
+from coframe.cli.client import run_with_options
 from coframe.cli.log_options import build_log_options
 from coframe.cli.output import print_json
 from coframe.model.frame_encoder import EncoderError
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.config_files import ConfigError
-from coframe.protocol.errors import UnavailableError
 from coframe.protocol.members import Role
+from coframe.protocol.pool_config import PoolConfig
 from coframe.site.disclosure_policy import (
     DisclosurePolicy,
     PinnedLimits,
@@ -32,7 +33,7 @@ from coframe.site.inspection import describe_revision_disclosure
 from coframe.site.invitations import load_invitation
 from coframe.site.logs import LogError, LogOptions, Logs, LogSource
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
-from coframe.site.pool_cache import PoolCache
+from coframe.site.pool_cache import PoolCache, RoundTerms
 from coframe.site.settings import format_initial_settings, load_settings
 from coframe.site.site_logs import open_site_logs
 from coframe.site.state import read_state
@@ -48,11 +49,9 @@ def _warn_of_declined_rounds() -> Iterator[None]:
         click.echo(f"warning: the site will decline every round: {error}", err=True)
 
 
-async def _match_pool_inputs(pool: PoolClient, logs: Logs, policy: DisclosurePolicy) -> LogOptions:
+async def _match_pool_inputs(pool: PoolClient, config: PoolConfig, logs: Logs, policy: DisclosurePolicy) -> LogOptions:
     """Print how the logs will be read, and return the options that select the pool's cameras and state."""
-    cache = PoolCache()
-    config, _ = await cache.get_current_config(pool)
-    stem = (await cache.get_assets(pool, config.assets)).stem
+    stem = (await PoolCache().get_assets(pool, config.assets)).stem
     try:
         if stem.encoder is not None:
             click.echo(f"The pool's pretrained encoder runs on {stem.encoder.model.load()}.", err=True)
@@ -93,24 +92,24 @@ def redeem_invitation(
     elif settings.data is not None and settings.data.exists():
         logs = open_site_logs(directory, settings)
 
-    async def check_logs(pool: PoolClient) -> None:
-        nonlocal options
-        if logs is not None and invitation.role == Role.SITE:
-            options = await _match_pool_inputs(pool, logs, policy)
+    terms: RoundTerms | None = None
+
+    async def check_pool(pool: PoolClient) -> None:
+        nonlocal options, terms
+        if invitation.role == Role.SITE:
+            terms = await PoolCache().get_next_terms(pool)
+            if logs is not None:
+                options = await _match_pool_inputs(pool, terms.config, logs, policy)
 
     network = settings.network if proxy is None else NetworkSettings(proxy)
-    join = partial(join_pool, directory, invitation, check_pool=check_logs)
+    join = partial(join_pool, directory, invitation, check_pool=check_pool)
     member = run_with_options(network, invitation.identity, join)
-    limits, config = PinnedLimits(), None
-    if member.role == Role.SITE:
-        with contextlib.suppress(UnavailableError):  # The invitation is spent, so the settings must be written anyway.
-            config, record = run_with_client(directory, PoolCache().get_current_config, network)
-            limits = pin_limits(directory, config)
+    limits = PinnedLimits() if terms is None else pin_limits(directory, terms)
     if not settings_path.exists() and (member.role == Role.SITE or proxy is not None):
         text = format_initial_settings(data, proxy, options, limits, min_transition_count)
         write_file_atomically(settings_path, text.encode(), PRIVATE_FILE_MODE)
-    if config is not None:
-        quorum, policy = (record or config.rounds).quorum, load_settings(directory).disclosure
+    if terms is not None:
+        config, quorum, policy = terms.config, terms.quorum, load_settings(directory).disclosure
         with _warn_of_declined_rounds():
             check_round_disclosure(config, max(quorum, policy.min_quorum), policy)
         with _warn_of_declined_rounds():  # Separately, because a small pool often has both causes.
@@ -126,4 +125,4 @@ def redeem_invitation(
         return
     click.echo(f"Joined pool {invitation.identity.public_key[:16]} as {member.name} ({member.role}).")
     if member.role == Role.SITE:
-        click.echo(f"Settings: {settings_path}\nNext: coframe site run --directory {directory}")
+        click.echo(f"Settings: {settings_path}\nNext: coframe site run --directory {shlex.quote(str(directory))}")

@@ -4,8 +4,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from coframe.cli.client import fetch_revision, run_with_client
+from coframe.cli.interrupts import interrupt_immediately
 from coframe.cli.output import format_number, print_json, print_table
 from coframe.cli.site.settings import load_site_settings
 from coframe.site.logs.held_out import MIN_EPISODE_COUNT
@@ -15,12 +17,15 @@ from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
 
+@interrupt_immediately()
 def compare_revisions(
     revisions: Sequence[int], directory: Path, data: Path | None, episodes: str | None, as_json: bool
 ) -> None:
     settings = load_site_settings(directory, data, episodes)
     configured = load_settings(directory).data
     is_other_data = data is not None and configured is not None and data.resolve() != configured.resolve()
+    if is_other_data and not episodes:  # The site's own selection names episodes of its own logs.
+        settings = replace(settings, logs=replace(settings.logs, episodes=()))
     uses_held_out = not episodes and not is_other_data
     scores = run_with_client(
         directory, lambda pool: evaluate_revisions(pool, directory, settings, revisions, uses_held_out)
@@ -67,6 +72,7 @@ def compare_revisions(
         )
 
 
+@interrupt_immediately()
 def fine_tune_revision(
     output_path: Path, directory: Path, data: Path | None, revision: int | None, as_json: bool
 ) -> None:

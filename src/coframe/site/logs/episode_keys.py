@@ -28,7 +28,7 @@ def compute_version_keys(episodes: EpisodeTable) -> EpisodeKeys:
     return np.fromiter(keys, np.uint64, len(episodes))
 
 
-def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> int:
+def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> int | LogError:
     reader, frames = episode.source.reader, range(min(episode.frame_count, _HASHED_ROW_COUNT))
     images: list[Frame] = []
     if not frames:
@@ -36,16 +36,20 @@ def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> int:
     try:
         actions = reader.read_vectors(episode.location, frames).actions
         reader.read_images(episode.location, 0, [frames[:1]], images.append)
-    except LogError:  # Training reports it.
-        return episode_id
+    except LogError as error:
+        return error
     return _derive_key("episode content", actions.tobytes(), *(image.tobytes() for image in images))
 
 
-def compute_content_keys(episodes: EpisodeTable, thread_count: int) -> EpisodeKeys:
-    """Hash each episode's first frame and first actions. An unreadable episode gets its id."""
-    keys = np.empty(len(episodes), np.uint64)
+def compute_content_keys(episodes: EpisodeTable, thread_count: int) -> tuple[EpisodeKeys, dict[int, str]]:
+    """Hash each episode's first frame and first actions. Also return why an episode has no key, by its index."""
+    keys, problems = episodes.ids.copy(), {}
     with ThreadPoolExecutor(thread_count) as executor:
         for start in range(0, len(episodes), _EPISODES_PER_BATCH):
             batch = episodes[start : start + _EPISODES_PER_BATCH]
-            keys[start : start + len(batch)] = list(executor.map(_compute_content_key, batch, batch.ids.tolist()))
-    return keys
+            for index, key in enumerate(executor.map(_compute_content_key, batch, batch.ids.tolist()), start):
+                if isinstance(key, LogError):
+                    problems[index] = str(key)
+                else:
+                    keys[index] = key
+    return keys, problems

@@ -2,6 +2,7 @@
 
 import fcntl
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import safetensors.numpy
@@ -18,6 +19,12 @@ EPISODES_PER_HELD_OUT = 10
 _MINIMUM_MARGIN = 1.1  # Some of the indexed transitions prove to be unreadable or repeated.
 
 
+class Assignment(NamedTuple):
+    is_held_out: NDArray[np.bool_]
+    # Why an episode is on neither side, by its index. An unreadable one may be a copy of a held-out one, in progress.
+    problems: dict[int, str]
+
+
 class HeldOutSplit:
     """The side of every episode that the site has seen, stored in `path` under its version, its content and its id."""
 
@@ -27,8 +34,8 @@ class HeldOutSplit:
 
     def assign_episodes(
         self, episodes: EpisodeTable, transition_counts: NDArray[np.int64], is_eligible: NDArray[np.bool_]
-    ) -> NDArray[np.bool_]:
-        """Durably assign the new episodes, of which only eligible ones can be held out. Return which are held out."""
+    ) -> Assignment:
+        """Durably assign the new episodes, of which only eligible ones can be held out."""
         with self._path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)  # The daemon and an operator's command may both find new episodes.
             training_keys, held_out_keys = self._load_keys()
@@ -41,19 +48,23 @@ class HeldOutSplit:
 
             look_up_sides(version_keys := compute_version_keys(episodes))
             if not is_new.any():
-                return is_held_out
-            content_keys = version_keys.copy()
-            content_keys[is_new] = compute_content_keys(episodes[is_new], self._thread_count)
+                return Assignment(is_held_out, {})
+            content_keys, new_indices = version_keys.copy(), np.flatnonzero(is_new)
+            content_keys[is_new], new_problems = compute_content_keys(episodes[is_new], self._thread_count)
+            problems = {int(new_indices[index]): problem for index, problem in new_problems.items()}
+            is_readable = ~np.isin(np.arange(len(episodes)), list(problems))
+            is_new &= is_readable
+            transition_counts, is_eligible = transition_counts * is_readable, is_eligible & is_readable
             look_up_sides(content_keys)
             look_up_sides(episodes.ids)  # Other log options can change the content's key.
             self._hold_out_new(episodes.ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
             keys = np.stack([version_keys, content_keys, episodes.ids], axis=1)
             sides = {
-                "training": np.union1d(training_keys, keys[~is_held_out]),
+                "training": np.union1d(training_keys, keys[~is_held_out & is_readable]),
                 "held_out": np.union1d(held_out_keys, keys[is_held_out]),
             }
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
-            return is_held_out
+            return Assignment(is_held_out, problems)
 
     def _hold_out_new(
         self,

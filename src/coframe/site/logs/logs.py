@@ -1,6 +1,6 @@
 """An opened set of logs: its episodes, with the same named columns for all of them."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 from functools import partial
@@ -23,8 +23,13 @@ _FRAMES_PER_CHECK = 1024
 
 def _select_columns(values: Values, stored: tuple[str, ...], names: tuple[str, ...], scale: dict[str, float]) -> Values:
     indices = {name: index for index, name in enumerate(stored)}
-    factors = [next((scale[key] for key in reversed(scale) if is_match(name, key)), 1.0) for name in names]
+    factors = [get_column_factor(name, scale) for name in names]
     return np.asarray(values[:, [indices[name] for name in names]] * factors)
+
+
+def get_column_factor(name: str, scale: Mapping[str, float]) -> float:
+    """Return the factor of the last pattern in `scale` that matches the column `name`."""
+    return next((scale[key] for key in reversed(list(scale)) if is_match(name, key)), 1.0)
 
 
 def is_match(name: str, pattern: str) -> bool:

@@ -124,7 +124,7 @@ class _Matcher:
             self.adjustments.append(f"the pool does not use the {kind} columns {format_names(unused)}")
         if names != tuple(name for name in columns.names if name in names):
             self.adjustments.append(f"the {kind} columns are reordered by name, to the pool's order")
-        return columns._replace(names=names)
+        return columns._replace(names=names, logged_names=columns.logged_names or columns.names)
 
     def match_action_width(self) -> None:
         """A pool without an input specification knows columns by position. Keep the order in which it has had them."""

@@ -68,6 +68,7 @@ class Columns(NamedTuple):
     names: tuple[str, ...] = ()  # In the order of `Vectors`.
     positional_names: frozenset[str] = frozenset()  # Those of `names` that only give a position, such as action.3.
     stored_order: tuple[str, ...] = ()  # The first key's names as the file stores them, which version 1 pools use.
+    logged_names: tuple[str, ...] = ()  # `names` before the pool's columns were selected from them, if they were.
 
 
 @dataclass

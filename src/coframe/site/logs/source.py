@@ -54,10 +54,16 @@ class LogSource:
         self.logs, self._step, self.adjustments = match_logs(logs, stem)
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
         episodes = self.logs.episodes
-        self._is_held_out = np.zeros(len(episodes), bool)
+        self._is_held_out, self._is_assigned = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
         if split is not None:
             transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
-            self._is_held_out = split.assign_episodes(episodes, transition_counts, window_counts > 0)
+            self._is_held_out, problems = split.assign_episodes(episodes, transition_counts, window_counts > 0)
+            self._is_assigned[list(problems)] = False
+            if problems:
+                message = f"{len(problems):,} new episodes cannot be read: {next(iter(problems.values()))}"
+                if len(problems) == len(episodes):
+                    raise LogError(f"{self.logs.path} has no readable episode; {message}")
+                self.adjustments.append(f"{message}; they are left out until the next rescan")
         self._features = self._create_reader(1, is_held_out=False)
         self._buffer, self._buffer_lock = TransitionBuffer(cache_bytes), threading.Lock()
         self._lock = threading.Lock()  # Held by the callers that start or stop the background thread.
@@ -70,8 +76,17 @@ class LogSource:
         return self._features.reader.window_count
 
     @property
+    def frame_stride(self) -> int:
+        """The frames of one model step, at the logs' median frame rate."""
+        return int(self._step.compute_strides(np.array([self.logs.frame_period_s or np.nan]))[0])
+
+    @property
     def held_out_episode_count(self) -> int:
         return int(self._is_held_out.sum())
+
+    @property
+    def unassigned_episode_count(self) -> int:
+        return int((~self._is_assigned).sum())
 
     @property
     def cached_bytes(self) -> int:
@@ -154,7 +169,7 @@ class LogSource:
             self._stop_refill()
 
     def _create_reader(self, transition_count: int, is_held_out: bool) -> FeatureReader:
-        logs = replace(self.logs, episodes=self.logs.episodes[self._is_held_out == is_held_out])
+        logs = replace(self.logs, episodes=self.logs.episodes[self._is_assigned & (self._is_held_out == is_held_out)])
         reader = ClipReader(logs, self._stem.frame_size, self._step, transition_count, self._thread_count)
         return FeatureReader(reader, self._stem, self._feature_cache)
 

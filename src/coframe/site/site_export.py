@@ -1,0 +1,48 @@
+"""The one function behind ``export_path``, ``tuned_export_path``, ``site finetune`` and a site's ``model export``."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.alignment.frames import fold_rotation
+from coframe.model.export import export_model
+from coframe.model.formats import Int32Array
+from coframe.protocol.model_config import ModelConfig
+from coframe.site.action_rotation import ActionMap
+from coframe.site.input_layout import InputLayout, adapt_stem
+from coframe.site.settings import SiteSettings
+from coframe.site.site_frame import align_to_site_frame
+
+
+class Export(NamedTuple):
+    content: bytes
+    metadata: dict[str, str]
+
+
+def describe_revision(pool: str, revision: int, revision_hash: str) -> dict[str, str]:
+    return {"pool": pool, "revision": str(revision), "revision_hash": revision_hash}
+
+
+def build_site_export(
+    directory: Path,
+    settings: SiteSettings,
+    model: ModelConfig,
+    assets: PoolAssets,
+    weights: Int32Array,
+    layout: InputLayout | None,
+    action_map: ActionMap | None,
+    metadata: Mapping[str, str],
+) -> Export:
+    """Return ``weights`` for the site's logged values, with ``action_map``, and in its fixed frame if it has one.
+
+    ``layout`` is None for a site without logs, whose export takes the pool's inputs.
+    """
+    metadata = {**metadata, "frame": "pool"}
+    if action_map is not None:
+        metadata["actions"] = "rotated"
+    if settings.fixed_frame:
+        alignment = align_to_site_frame(directory, model, assets, weights)
+        weights, metadata["frame"] = fold_rotation(model, weights, alignment.rotation), "site"
+    stem = assets.stem if layout is None else adapt_stem(assets.stem, layout, settings.logs)
+    return Export(export_model(model, stem, weights, metadata, action_map), metadata)

@@ -1,0 +1,97 @@
+"""Concurrent and interrupted joins and key rotations, and the limits that a join pins, on a real node."""
+
+import asyncio
+import json
+import shlex
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from coframe.protocol.errors import RefusalError
+from coframe.protocol.signatures import SigningKey
+from coframe.site import enrollment
+from coframe.site.credentials import load_credentials
+from coframe.site.enrollment import NEXT_CREDENTIALS_FILE_NAME, rotate_key
+from coframe.site.settings import load_settings
+from tests.administration.live_pool import LivePool, create_definition, invoke_command, start_pool
+
+pytestmark = pytest.mark.xdist_group("enrollment")
+
+
+@pytest.fixture(scope="module")
+def live_pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LivePool]:
+    with start_pool(tmp_path_factory.mktemp("enrollment"), create_definition(100, 3)) as pool:
+        yield pool
+
+
+def enroll_site(pool: LivePool, directory: Path) -> str:
+    return pool.run_json_command("enroll", directory.name, "--output-directory", directory)[0]["invitation"]
+
+
+def get_accepted_key(pool: LivePool, directory: Path) -> str:
+    return pool.call_api(lambda client: client.get_member(), load_credentials(directory)).public_key
+
+
+def test_concurrent_rotations_keep_the_key_that_the_pool_has(live_pool, monkeypatch):
+    directory, prepare = live_pool.add_member("rotating"), enrollment._prepare_next_credentials
+
+    def prepare_as_if_simultaneously(directory, identity, name):
+        """Two processes can both find no file, and each then writes its own key."""
+        (directory / NEXT_CREDENTIALS_FILE_NAME).unlink(missing_ok=True)
+        return prepare(directory, identity, name)
+
+    async def rotate_twice():
+        return await asyncio.gather(rotate_key(directory), rotate_key(directory))
+
+    monkeypatch.setattr(enrollment, "_prepare_next_credentials", prepare_as_if_simultaneously)
+    first, second = live_pool.run_coroutine(rotate_twice())
+    assert first.public_key != second.public_key == get_accepted_key(live_pool, directory)
+
+
+def test_command_completes_a_rotation_that_only_the_pool_has_finished(live_pool, tmp_path):
+    directory = live_pool.add_member("interrupted")
+    shutil.copy(directory / "credentials.json", tmp_path)
+    member = live_pool.run_coroutine(rotate_key(directory))
+    (directory / "credentials.json").replace(directory / NEXT_CREDENTIALS_FILE_NAME)
+    shutil.copy(tmp_path / "credentials.json", directory)
+    invoke_command("site", "disclosure", "-d", directory)
+    assert get_accepted_key(live_pool, directory) == member.public_key
+
+
+def test_join_that_ended_before_it_wrote_the_settings_can_be_repeated(live_pool, tmp_path, logs_path, monkeypatch):
+    directory, working_directory = tmp_path / "my site", logs_path.parent / "downloads"
+    working_directory.mkdir()
+    monkeypatch.chdir(working_directory)
+    arguments = (
+        "site",
+        "join",
+        enroll_site(live_pool, tmp_path),
+        "--data",
+        f"../{logs_path.name}",
+        "--episodes",
+        "demo_1",
+    )
+    invoke_command(*arguments, "-d", directory)
+    (directory / "site.toml").unlink()
+    output = invoke_command(*arguments, "-d", directory)
+    settings = load_settings(directory)
+    assert (settings.data, settings.logs.episodes) == (logs_path.resolve(), ("demo_1",))
+    assert shlex.split(output.partition("Next: ")[2])[-1] == str(directory)
+    assert get_accepted_key(live_pool, directory)
+    with pytest.raises(RefusalError, match="already used"):
+        invoke_command(*arguments, "-d", tmp_path / "other")
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"), [(("quorum=7", "quorum_percent=0"), 7), (("quorum=3", "quorum_percent=50"), 10)]
+)
+def test_join_pins_the_quorum_of_the_next_round(live_pool, tmp_path, changes, expected):
+    rows = "".join(f"other-{expected}-{index},{SigningKey.generate().public_key}\n" for index in range(24))
+    (tmp_path / "roster.csv").write_text("name,public_key\n" + rows)
+    live_pool.run_command("enroll", "--roster", tmp_path / "roster.csv")
+    live_pool.run_command("configure", *(f"--set=rounds.{change}" for change in changes))
+    invoke_command("site", "join", enroll_site(live_pool, tmp_path), "-d", tmp_path / "site")
+    assert load_settings(tmp_path / "site").disclosure.min_quorum == expected
+    assert json.loads(invoke_command("site", "disclosure", "-d", tmp_path / "site", "--json"))["quorum"] >= expected

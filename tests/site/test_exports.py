@@ -1,0 +1,166 @@
+"""Every export of a site takes its logged values, and scores them as ``site evaluate`` does."""
+
+import asyncio
+import json
+import sys
+from dataclasses import dataclass
+
+import h5py
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
+from coframe.aggregation.networks import embed_probes
+from coframe.aggregation.validation import HORIZON
+from coframe.model.data import EpisodeSource
+from coframe.model.layout import initialize_weights, split_layers
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.trainer import train
+from coframe.model.world_model import WorldModel
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.model_config import Recipe
+from coframe.simulation.warehouse import generate_raw_episodes
+from coframe.site.logs import LogOptions, open_logs, read_public_data
+from tests.site import conftest
+from tests.site.mock_pool import MockPool
+from tests.site.test_agent import run_audited_round
+from tests.site.test_commands import run_command
+
+pytestmark = pytest.mark.xdist_group("site_exports")
+
+POOL_OPTIONS = LogOptions(state="obs/joints", action_names="x,y,turn", state_names="p,q", fps=10)
+RAW = generate_raw_episodes(1, 120)
+STATES = np.stack([RAW.frames[..., :8, :, :].mean(axis=(2, 3, 4)), RAW.frames[..., :8, :].mean(axis=(2, 3, 4))], -1)
+
+INTERRUPTED_COMMAND = """
+import runpy, signal
+from coframe.site.site_model import SiteModel
+
+def interrupt_tuning(model, fine_tune=SiteModel.fine_tune):
+    signal.raise_signal(signal.SIGINT)
+    return fine_tune(model)
+
+SiteModel.fine_tune = interrupt_tuning
+signal.signal(signal.SIGINT, signal.default_int_handler)
+runpy.run_module("coframe", run_name="__main__")
+"""
+
+
+@dataclass(frozen=True)
+class LogVariant:
+    options: str
+    action_matrix: np.ndarray  # From the pool's actions to the logged ones.
+    state_matrix: np.ndarray
+    frame_stride: int = 1
+
+    def build_values(self):
+        """Return the frames, actions and states [episode, frame, ...] as the site logs them."""
+        arrays = RAW.frames[:, :-1], RAW.actions @ self.action_matrix, STATES[:, :-1] @ self.state_matrix
+        return [array.repeat(self.frame_stride, axis=1) for array in arrays]
+
+    def write_logs(self, path):
+        with h5py.File(path, "w") as file:
+            for key, values in zip(("obs/front_image", "actions", "obs/joints"), self.build_values(), strict=True):
+                for index, episode in enumerate(values):
+                    file[f"data/demo_{index}/{key}"] = episode
+        return path
+
+
+SAME_NAMES = 'action_names = "x,y,turn"\nstate_names = "p,q"\nfps = 10'
+VARIANTS = {
+    "units, signs, order, an unused column and the frame rate": LogVariant(
+        'action_names = "turn,unused,left,y"\nstate_names = "q,p"\nrename = { left = "x" }\nfps = 20\n'
+        'action_scale = { "*" = 0.02, x = -0.5 }\nstate_scale = { p = 0.001, q = -1 }',
+        np.array([[0, 9, -2, 0], [0, 9, 0, 50], [50, 9, 0, 0]]),
+        np.array([[0, 1000], [-1, 0]]),
+        frame_stride=2,
+    ),
+    "an action rotation": LogVariant(SAME_NAMES, np.diag([-1, -1, 1]), np.eye(2)),
+}
+
+
+@pytest.fixture(scope="module")
+def trained_model(tmp_path_factory):
+    path = LogVariant(SAME_NAMES, np.eye(3), np.eye(2)).write_logs(tmp_path_factory.mktemp("public") / "public.hdf5")
+    model, stem, public = read_public_data(open_logs(path, POOL_OPTIONS), conftest.MODEL)
+    recipe = Recipe(1000, 4 * Recipe().step_size)
+    examples = EpisodeSource(public).sample_transitions(recipe.local_steps * BATCH_SIZE, b"")
+    weights, probes = train(model, recipe, initialize_weights(model, 1), examples), examples.current[:PROBE_COUNT]
+    return model, weights, PoolAssets(stem, probes, embed_probes(model, probes, split_layers(model, weights)), public)
+
+
+@pytest.fixture
+def pool(pool, trained_model):
+    model, weights, assets = trained_model
+    data = encode_assets(assets)
+    config = replace(pool.config, model=model, assets=describe_blob(BlobKind.RECORD, 0, data))
+    return MockPool(config, data, weights, pool.roster)
+
+
+def measure_logged_ratio(path, variant):
+    model, (frames, actions, states) = WorldModel.load(path), variant.build_values()
+    stride, features = model.frame_stride, model.compute_features(frames, states)
+    assert stride == variant.frame_stride
+    # Each step of each window of HORIZON steps, as in the sample of ``site evaluate``.
+    starts = np.add.outer(np.arange(features.shape[1] - HORIZON * stride), stride * np.arange(HORIZON)).ravel()
+    step_actions = np.mean([actions[:, starts + offset] for offset in range(stride)], axis=0)
+    latents, changes = model.encode_features(features[:, starts]), features[:, starts + stride] - features[:, starts]
+    predicted = model.decode_latents(model.predict_step(latents, step_actions)) - model.decode_latents(latents)
+    return float(np.square(predicted - changes).sum() / np.square(changes).sum())
+
+
+@pytest.mark.parametrize("variant", VARIANTS.values(), ids=VARIANTS)
+async def test_every_export_scores_the_logged_values_as_evaluate_does(pool, site_directory, tmp_path, variant):
+    logs_path = variant.write_logs(tmp_path / "logs.hdf5")
+    (site_directory / "site.toml").write_text(
+        f'data = "{logs_path}"\nfixed_frame = true\nexport_path = "daemon"\ntuned_export_path = "daemon-tuned"\n'
+        f"[logs]\n{variant.options}\n[disclosure]\nmin_transition_count = 0\n"
+    )
+    await run_audited_round(pool, site_directory)
+    await run_command("site", "finetune", site_directory / "command-tuned", "-d", site_directory)
+    (score,) = json.loads(await run_command("site", "evaluate", 1, "-d", site_directory, "--episodes", "*", "--json"))
+    assert (score["rotated_ratio"] is not None) == (variant.options == SAME_NAMES)
+    expected = score["rotated_ratio"] or score["one_step_ratio"]
+    assert expected < 0.7
+    logs_path.unlink()  # The export of a published revision needs no logs once the daemon has matched them.
+    await run_command("model", "export", site_directory / "command", "--credentials", site_directory)
+    for name in ("daemon", "command"):
+        assert measure_logged_ratio(site_directory / name, variant) == pytest.approx(expected, abs=0.02)
+        assert measure_logged_ratio(site_directory / f"{name}-tuned", variant) < expected + 0.05
+        assert WorldModel.load(site_directory / name).metadata["frame"] == "site"
+
+
+async def test_other_data_is_evaluated_without_the_sites_episode_selection(site_directory, tmp_path):
+    variant = VARIANTS["an action rotation"]
+    own_path, other_path = (variant.write_logs(tmp_path / name) for name in ("own.hdf5", "other.hdf5"))
+    (site_directory / "site.toml").write_text(f'data = "{own_path}"\n[logs]\nepisodes = ["demo_7"]\n{variant.options}')
+    arguments = "site", "evaluate", "-d", site_directory, "--data", other_path, "--json"
+    assert await run_command(*arguments) == await run_command(*arguments, "--episodes", "*")
+
+
+async def test_evaluate_and_export_do_without_blobs_that_a_restore_has_lost(pool, site_directory, tmp_path):
+    variant = VARIANTS["an action rotation"]
+    (site_directory / "site.toml").write_text(
+        f'data = "{variant.write_logs(tmp_path / "a.hdf5")}"\n[logs]\n{variant.options}'
+    )
+    pool.config = replace(pool.config, rounds=replace(pool.config.rounds, quorum=2))
+    pool.publish_revisions(2)
+    pool.config = replace(pool.config, rounds=replace(pool.config.rounds, quorum=3))
+    pool.open_round()
+    del pool.blobs[pool.revisions[1].weights.digest], pool.blobs[pool.revisions[2].config.digest]
+    scores = json.loads(await run_command("site", "evaluate", "-d", site_directory, "--json"))
+    assert [score["revision"] for score in scores] == [0, 2]
+    await run_command("model", "export", tmp_path / "model", "--credentials", site_directory)
+    assert WorldModel.load(tmp_path / "model").metadata["revision"] == "2"
+
+
+async def test_interrupt_stops_the_tuning_before_it_writes(site_directory, tmp_path):
+    variant, path = VARIANTS["an action rotation"], tmp_path / "tuned"
+    (site_directory / "site.toml").write_text(
+        f'data = "{variant.write_logs(tmp_path / "a.hdf5")}"\n[logs]\n{variant.options}'
+    )
+    arguments = "-c", INTERRUPTED_COMMAND, "site", "finetune", path, "-d", site_directory
+    process = await asyncio.create_subprocess_exec(sys.executable, *arguments, stderr=asyncio.subprocess.PIPE)
+    _, output = await process.communicate()
+    assert b"Aborted" in output and not path.exists()

@@ -1,0 +1,91 @@
+"""A site's disclosure limits after an upgrade, for a resumed delta, in its error report and in ``site disclosure``."""
+
+import json
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.audit.disclosure import DisclosureError
+from coframe.site.client import SiteClient, SiteOptions
+from coframe.site.credentials import load_credentials
+from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, DisclosurePolicy
+from coframe.site.log_contributor import LogContributor
+from coframe.site.settings import load_settings
+from coframe.site.state import read_history
+from tests.site.mock_pool import wait_until
+from tests.site.test_agent import start_agent
+from tests.site.test_commands import run_command
+from tests.site.test_settings import HEADER
+
+TRIAL_POLICY = DisclosurePolicy(min_transition_count=0, allow_open_deltas=True)
+
+
+async def read_disclosure(directory):
+    return json.loads(await run_command("site", "disclosure", "-d", directory, "--json"))
+
+
+@pytest.mark.parametrize(
+    ("version", "written", "quorum", "expected"),
+    [(2, 3, 200, 10), (2, 3, 7, 5), (2, 3, 3, 3), (2, 4, 200, 4), (3, 3, 200, 3)],
+)
+async def test_min_quorum_that_release_0_3_0_wrote_is_corrected_once(
+    pool, site_directory, version, written, quorum, expected
+):
+    (site_directory / PINNED_LIMITS_FILE_NAME).write_text('{"min_local_steps":100,"min_quorum":3,"version":2}')
+    (site_directory / "site.toml").write_text(f"{HEADER}version = {version}\n[disclosure]\nmin_quorum = {written}\n")
+    for round_quorum in (quorum, 1, 300):
+        pool.records[-1] = replace(pool.open_round(), quorum=round_quorum)
+        assert (await read_disclosure(site_directory))["min_quorum"] == expected
+
+
+@pytest.mark.parametrize("has_receipt", [False, True])
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [({"allow_open_deltas": False}, "allow_open_deltas is false"), ({"min_transition_count": 1000}, "too small")],
+)
+async def test_pending_delta_is_checked_against_the_present_limits(
+    pool, site_directory, has_receipt, changes, expected
+):
+    pool.config = replace(pool.config, delta_access="open")
+    pool.open_round()
+    with closing(LogContributor(site_directory, load_settings(site_directory))) as contributor:
+
+        def create_client(policy):
+            options = SiteOptions(disclosure_limits=policy)
+            return SiteClient(site_directory, load_credentials(site_directory), contributor, options)
+
+        async with create_client(TRIAL_POLICY) as site:
+            submission = await site.prepare_submission(await site.wait_for_round())
+            if has_receipt:
+                await site.submit(submission)
+        async with create_client(replace(TRIAL_POLICY, **changes)) as site:
+            with pytest.raises(DisclosureError, match=expected):
+                await site.load_submission()
+        async with create_client(replace(TRIAL_POLICY, min_transition_count=100)) as site:
+            assert (await site.load_submission()).commitment == submission.commitment
+
+
+async def test_disclosure_names_logs_that_are_too_small(pool, site_directory):
+    assert (await read_disclosure(site_directory))["exceeded_limit"] is None
+    path = site_directory / "site.toml"
+    path.write_text(path.read_text().replace("min_transition_count = 0", "min_transition_count = 1000"))
+    assert "the logs are too small" in (await read_disclosure(site_directory))["exceeded_limit"]
+
+
+async def test_declining_site_sends_no_error_report(pool, nodes, site_directory):
+    pool.publish_revisions(1)
+    policy = replace(
+        load_settings(site_directory).disclosure, min_transition_count=1000, min_local_steps=1, min_quorum=1
+    )
+    agent = start_agent(site_directory, disclosure=policy)
+    await wait_until(lambda: agent.done() or read_history(site_directory).entries)
+    pool.open_round()
+    await wait_until(
+        lambda: agent.done() or any("/rounds/2/outcome" in target for node in nodes for target in node.targets)
+    )
+    pool.end_round()
+    await agent
+    assert read_history(site_directory).entries[-1].error_code == "disclosure_limit"
+    assert "Model: " in await run_command("site", "status", "-d", site_directory)
+    assert not any(node.error_reports for node in nodes)

@@ -1,0 +1,254 @@
+"""A fault on the site's own machine costs no audit, accuses no pool, and does not stop the daemon for good."""
+
+import asyncio
+import fcntl
+import random
+import shutil
+from contextlib import closing
+
+import h5py
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from coframe.audit.trace_directory import TraceDirectory
+from coframe.model.world_model import WorldModel
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
+from coframe.protocol.rounds import Refusal, Verdict
+from coframe.site.advice import summarize_entry
+from coframe.site.client import SiteClient
+from coframe.site.credentials import load_credentials
+from coframe.site.log_contributor import LogContributor
+from coframe.site.settings import load_settings
+from coframe.site.state import DirectoryLockedError, HistoryEntry, SiteStore, read_history, read_state
+from coframe.site.status import read_status
+from coframe.site.work_directory import get_work_directory
+from tests.site.mock_pool import wait_until
+from tests.site.test_agent import run_audited_round, start_agent
+from tests.site.view_logs import write_view_logs
+
+
+async def stop_agent(agent):
+    agent.cancel()
+    await asyncio.wait([agent])
+
+
+async def run_daemon_round(pool, nodes, directory, agent):
+    """Run one round for a running daemon, and return its history entry."""
+    number = pool.open_round().round_number
+    target = f"/v1/rounds/{number}/outcome"
+    await wait_until(lambda: agent.done() or any(item.startswith(target) for node in nodes for item in node.targets))
+    pool.end_round()
+    await wait_until(
+        lambda: (
+            agent.done()
+            or (read_history(directory).entries[-1:] and read_history(directory).entries[-1].round_number == number)
+        )
+    )
+    assert not agent.done(), agent.exception()
+    return read_history(directory).entries[-1]
+
+
+async def interrupt_audit(pool, directory):
+    """Leave ``directory`` as a daemon does that is killed after its first answer."""
+    pool.open_round()
+    with closing(LogContributor(directory, load_settings(directory))) as contributor:
+        async with SiteClient(directory, load_credentials(directory), contributor) as site:
+            submission = await site.prepare_submission(await site.wait_for_round())
+            challenge = (await site.submit(submission)).challenge
+            await site.pool.send_answer(len(pool.records), 0, submission.compute_answer(challenge))
+
+
+async def test_audit_is_answered_once_the_disk_has_space(pool, site_directory, monkeypatch):
+    def fail_to_record(*_):
+        monkeypatch.undo()
+        raise OSError(28, "No space left on device")
+
+    monkeypatch.setattr(TraceDirectory, "record_seed", fail_to_record)
+    await run_audited_round(pool, site_directory)
+    pool.verify_audit(1)
+
+
+def test_verdict_appears_beside_a_local_error():
+    entry = HistoryEntry(
+        1, 0, None, None, None, Verdict(Refusal(Reason.AUDIT_TIMEOUT, "late")), None, "local_error", "x"
+    )
+    assert "audit_timeout" in summarize_entry(entry).message and "suspend" in summarize_entry(entry).advice
+    lost = replace(entry, verdict=Verdict(Refusal(Reason.ROUND_LOST, "lost")), error_code="wrong_round")
+    assert summarize_entry(lost).code == "round_lost"
+
+
+async def test_audit_and_daemon_continue_until_the_logs_are_mounted(pool, nodes, site_directory, tmp_path):
+    data = tmp_path / "mount"
+    data.mkdir()
+    path = write_view_logs(data / "logs.hdf5", 2, 32)
+    await run_audited_round(pool, site_directory, data=data)
+    await interrupt_audit(pool, site_directory)
+    unmounted_path = path.rename(tmp_path / "logs.hdf5")
+    agent = start_agent(site_directory, None, data=data)
+    await wait_until(lambda: agent.done() or pool.is_audited(2))
+    pool.verify_audit(2)
+    pool.end_round()
+    assert (await run_daemon_round(pool, nodes, site_directory, agent)).error_code == "local_error"
+    assert "has no logs" in "".join(read_status(site_directory, 1).notices)
+    unmounted_path.rename(path)
+    await run_audited_daemon_round(pool, agent)
+    await wait_until(lambda: not read_status(site_directory, 1).notices)
+    await stop_agent(agent)
+
+
+async def run_audited_daemon_round(pool, agent):
+    number = pool.open_round().round_number
+    await wait_until(lambda: agent.done() or pool.is_audited(number))
+    pool.verify_audit(number)
+    pool.end_round()
+
+
+def get_exported_revision(path):
+    return int(WorldModel.load(path).metadata["revision"]) if path.exists() else None
+
+
+@pytest.mark.parametrize("has_other_logs", [True, False])
+async def test_failed_rescan_stops_the_deltas_only_while_its_cause_lasts(
+    pool, nodes, site_directory, tmp_path, has_other_logs
+):
+    data, export_path = tmp_path / "logs", tmp_path / "model.safetensors"
+    data.mkdir()
+    path = write_view_logs(data / "logs.hdf5", 2, 32)
+    agent = start_agent(site_directory, None, data=data, rescan_interval_h=1e-9, export_path=export_path)
+    pool.open_round()
+    await wait_until(lambda: agent.done() or pool.is_audited(1))
+    moved_path = path.rename(tmp_path / "moved.hdf5")
+    if has_other_logs:
+        with h5py.File(data / "other-robot.hdf5", "w") as file:
+            file["data/demo_0/obs/front_image"] = np.zeros((20, 16, 16, 3), np.uint8)
+            file["data/demo_0/actions"] = np.zeros((20, 5))
+    pool.end_round()
+    entry = await run_daemon_round(pool, nodes, site_directory, agent)
+    assert (entry.error_code, entry.receipt) == ("local_error", None)
+    await wait_until(lambda: get_exported_revision(export_path) == 2)
+    await wait_until(lambda: any("after=2" in target for node in nodes for target in node.targets))
+    shutil.rmtree(data)
+    data.mkdir()
+    moved_path.rename(path)
+    await run_audited_daemon_round(pool, agent)
+    await stop_agent(agent)
+
+
+@pytest.mark.parametrize("damage", ["overwrite", "truncate"])
+async def test_weights_that_are_damaged_between_rounds_are_downloaded_again(pool, nodes, site_directory, damage):
+    agent = start_agent(site_directory, None)
+    await run_audited_daemon_round(pool, agent)
+    await wait_until(lambda: any("after=1" in target for node in nodes for target in node.targets))
+    with (get_work_directory(site_directory) / "weights.bin").open("r+b") as file:
+        file.write(bytes(4096))
+        if damage == "truncate":
+            file.truncate()
+    await run_audited_daemon_round(pool, agent)
+    await stop_agent(agent)
+
+
+async def test_restart_removes_a_partial_export_and_exports_the_head(pool, site_directory):
+    await run_audited_round(pool, site_directory)
+    export_path, partial_path = site_directory / "model[1]", site_directory / f".model[1].{'0' * 16}.tmp"
+    partial_path.write_bytes(b"partial")
+    agent = start_agent(site_directory, export_path=export_path)
+    await wait_until(lambda: agent.done() or export_path.exists(), 30)
+    await stop_agent(agent)
+    assert get_exported_revision(export_path) == 1 and not partial_path.exists()
+
+
+async def test_status_of_a_site_whose_key_is_refused(nodes, site_directory, monkeypatch):
+    def refuse_key(*_):
+        raise RefusalError(Reason.UNAUTHENTICATED, "the key was revoked")
+
+    monkeypatch.setattr("tests.site.mock_node.verify_authorization", refuse_key)
+    monkeypatch.setattr("coframe.site.agent.MIN_ERROR_DELAY_S", 600)
+    agent = start_agent(site_directory)
+    await wait_until(lambda: agent.done() or read_status(site_directory, 1).notices, 30)
+    status = read_status(site_directory, 1)
+    await stop_agent(agent)
+    assert status.is_running and "the key was revoked" in status.notices[0]
+
+
+def test_lock_of_another_machine_is_respected(tmp_path):
+    with (tmp_path / ".coframe-site.lock").open("w") as file:  # Over NFS, no other lock reaches this machine.
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with pytest.raises(DirectoryLockedError):
+            SiteStore(tmp_path)
+    SiteStore(tmp_path).close()
+
+
+async def test_no_flipped_bit_changes_a_signed_message_that_the_site_loads(pool, site_directory):
+    def load_signed_messages():
+        state, receipts = read_state(site_directory), [item.receipt for item in read_history(site_directory).entries]
+        pending = state.pending
+        return (
+            state.head,
+            state.record,
+            state.last_committed_round,
+            pending.record,
+            pending.commitment.message,
+            receipts,
+        )
+
+    await run_audited_round(pool, site_directory)
+    await interrupt_audit(pool, site_directory)
+    expected, generator = load_signed_messages(), random.Random(1)
+    for path in (site_directory / "state.json", get_work_directory(site_directory) / "history.json"):
+        content = path.read_bytes()
+        for index in range(0, len(content), 7):
+            path.write_bytes(
+                content[:index] + bytes([content[index] ^ 1 << generator.randrange(3)]) + content[index + 1 :]
+            )
+            try:
+                assert load_signed_messages() == expected, content[index - 30 : index + 1]
+            except IntegrityError as error:
+                assert str(path) in str(error)
+        path.write_bytes(content)
+
+
+async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(pool, nodes, site_directory, tmp_path):
+    async def run_daemon():
+        await start_agent(site_directory)
+
+    await run_audited_round(pool, site_directory)
+    await interrupt_audit(pool, site_directory)
+    intact_directory, generator = site_directory.rename(tmp_path / "intact"), random.Random(1)
+    names = sorted(
+        path.relative_to(intact_directory)
+        for path in intact_directory.rglob("*")
+        if path.is_file() and path.stat().st_size
+    )
+    assert len(names) > 20
+    for name in (name for name in names if name.name != "site.toml"):
+        shutil.rmtree(site_directory, ignore_errors=True)
+        shutil.copytree(intact_directory, site_directory)
+        content = bytearray((site_directory / name).read_bytes())
+        for index in generator.sample(range(len(content)), 1 + len(content) // 1000):
+            content[index] ^= 1
+        (site_directory / name).write_bytes(content)
+        del pool.slots[2].answers[1:], pool.revisions[2:]
+        pool.results.pop(2, None)
+        for node in nodes:
+            node.targets.clear()
+        agent = asyncio.create_task(run_daemon())
+
+        def has_decided(agent=agent):
+            return agent.done() or any("/rounds/2/outcome" in target for node in nodes for target in node.targets)
+
+        if name.name == "credentials.json":  # With another address or key, the daemon never reaches the round.
+            await asyncio.wait([agent], timeout=2)
+            await stop_agent(agent)
+        else:
+            await wait_until(has_decided)
+            pool.end_round(is_published=False)
+            try:
+                await agent
+                cause = read_history(site_directory).entries[-1].error_message or ""
+            except CoframeError as error:
+                cause = str(error)
+            assert pool.is_audited(2) or name.name in cause or f"{name.parent} " in cause, (name, cause)
+        if pool.is_audited(2):
+            pool.verify_audit(2)
+        assert not (site_directory / "evidence").exists(), name
