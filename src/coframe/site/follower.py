@@ -95,7 +95,8 @@ class PoolFollower:
         record = status.record.message
         await self.chain.follow_record(status.record)
         await self.chain.save_head(record=status.record)
-        if self.pool.connection.adopt_node_urls(record.node_urls or ()):
+        # An ended round's addresses may be older than those that the site has learned since.
+        if status.phase != "ended" and self.pool.connection.adopt_node_urls(record.node_urls or ()):
             await asyncio.to_thread(save_node_urls, self.store.directory, self.pool.connection.node_urls)
         entry = await self._load_roster_entry(record)
         await self._cancel_checkpoint_update()

@@ -15,6 +15,7 @@ from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.durability import assess_durability, fetch_failure_limit
 from coframe.node.dashboard.health import fetch_health_and_release
+from coframe.node.rounds.opener import get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.ledger import RoundState
 from coframe.node.state.site_releases import read_site_releases
@@ -106,6 +107,9 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     site_errors = await read_site_errors(context)
     notices += _list_model_notices(site_errors)
     failure_limit = await fetch_failure_limit(context.runtime, nodes)
+    round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
+    blobs = context.runtime.blobs
+    spare_count = await blobs.count_spare_nodes(round_bytes, [node.index for node in nodes if node.is_available])
     live_round = None
     if state.record is not None:
         contributions = ended_contributions
@@ -123,7 +127,7 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         site_counts=dict(site_counts),
         nodes=nodes,
         notices=notices,
-        durability=assess_durability(nodes, context.runtime.blobs.peers.generation, failure_limit),
+        durability=assess_durability(nodes, blobs.peers.generation, failure_limit, spare_count),
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,
         format_version=config.version,
