@@ -10,6 +10,7 @@ from coframe.audit.hashing import DIGEST_WORDS
 from coframe.audit.layout import build_trace_layout
 from coframe.audit.memory_trace import MemoryTrace, estimate_memory_trace_size
 from coframe.audit.merkle import compute_trace_root
+from coframe.audit.ranges import RangeMonitor
 from coframe.audit.tasks import TaskRunner
 from coframe.audit.trace import get_records_size, select_stored_layers, write_trace
 from coframe.audit.trace_directory import DisclosureError, TraceDirectory, TraceManifest
@@ -34,6 +35,7 @@ class TrainedDelta:
     delta: Int32Array  # Exact. `build_payload` rounds it.
     trace_root: str
     memory_trace: MemoryTrace | None = None  # Pass it to `Prover`, which otherwise reads the directory.
+    range_excess: str | None = None  # Why an audit could refuse the trace, although it is correct.
 
 
 def get_trace_size(model: ModelConfig, recipe: Recipe, policy: CheckCounts) -> int:
@@ -102,7 +104,8 @@ def train_and_commit(
         model, recipe, policy, secret.hex(), context.hex(), has_step_records, stored_layers, policy.version
     )
     trainer = create_trainer(model, recipe, start_weights, thread_count)
-    step_roots = write_trace(files, manifest, trainer, transitions, memory_trace)
+    ranges = RangeMonitor(model, policy.version)
+    step_roots = write_trace(files, manifest, trainer, transitions, memory_trace, ranges)
     trainer.weights -= start_weights
     files.save_array("start_weights", start_weights)
     files.save_array("step_roots", step_roots)
@@ -111,4 +114,6 @@ def train_and_commit(
     memory_trace = memory_trace if memory_trace and memory_trace.is_complete else None
     if memory_trace and recipe.has_compact_delta:  # Exact codes are the array that the caller gets, and may change.
         memory_trace.record_delta(codes)
-    return TrainedDelta(trainer.weights, compute_trace_root(context, step_roots), memory_trace)
+    return TrainedDelta(
+        trainer.weights, compute_trace_root(context, step_roots), memory_trace, ranges.describe_excess()
+    )

@@ -21,6 +21,7 @@ from coframe.audit.masks import assign_tree_ranges, expand_masks
 from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.merkle import count_subtrees
 from coframe.audit.openings import Openings
+from coframe.audit.ranges import RangeMonitor
 from coframe.audit.step_commitment import StepCommitter
 from coframe.audit.strip_replay import StripReplayer
 from coframe.audit.summaries import StepSummaries
@@ -147,6 +148,7 @@ def write_trace(
     trainer: Trainer,
     transitions: Transitions,
     memory_trace: MemoryTrace | None,
+    ranges: RangeMonitor,
 ) -> Words:
     """Run `trainer`, and return the root of each step."""
     with (
@@ -158,7 +160,12 @@ def write_trace(
         writer = _TraceWriter(
             manifest, trainer.thread_count, (subtree_file, tensor_file, leaf_file), executor, memory_trace
         )
-        trainer.run(transitions, writer.commit_step)
+
+        def observe_step(trainer: Trainer) -> None:
+            writer.commit_step(trainer)
+            ranges.observe_step(trainer)
+
+        trainer.run(transitions, observe_step)
         writer.wait_for_writes()
     files.save_transitions(transitions)
     return writer.step_roots

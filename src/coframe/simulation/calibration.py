@@ -8,12 +8,16 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import PROBE_COUNT
 from coframe.aggregation.definition import PoolDefinition
 from coframe.aggregation.validation import measure_held_out_ratios
+from coframe.audit.ranges import RangeMonitor
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes, EpisodeSource
+from coframe.model.formats import Int32Array
 from coframe.model.layout import get_parameter_count
-from coframe.protocol.encoding import RoundVersion
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.trainer import train
+from coframe.protocol.encoding import RoundVersion, derive_bytes
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.gate_config import Q16_ONE, GateConfig, IncreaseGate, Measurements, ReviewPolicy
+from coframe.protocol.gate_config import Q16_ONE, Q24_ONE, GateConfig, IncreaseGate, Measurements, ReviewPolicy
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig
 from coframe.simulation.federation import Federation, TrainingSite
@@ -28,6 +32,7 @@ MIN_RESIDUAL_LIMIT = Q16_ONE * 3 // 4
 MIN_INCREASE_LIMIT = Q16_ONE // 20
 MIN_HALVING_WIDTH = Q16_ONE // 500
 MIN_LIMIT_WIDTHS = 20  # A few public episodes understate the tail. The weight is already 1 after 8 widths.
+MAX_RANGE_SHARE = 0.75  # Real sites' logs differ from the public ones.
 REGRESSION_LIMIT = Q16_ONE // 20
 _CALIBRATION_BUDGET = 7 * 10**9  # Parameters times training steps.
 _EVALUATION_STEPS = 10  # Gating one delta costs about as much as this many steps.
@@ -127,6 +132,18 @@ def _raise_variance_limit(gates: GateConfig, top_variance: int) -> GateConfig:
     return replace(gates, coalitions=replace(gates.coalitions, variance_limit=limit))
 
 
+def _check_ranges(config: PoolConfig, weights: Int32Array, episodes: Episodes, thread_count: int) -> None:
+    """Refuse a network and a recipe with which sites would decline rounds, because no audit could pass."""
+    ranges, recipe = RangeMonitor(config.model, config.version), config.recipe
+    transitions = EpisodeSource(episodes).sample_transitions(recipe.local_steps * BATCH_SIZE, derive_bytes("ranges"))
+    train(config.model, recipe, weights, transitions, ranges.observe_step, thread_count)
+    if (excess := ranges.describe_excess(MAX_RANGE_SHARE)) is not None:
+        raise CalibrationError(
+            f"in the training of a simulated honest site, {excess}; lower recipe.step_size, which is "
+            f"{recipe.step_size / Q24_ONE:.3g}, or choose another network or loss"
+        )
+
+
 def calibrate_gates(
     definition: PoolDefinition,
     site_episodes: Sequence[Episodes],
@@ -151,6 +168,7 @@ def calibrate_gates(
         measurements += [verdict.measurements for verdict in verdicts if verdict.measurements]
         top_variances.append(federation.review.top_variance or 0)
     progress("Calibrating", round_count, round_count)
+    _check_ranges(definition.config, federation.weights, site_episodes[0], thread_count)
     before, after = (
         measure_held_out_ratios(model, weights, federation.assets.validation, 2048).one_step
         for weights in (definition.genesis_weights, federation.weights)

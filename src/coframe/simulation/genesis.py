@@ -62,6 +62,7 @@ _SUFFICIENT_WINDOW_COUNT = 1024  # With fewer public windows, a failed calibrati
 _PEAK_BYTES_PER_WEIGHT = 100  # Calibrating the `full` preset takes 2.1 GB.
 _CACHE_SOURCES = (
     "model/*.py",
+    "audit/ranges.py",
     "alignment/*.py",
     "aggregation/**/*.py",
     "formats/*.py",

@@ -7,13 +7,14 @@ from typing import Any
 import click
 from msgspec.structs import replace
 
+from coframe.audit.coverage import check_audit_coverage
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.formats import get_round_format
 from coframe.formats.budget import describe_shortening
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.config_files import read_toml
+from coframe.protocol.config_files import ConfigError, read_toml
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import apply_sources, describe_config, format_config, list_changes
@@ -61,6 +62,11 @@ def configure_pool(
     before, after = attempts[-1]
     if shortening := describe_shortening(after):
         click.echo(shortening, err=True)
+    if (after.audit, after.recipe) == (before.audit, before.recipe):  # An earlier release may have accepted them.
+        try:
+            check_audit_coverage(after)
+        except ConfigError as error:
+            click.echo(f"warning: {error}", err=True)
     if replace(after, rounds=before.rounds, gates=before.gates, withheld=before.withheld) != before:
         from coframe.cli.pool.site_limits import warn_of_site_limits
 

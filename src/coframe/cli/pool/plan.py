@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from coframe.aggregation.definition import PoolDefinition
+from coframe.audit.coverage import check_audit_coverage
 from coframe.formats import get_round_format
 from coframe.model.data import Episodes
 from coframe.model.frame_encoder import EncoderError, FrameEncoder
@@ -104,11 +105,18 @@ def _read_logs(
 
 def build_definition(plan: PoolPlan, progress: StageCallback) -> PoolDefinition:
     model = plan.model or MODEL_PRESETS[plan.preset]
+    loss_terms = model.get_architecture().loss_terms
+    if "motion" in loss_terms and "whitening" not in loss_terms:
+        raise ConfigError(
+            f"loss_terms is {list(loss_terms)}, but 'motion' needs 'whitening': without it the loss has no minimum, "
+            "and the latent grows until no audit can pass"
+        )
     # Validates every table before the slow part starts.
     config = create_open_config(model, Recipe(), format_version=plan.format_version or DEFAULT_FORMAT_VERSION)
     rounds = plan.apply_tables(replace(config, rounds=get_round_format(config.version).default_round_policy)).rounds
     config = create_open_config(model, Recipe(), b"", config.version, plan.site_count or rounds.quorum)
     requested = plan.apply_tables(replace(config, rounds=rounds))
+    check_audit_coverage(requested)
     public = withheld = None
     if plan.public_logs is not None:
         model, public, withheld = _read_logs(plan, plan.public_logs, requested, progress)
