@@ -43,6 +43,7 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/readers"): MEMBERS,
     ("GET", "/v1/cosignatures"): MEMBERS,
     ("PUT", "/v1/cosignature"): {"auditor"},
+    ("GET", "/v1/node-urls"): MEMBERS,
     ("GET", "/v1/time"): MEMBERS,
     ("GET", "/v1/capacity"): MEMBERS,
     ("GET", "/v1/member"): MEMBERS,

@@ -9,11 +9,12 @@ from typing import Annotated, Literal, Self
 import msgspec
 from msgspec.structs import replace
 
-from coframe.protocol.encoding import Count, Message, PositiveCount
+from coframe.protocol.encoding import Count, Message, PositiveCount, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 
 NODE_COUNTS = (1, 3, 5, 7)
 NODES_PATH = "/v1/admin/nodes"
+NODE_URLS_PATH = "/v1/node-urls"
 
 MAX_HOST_LENGTH = 253
 
@@ -25,6 +26,10 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 def format_url(host: str, port: int, tls: bool = True) -> str:
     return f"{'https' if tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
+
+
+def hash_node_urls(urls: Iterable[str]) -> str:
+    return hash_bytes(" ".join(urls).encode())
 
 
 def is_valid_host(host: str) -> bool:

@@ -1,5 +1,6 @@
 """What every handler of one API worker shares."""
 
+import time
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -28,6 +29,7 @@ class ApiContext:
     membership: Membership
     admission: Admission
     transfers: TransferMonitor
+    started_at: float = field(default_factory=lambda: time.monotonic())
     limits: MemberLimits = field(default_factory=MemberLimits)
     downloads: DownloadQueue = field(default_factory=DownloadQueue)
     error_report_buckets: dict[str, TokenBucket] = field(default_factory=create_error_report_buckets)

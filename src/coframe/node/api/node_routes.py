@@ -3,6 +3,8 @@
 import asyncio
 from functools import partial
 
+from coframe.node.api import address_routes
+from coframe.node.api.address_routes import check_sites_can_follow, describe_pending_announcement
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.etcd.membership import check_cancellation
 from coframe.node.etcd.process import find_etcd_executable
@@ -14,7 +16,7 @@ from coframe.node.runtime import NodeRuntime
 from coframe.node.state.node_set import fetch_node_set, swap_node_set
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
-from coframe.protocol.nodes import NODES_PATH, NodeAddress, NodeSet, NodeSetStatus, TargetRequest, format_url
+from coframe.protocol.nodes import NODES_PATH, NodeSet, NodeSetStatus, TargetRequest, format_url
 
 
 async def _fetch_current_node_set(runtime: NodeRuntime) -> NodeSet:
@@ -36,18 +38,8 @@ async def fetch_node_set_status(runtime: NodeRuntime) -> NodeSetStatus:
 
 
 async def get_nodes(call: Call, _: Member) -> NodeSetStatus:
-    return await fetch_node_set_status(call.context.runtime)
-
-
-async def _check_sites_can_follow(call: Call, target: tuple[NodeAddress, ...]) -> None:
-    runtime, record = call.context.runtime, (await call.context.view.refresh()).record
-    known_urls = (record and record.node_urls) or NodeDirectory(runtime.directory).load_pool_record().identity.node_urls
-    if not any(format_url(node.host, node.api_port, runtime.settings.tls) in known_urls for node in target):
-        message = (
-            f"the sites know only {', '.join(known_urls)}, and none of these would remain; "
-            "wait until a round has announced the current nodes, which needs `pool upgrade` in a pool from 0.1.0"
-        )
-        raise RefusalError(Reason.CONFLICT, message)
+    status = await fetch_node_set_status(call.context.runtime)
+    return NodeSetStatus(status.node_set, status.pending_step or await describe_pending_announcement(call.context))
 
 
 async def put_target(call: Call, _: Member) -> NodeSet:
@@ -64,12 +56,14 @@ async def put_target(call: Call, _: Member) -> NodeSet:
         requested = current.request_target(request.target)
         if requested.smaller_count > current.smaller_count:
             check_cancellation(current, requested, await fetch_local_voter_urls(NodeDirectory(runtime.directory)))
-        await _check_sites_can_follow(call, request.target)
+        urls = [format_url(node.host, node.api_port, runtime.settings.tls) for node in request.target]
+        await check_sites_can_follow(call.context, urls)
         await swap_node_set(runtime.metadata, current, requested)
     return current
 
 
 ROUTES = [
+    *address_routes.ROUTES,
     Route("GET", NODES_PATH, STATUS_READER_ROLES, get_nodes),
     Route("PUT", NODES_PATH, ADMINISTRATOR_ROLE, put_target),
 ]

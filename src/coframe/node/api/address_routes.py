@@ -1,0 +1,81 @@
+"""Tells running sites the nodes' addresses as soon as they change, and judges which of them the sites know."""
+
+import asyncio
+import time
+from collections.abc import Collection
+
+from coframe.node.api.calls import ANY_ROLE, Call, Route
+from coframe.node.api.context import ApiContext
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.state.known_addresses import read_known_urls, record_known_urls
+from coframe.node.state.node_set import fetch_node_set
+from coframe.node.state.site_releases import read_site_releases
+from coframe.protocol.api import MAX_WAIT_MS
+from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Member, Role
+from coframe.protocol.nodes import NODE_URLS_PATH, hash_node_urls
+from coframe.protocol.releases import get_release_order
+from coframe.protocol.rounds import RoundRecord
+
+ANNOUNCEMENT_DELAY_S = 5.0  # A site whose poll has failed repeats it within 2 s.
+FIRST_POLLING_RELEASE = (0, 4, 0)
+
+
+async def get_node_urls(call: Call, member: Member) -> tuple[str, ...]:
+    """Wait while the caller knows them. A change restarts the workers, which ends the wait."""
+    runtime = call.context.runtime
+    node_set = await fetch_node_set(runtime.metadata)
+    urls = runtime.identity.node_urls if node_set is None else node_set.list_api_urls(runtime.settings.tls)
+    if call.request.query.get("known") == hash_node_urls(urls):
+        if node_set is not None and member.role == Role.SITE:
+            await record_known_urls(runtime.metadata, member.name, urls)
+        await asyncio.sleep(min(call.get_count("wait_ms", 0), MAX_WAIT_MS) / 1000)
+    return urls
+
+
+def _list_announced_urls(context: ApiContext, record: RoundRecord | None) -> tuple[str, ...]:
+    if record is not None and record.node_urls:
+        return record.node_urls
+    return NodeDirectory(context.runtime.directory).load_pool_record().identity.node_urls
+
+
+async def describe_pending_announcement(context: ApiContext) -> str | None:
+    """Return None once a running site knows every node, or can learn it from the newest round."""
+    if set(context.runtime.identity.node_urls) <= set(_list_announced_urls(context, context.view.state.record)):
+        return None
+    if time.monotonic() - context.started_at < ANNOUNCEMENT_DELAY_S:
+        return "waiting for the running sites to learn the nodes' addresses"
+    releases = await read_site_releases(context.runtime.metadata)
+    if any(
+        member.is_active_site
+        and member.name in releases
+        and get_release_order(releases[member.name].release) < FIRST_POLLING_RELEASE
+        for member in context.membership.list_members()
+    ):
+        return "waiting for the next round, from which the sites of releases before 0.4.0 learn the nodes' addresses"
+    return None
+
+
+async def check_sites_can_follow(context: ApiContext, remaining_urls: Collection[str]) -> None:
+    """Raise unless a quorum of sites has seen one of ``remaining_urls``. That a round has opened does not show it."""
+    state = await context.view.refresh()
+    record = state.record
+    if record is not None and state.head.number > 0 and state.head.round_number <= state.ended_round_number:
+        record = (await context.records.get_ended_round(state, state.head.round_number)).report.record
+    known_urls = _list_announced_urls(context, record)
+    if not set(known_urls).isdisjoint(remaining_urls):
+        return
+    confirmed = await read_known_urls(context.runtime.metadata)
+    follower_count = sum(
+        member.is_active_site and not set(confirmed.get(member.name, ())).isdisjoint(remaining_urls)
+        for member in context.membership.list_members()
+    )
+    if follower_count < (state.record.quorum if state.record else 1):
+        message = (
+            f"the sites know only {', '.join(known_urls)}, and none of these would remain; wait until a round has "
+            "published with the current nodes, which needs `pool upgrade` in a pool from 0.1.0"
+        )
+        raise RefusalError(Reason.CONFLICT, message)
+
+
+ROUTES = [Route("GET", NODE_URLS_PATH, ANY_ROLE, get_node_urls)]

@@ -1,0 +1,42 @@
+"""Sites learn of a growth without a round, and no change removes the only address that they know."""
+
+import asyncio
+
+import pytest
+
+from coframe.admin import node_changes
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.ports import allocate_loopback_address
+from coframe.protocol.errors import RefusalError
+from coframe.site.credentials import load_credentials, save_credentials
+from coframe.site.node_addresses import follow_node_urls
+from tests.node.cluster.fault_scenarios import ResizingPool
+from tests.node.cluster.metadata_cluster import wait_until
+from tests.node.cluster.training_pool import TrainingPool
+
+
+async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_loss_of_node_0(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        site, client, resizing = pool.sites["a"], pool.administrator, ResizingPool(pool, cluster)
+        save_credentials(site.store.directory, site.pool.credentials)
+        await resizing.run_round()
+        await resizing._change_node_count(3)
+        urls = (await node_changes.fetch_node_status(client)).node_set.list_api_urls(tls=True)
+        client.connection.set_node_urls(urls)
+
+        # A round that no site has seen announces nothing.
+        await pool.allow_rounds(2)
+        while (await client.get_round(1, 5000)).record.message.round_number < 2:
+            pass
+        with pytest.raises(RefusalError, match="the sites know only"):
+            await node_changes.move_node(client, pool_path, 0, allocate_loopback_address(), pool_path / "new")
+
+        async def has_learned_urls() -> bool:
+            return site.pool.connection.node_urls == urls
+
+        pool.callback(asyncio.create_task(follow_node_urls(site.pool, site.store.directory)).cancel)
+        await wait_until(has_learned_urls)
+        assert load_credentials(site.store.directory).identity.node_urls == urls
+        cluster.kill_node(0)
+        await resizing.run_round()
