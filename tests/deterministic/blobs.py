@@ -37,6 +37,8 @@ class SimulatedBlobStore:
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         verify_blob(blob, data)
         world, stored = self._world, set()
+        if blob.kind is BlobKind.RECORD and self._host.record_delay_s:
+            await asyncio.sleep(self._host.record_delay_s)
 
         def list_targets() -> list[Host]:
             return [

@@ -26,7 +26,7 @@ DEGRADATIONS: dict[str, tuple[str, tuple[float, ...]]] = {
 }
 
 
-def _set_attribute(host: Host, name: str, value: bool):
+def _set_attribute(host: Host, name: str, value: object):
     return replace_attributes([(host, name, value)])
 
 
@@ -163,6 +163,9 @@ class FaultInjector:
 
     def fill_disk(self, host: Host):
         return _set_attribute(host, "is_full", True)
+
+    def delay_records(self, host: Host):
+        return _set_attribute(host, "record_delay_s", 25.0)
 
     def fail_stripes(self, host: Host):
         return _set_attribute(host, "fails_stripes", True)

@@ -77,8 +77,11 @@ REVERTED_FIXES = {
         92_000_000_576,
         [
             Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"}),
-            # A restarted node also stops its clock until a majority has API workers, which has the same effect.
-            Edit(RoundClock, "_observe_peers", {" if heartbeat.can_serve": ""}),
+            # The clock also stops until a majority can serve and store, which has the same effect in this scenario.
+            Edit(
+                RoundClock, "_observe_peers", {" if heartbeat.can_serve": "", "len(serving) >= peers.majority": "True"}
+            ),
+            Edit(RoundClock, "_count_storage_outage", {"len(serving - unresolved) < majority": "False"}),
         ],
     ),
     "jump_after_restart": Mutation(

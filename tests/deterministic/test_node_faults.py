@@ -12,6 +12,7 @@ from coframe.node.api.admission import MAX_DISTINCT_ANSWER_COUNT, _SiteState
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds import director, reducer
 from coframe.node.rounds.clock import RoundClock
+from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
 from coframe.node.workers.core_worker import CoreWorker
 from coframe.protocol.blobs import BlobKind
@@ -50,11 +51,11 @@ def create_fault(name: str, trigger: str, duration_s: float, delay_s: float = 0.
 
 CASES = {
     "hung_api_workers_of_a_majority": Case(
-        create_fault("pause_api_workers", "slot_saved", 100, has_majority=True),
+        create_fault("pause_api_workers", "slot_saved", 45, has_majority=True),
         Edit(RoundClock, "_observe_peers", {" if heartbeat.can_serve": ""}),
     ),
     "full_disks_of_a_majority": Case(
-        create_fault("fill_disk", "state_open", 100, has_majority=True),
+        create_fault("fill_disk", "state_open", 60, has_majority=True),
         Edit(_SiteState, "refund_after_failure", {"is_node_failure(error)": "False"}),
     ),
     "crashed_api_worker": Case(
@@ -73,6 +74,11 @@ CASES = {
         create_fault("fail_stripes", "slot_pinned", math.inf),
         Edit(Reducer, "_resign_after_failure", {"self._peers.record_lag(self._node_index)": "pass"}),
         max_duration_s=10,
+    ),
+    "publisher_with_a_slow_report": Case(
+        create_fault("delay_records", "state_open", math.inf),
+        Edit(Publisher, "end_round", {"call_later(timeout_s,": "call_later(3600,"}),
+        max_duration_s=15,
     ),
     "damaged_update_stripe": Case(
         create_fault("damage_update_stripes", "slot_pinned", math.inf),

@@ -46,6 +46,7 @@ class Host:
     evaluation_error_probability: float = 0.0
     clock_offset_s: float = 0.0
     has_api_worker: bool = True  # Without one, its peer port stores nothing.
+    record_delay_s: float = 0.0  # Of each record that it writes to the blob store.
     is_full: bool = False
     fails_stripes: bool = False
     damages_update_stripes: bool = False

@@ -90,12 +90,21 @@ class Controller:
         is_contended = any(
             item.is_publishing and not item.is_stalled for item in self._peers.get_working_nodes().values()
         )
+        if is_contended:
+            self._due_since.setdefault("contention", time.monotonic())
+        elif "contention" in self._due_since and "takeover" not in self._due_since:
+            # The ranks count again from here, or all nodes would take over at once.
+            self._due_since["publish"] = self._due_since["takeover"] = time.monotonic()
         if self._should_attempt("publish", not table.pending, SLOW_NODE_EXPIRY_S if is_contended else 0):
             self._peers.is_publishing = True
             try:
-                await self._adopt_state(await self._publisher.end_round(state, active))
+                await self._adopt_state(await self._publisher.end_round(state, active, self._release_publication))
             finally:
-                self._peers.is_publishing = False
+                self._release_publication()
+
+    def _release_publication(self) -> None:
+        """The other nodes no longer wait for this one's attempt."""
+        self._peers.is_publishing = False
 
     async def _adopt_state(self, written: RoundState | None) -> None:
         if written is None:

@@ -1,10 +1,12 @@
 """Ends a sealed round: obtains its revision, and commits its report."""
 
 import asyncio
+from collections.abc import Callable
 
 import structlog
 
 from coframe.concurrency.tasks import start_task
+from coframe.concurrency.timing import MIN_LAG_S
 from coframe.formats import get_round_format
 from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.director import ReductionDirector
@@ -16,6 +18,8 @@ from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import Refusal, select_accepted
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
+REPORT_TIME_FRACTION = 1 / 3  # Of the publication's budget. Another node then still has time to publish.
+
 logger = structlog.get_logger()
 
 
@@ -25,8 +29,13 @@ class Publisher:
         self._records = records
         self._director = director
 
-    async def end_round(self, state: RoundState, active: ActiveRound) -> RoundState | None:
-        """Publish or skip the closed round, as ``commit_report`` does. Every attempt computes the same result."""
+    async def end_round(
+        self, state: RoundState, active: ActiveRound, on_overdue_report: Callable[[], None]
+    ) -> RoundState | None:
+        """Publish or skip the closed round, as ``commit_report`` does. Every attempt computes the same result.
+
+        The other nodes notice a node that lags in the reduction, but only this one knows that its report is slow.
+        """
         times, record = StageTimes(), active.record
         attempts = start_task(self._ledger.list_attempts(record.round_number))
         submissions = await active.table.read_sealed_submissions()
@@ -41,10 +50,15 @@ class Publisher:
         else:
             combination = await times.measure_stage("reduction_s", self._director.combine_deltas(active, accepted))
         review = rules.review_result(active.config.gates, await comparison, combination.metrics)
-        ended = await times.measure_stage(
-            "report_s",
-            commit_report(self._ledger, self._records, state, submissions, await attempts, combination, review),
-        )
+        timeout_s = max(MIN_LAG_S, REPORT_TIME_FRACTION * active.timer.budget.publication_ms / 1000)
+        timer = asyncio.get_running_loop().call_later(timeout_s, on_overdue_report)
+        try:
+            ended = await times.measure_stage(
+                "report_s",
+                commit_report(self._ledger, self._records, state, submissions, await attempts, combination, review),
+            )
+        finally:
+            timer.cancel()
         if ended is not None:
             logger.info(
                 "round_ended",
