@@ -38,7 +38,7 @@ class Mutation(NamedTuple):
 
 REVERTED_FIXES = {
     "overwritten_verdict": Mutation(
-        "write-once verdict", 2_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
+        "write-once verdict", 3_000_000_270, [Edit(Ledger, "swap_slot", {"previous.verdict is not None": "False"})]
     ),
     "recycled_sum": Mutation(
         "partial sum",
@@ -47,7 +47,7 @@ REVERTED_FIXES = {
     ),
     "charged_timeout": Mutation(
         "honest penalty",
-        36_000_000_076,
+        60_000_000_076,
         [
             Edit(
                 RoundTimer,
@@ -69,12 +69,12 @@ REVERTED_FIXES = {
     ),
     "silent_api_worker": Mutation(
         "honest penalty",
-        13_000_001_921,
+        18_000_001_921,
         [Edit(UploadQueues, "report_silent_workers", {"if is_stalled or lost_workers": "if False"})],
     ),
     "restart_after_outage": Mutation(
         "honest penalty",
-        92_000_000_576,
+        118_000_000_576,
         [
             Edit(RoundFollower, "_prepare_round", {"self._initial_round_number": "0"}),
             # The clock also stops until a majority can serve and store, which has the same effect in this scenario.
@@ -85,7 +85,9 @@ REVERTED_FIXES = {
         ],
     ),
     "jump_after_restart": Mutation(
-        "honest penalty", 3_000_059_880, [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})]
+        "honest penalty",
+        28_000_059_880,
+        [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
     ),
 }
 PLANTED_DEFECTS = {
