@@ -6,7 +6,7 @@
 
 **Cause.** Only `data/` was measured.
 
-**Fix.** The node reports the fullest of `data/`, `data/blobs/` and `data/etcd/`.
+**Fix.** The node reports the volume of `data/blobs/`, unless that of `data/` or `data/etcd/` has both fewer free bytes and a smaller free fraction. The fraction alone failed the case: a small, empty blob volume lost to a large, half-full root.
 
 **Test.** `tests/node/test_disk_usage.py`.
 

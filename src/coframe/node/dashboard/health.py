@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from contextlib import suppress
+from pathlib import Path
 
 import psutil
 from cryptography import x509
@@ -25,9 +26,12 @@ HEALTH_TIMEOUT_S = 2 * HEARTBEAT_TIMEOUT_S  # A busy node that its peers still c
 def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) -> NodeHealth:
     """Blocks for some milliseconds. The caller is a child of the node's supervisor."""
     directory = NodeDirectory(runtime.directory)
-    # Each of these may be a volume, and the fullest one stops the node.
-    paths = (directory.blobs_directory, directory.etcd_directory, directory.data_directory)
-    disk = min((shutil.disk_usage(path) for path in paths if path.exists()), key=lambda usage: usage.free / usage.total)
+    disk = shutil.disk_usage(directory.blobs_directory if directory.blobs_directory.exists() else directory.path)
+    # Each directory may be a volume. That of the blobs grows, so another counts only if it is fuller by both measures.
+    for path in filter(Path.exists, (directory.data_directory, directory.etcd_directory)):
+        other = shutil.disk_usage(path)
+        if other.free < disk.free and other.free * disk.total < disk.free * other.total:
+            disk = other
     supervisor, resident_bytes = psutil.Process().parent() or psutil.Process(), 0
     for process in (supervisor, *supervisor.children()):
         with suppress(psutil.Error):
