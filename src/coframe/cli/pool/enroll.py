@@ -2,6 +2,7 @@
 
 import re
 import secrets
+import shlex
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -44,7 +45,7 @@ def enroll_members(
 ) -> None:
     if name is not None and roster_path is None:
         if name.lower().endswith(".csv") and Path(name).is_file():
-            raise CoframeError(f"{name} is a file; to enroll the members in it, use --roster {name}")
+            raise CoframeError(f"{name} is a file; to enroll the members in it, use --roster {shlex.quote(name)}")
         entries = [parse_entry(name, role, public_key)]
     elif roster_path is not None and name is None and public_key is None:
         entries = load_roster(roster_path, role)
