@@ -1,5 +1,6 @@
 """``coframe demo``."""
 
+import shlex
 import shutil
 import time
 from collections.abc import Iterator
@@ -38,7 +39,7 @@ def run_demo(
         f"{format_number(result.rounds[-1].shuffled_ratio) or 'not measured'}.\n"
         f"Replay recomputed every audit and revision hash. The demo took {time.monotonic() - started_at:.0f} s.\n\n"
         f"Plot:    {output_directory / PLOT_NAME}\n"
-        f"Recheck: coframe replay {output_directory / 'bundle'}"
+        f"Recheck: coframe replay {shlex.quote(str(output_directory / 'bundle'))}"
     )
 
 

@@ -1,5 +1,6 @@
 """``coframe pool export``."""
 
+import shlex
 from pathlib import Path
 
 import click
@@ -22,5 +23,5 @@ def export_history(directory: Path, credentials: Path, first_round: int, last_ro
         return
     click.echo(
         f"Exported {len(history.results)} round{'' if len(history.results) == 1 else 's'}. The auditor runs:\n"
-        f"  coframe replay {directory} --pool-key {history.pool} --head-hash {head_hash}"
+        f"  coframe replay {shlex.quote(str(directory))} --pool-key {history.pool} --head-hash {head_hash}"
     )

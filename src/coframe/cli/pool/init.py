@@ -1,5 +1,6 @@
 """``coframe pool init``."""
 
+import shlex
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -76,7 +77,7 @@ def initialize_pool(
     click.echo(f"Created pool {identity.public_key} in {directory}, served at {', '.join(identity.node_urls)}.")
     click.echo(describe_estimate(estimate))
     if is_local(addresses):
-        click.echo(f"Start it:      coframe cluster up {directory}")
+        click.echo(f"Start it:      coframe cluster up {shlex.quote(str(directory))}")
     else:
         click.echo(f"Copy each {directory / 'node-I'} to its machine, and start it there: coframe node run node-I")
-    click.echo(f"Enroll a site: coframe pool enroll NAME --credentials {admin_directory}")
+    click.echo(f"Enroll a site: coframe pool enroll NAME --credentials {shlex.quote(str(admin_directory))}")
