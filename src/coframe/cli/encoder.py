@@ -1,5 +1,6 @@
 """``coframe model encoder``."""
 
+import re
 from pathlib import Path
 
 import click
@@ -40,7 +41,8 @@ def write_encoder(output_path: Path, model: str, stage_count: int, as_json: bool
     try:
         from coframe.model.resnet import PRODUCER_NAME, build_resnet_encoder
 
-        check_output_file(output_path, PRODUCER_NAME.encode())
+        signature = re.compile(rb"\x08.\x12." + PRODUCER_NAME.encode(), re.DOTALL)  # An ONNX file's first two fields.
+        check_output_file(output_path, signature)
         config = msgspec.json.decode(_read_model_file(model, "config.json"), type=_TimmConfig)
         if config.architecture not in _ARCHITECTURES:
             raise EncoderError(f"{model} is a {config.architecture}, expected one of {', '.join(_ARCHITECTURES)}")
@@ -51,7 +53,7 @@ def write_encoder(output_path: Path, model: str, stage_count: int, as_json: bool
         raise EncoderError(f"{model} is not a ResNet of timm, such as timm/resnet18.a1_in1k: {error}") from error
     content = build_resnet_encoder(weights, stage_count, config.pretrained_cfg.mean, config.pretrained_cfg.std)
     FrameEncoder(content).load()
-    write_output_file(output_path, content, PRODUCER_NAME.encode(), 0o644)
+    write_output_file(output_path, content, signature, 0o644)
     if as_json:
         print_json({"path": output_path, "size": len(content), "hash": hash_bytes(content)})
     else:

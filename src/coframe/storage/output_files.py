@@ -1,6 +1,7 @@
 """Files whose path the user chooses. A command replaces only an earlier output of the same kind."""
 
 import os
+import re
 from pathlib import Path
 
 from coframe.protocol.encoding import Bytes
@@ -8,22 +9,26 @@ from coframe.protocol.errors import CoframeError
 from coframe.storage.files import write_file_atomically
 
 SIGNATURE_SEARCH_SIZE = 1 << 20
-MODEL_EXPORT_SIGNATURE = b'"coframe_format":"coframe world model'
+# The length of a safetensors header, and that header up to the format's name.
+MODEL_EXPORT_SIGNATURE = re.compile(rb'.{4}\0{4}\{.*"coframe_format":"coframe world model', re.DOTALL)
 MODEL_EXPORT_MODE = 0o644
 
+Signature = bytes | re.Pattern[bytes]
+"""What every output of one kind starts with."""
 
-def check_output_file(path: Path, signature: bytes) -> None:
-    """Raise ``CoframeError`` if ``path`` has content in whose first megabyte ``signature`` does not occur."""
+
+def check_output_file(path: Path, signature: Signature) -> None:
+    """Raise ``CoframeError`` if ``path`` has content that does not start with ``signature``."""
     if path.is_file():
         with path.open("rb") as file:
             prefix = file.read(SIGNATURE_SEARCH_SIZE)
-        if prefix and signature not in prefix:
+        if prefix and not (prefix.startswith(signature) if isinstance(signature, bytes) else signature.match(prefix)):
             raise CoframeError(
                 f"{path} exists and is not an earlier output of this command; delete it or choose another path"
             )
 
 
-def check_output_path(path: Path, signature: bytes) -> None:
+def check_output_path(path: Path, signature: Signature) -> None:
     """Raise ``CoframeError`` now, before a long computation, if ``write_output_file`` would fail afterwards."""
     check_output_file(path, signature)
     if path.is_dir():
@@ -34,8 +39,8 @@ def check_output_path(path: Path, signature: bytes) -> None:
             raise CoframeError(f"{path} cannot be written, because {ancestor} is not a writable directory")
 
 
-def write_output_file(path: Path, data: Bytes, signature: bytes, mode: int = 0o666) -> None:
-    """Create ``path``, or replace it if it contains ``signature``, which every output of this kind does."""
+def write_output_file(path: Path, data: Bytes, signature: Signature, mode: int = 0o666) -> None:
+    """Create ``path``, or replace it if it starts with ``signature``, which every output of this kind does."""
     check_output_file(path, signature)
     if path.is_char_device() or path.is_fifo():  # Such as /dev/stdout.
         path.write_bytes(data)

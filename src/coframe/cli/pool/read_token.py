@@ -1,5 +1,6 @@
 """``coframe pool token``."""
 
+import re
 from pathlib import Path
 
 import click
@@ -13,6 +14,8 @@ from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_FILE_MODE
 from coframe.storage.output_files import write_output_file
 
+TOKEN_SIGNATURE = re.compile(re.escape(TOKEN_PREFIX.encode()) + rb"\S*\s*\Z")
+
 
 def create_token(
     credentials: Path, hours: float, output_path: Path | None, ca_path: Path | None, as_json: bool
@@ -24,12 +27,13 @@ def create_token(
         if ca_path is not None:
             if identity.ca_certificate is None:
                 raise CoframeError("--ca-certificate was given, but the pool runs without TLS")
-            write_output_file(ca_path, identity.ca_certificate.encode(), identity.ca_certificate.encode())
+            certificate = identity.ca_certificate.encode()  # A bundle that also has other certificates is not replaced.
+            write_output_file(ca_path, certificate, re.compile(re.escape(certificate) + rb"\s*\Z"))
         # The nodes compare the expiry with their own clocks, which may differ from this machine's.
         expires_at_s = int(await client.request("GET", "/v1/time", int) / 1000 + hours * 3600)
         token = create_read_token(client.credentials.key, identity.public_key, expires_at_s)
         if output_path is not None:
-            write_output_file(output_path, token.encode(), TOKEN_PREFIX.encode(), PRIVATE_FILE_MODE)
+            write_output_file(output_path, token.encode(), TOKEN_SIGNATURE, PRIVATE_FILE_MODE)
         if as_json:
             print_json({"token": token if output_path is None else None, "expires_at_s": expires_at_s})
         elif output_path is None:
