@@ -6,6 +6,7 @@ from contextlib import closing
 from dataclasses import replace
 from itertools import pairwise
 
+import h5py
 import numpy as np
 import pytest
 
@@ -187,6 +188,20 @@ def test_copy_that_is_unreadable_while_it_is_indexed_is_not_trained_on(tmp_path,
         patches.setattr(episode_keys, "_compute_content_key", fail_in_the_copy)
         assert read_sides(tmp_path) == sides
     assert read_sides(tmp_path) == sides
+
+
+@pytest.mark.parametrize("change", ["encoded again", "cut at its start"])
+def test_renamed_and_edited_episode_stays_held_out(tmp_path, change):
+    write_random_logs(tmp_path / "logs/a.hdf5", 20)
+    read_sides(tmp_path)
+    with h5py.File(tmp_path / "logs/a.hdf5") as source, h5py.File(tmp_path / "logs/b.hdf5", "w") as target:
+        for name, episode in source["data"].items():
+            rows = slice(3 * (change == "cut at its start"), None)
+            target[f"data/{name}/actions"] = episode["actions"][rows]
+            target[f"data/{name}/obs/top_image"] = episode["obs/top_image"][rows] ^ (change == "encoded again")
+    with open_source(tmp_path) as log_source:
+        names = [episode.name for episode in log_source.logs.episodes[log_source._is_held_out]]
+    assert (len(names), len(set(names))) == (4, 2)
 
 
 def test_new_copies_of_one_recording_get_one_side(tmp_path):

@@ -1,6 +1,7 @@
 """Hashes that recognize an episode after its files were renamed, copied or renumbered."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,6 +40,21 @@ def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> int | LogE
     except LogError as error:
         return error
     return _derive_key("episode content", actions.tobytes(), *(image.tobytes() for image in images))
+
+
+def _compute_ending_key(episode: IndexedEpisode, content_key: int) -> int:
+    frames = range(episode.frame_count)[-_HASHED_ROW_COUNT:]
+    if len(frames) == _HASHED_ROW_COUNT:
+        with suppress(LogError):
+            actions = episode.source.reader.read_vectors(episode.location, frames).actions
+            if len(np.unique(actions, axis=0)) == len(frames):  # Unrelated episodes can end with a robot at rest.
+                return _derive_key("episode ending", actions.tobytes())
+    return content_key
+
+
+def compute_ending_keys(episodes: EpisodeTable, content_keys: EpisodeKeys) -> EpisodeKeys:
+    """Hash each episode's last actions, which stay if its video is encoded again or its start is cut."""
+    return np.fromiter(map(_compute_ending_key, episodes, content_keys.tolist()), np.uint64, len(episodes))
 
 
 def compute_content_keys(episodes: EpisodeTable, thread_count: int) -> tuple[EpisodeKeys, dict[int, str]]:

@@ -9,7 +9,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from coframe.protocol.errors import IntegrityError
-from coframe.site.logs.episode_keys import EpisodeKeys, compute_content_keys, compute_version_keys
+from coframe.site.logs.episode_keys import EpisodeKeys, compute_content_keys, compute_ending_keys, compute_version_keys
 from coframe.site.logs.episode_table import EpisodeTable
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
@@ -55,10 +55,15 @@ class HeldOutSplit:
             is_readable = ~np.isin(np.arange(len(episodes)), list(problems))
             is_new &= is_readable
             transition_counts, is_eligible = transition_counts * is_readable, is_eligible & is_readable
+            ending_keys = content_keys.copy()
+            ending_keys[is_new] = compute_ending_keys(episodes[is_new], content_keys[is_new])
             look_up_sides(content_keys)
+            # Scripted episodes share their actions, so an ending never assigns an episode to the training side.
+            is_held_out |= is_new & np.isin(ending_keys, np.setdiff1d(held_out_keys, training_keys))
+            is_new &= ~is_held_out
             look_up_sides(episodes.ids)  # Other log options can change the content's key.
             self._hold_out_new(episodes.ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
-            keys = np.stack([version_keys, content_keys, episodes.ids], axis=1)
+            keys = np.stack([version_keys, content_keys, ending_keys, episodes.ids], axis=1)
             sides = {
                 "training": np.union1d(training_keys, keys[~is_held_out & is_readable]),
                 "held_out": np.union1d(held_out_keys, keys[is_held_out]),
