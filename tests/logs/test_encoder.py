@@ -223,3 +223,11 @@ async def test_pool_with_an_encoder_trains_replays_and_exports_after_a_restore(t
     latents = model.encode_frames(*inputs)[::3]
     predictions = model.predict_step(latents[:-1], episode["action"][:-3:3])
     assert np.square(predictions - latents[1:]).sum() < 0.5 * np.square(latents[:-1] - latents[1:]).sum()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an encoder has no limit on its memory or time")
+def test_encoder_with_a_tensor_of_a_terabyte_is_refused_before_it_runs():
+    node = helper.make_node("Tile", ["maps", "repeats"], ["output"])
+    model = build_model(node, input_shape=(1, 3, 8, 8), constants={"repeats": np.array([1, 1, 1 << 15, 1 << 15])})
+    with pytest.raises(EncoderError):
+        FrameEncoder(model.SerializeToString()).load()

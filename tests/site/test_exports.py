@@ -23,8 +23,8 @@ from coframe.protocol.model_config import Recipe
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.logs import LogOptions, open_logs, read_public_data
 from tests.site import conftest
-from tests.site.mock_pool import MockPool
-from tests.site.test_agent import run_audited_round
+from tests.site.mock_pool import MockPool, wait_until
+from tests.site.test_agent import run_audited_round, start_agent
 from tests.site.test_commands import run_command
 
 pytestmark = pytest.mark.xdist_group("site_exports")
@@ -164,3 +164,18 @@ async def test_interrupt_stops_the_tuning_before_it_writes(site_directory, tmp_p
     process = await asyncio.create_subprocess_exec(sys.executable, *arguments, stderr=asyncio.subprocess.PIPE)
     _, output = await process.communicate()
     assert b"Aborted" in output and not path.exists()
+
+
+async def test_export_gets_a_rotation_that_is_fitted_for_its_revision(pool, site_directory, tmp_path):
+    variant, path = VARIANTS["an action rotation"], site_directory / "model"
+    logs_path = variant.write_logs(tmp_path / "logs.hdf5")
+    (site_directory / "site.toml").write_text(
+        f'data = "{logs_path}"\nexport_path = "model"\n[logs]\n{variant.options}\n'
+        "[disclosure]\nmin_transition_count = 0"
+    )
+    pool.publish_revisions(1)  # The site misses this round, and so fits no rotation before the export.
+    agent = start_agent(site_directory)
+    await wait_until(lambda: agent.done() or (path.exists() and "actions" in WorldModel.load(path).metadata))
+    agent.cancel()
+    await asyncio.wait([agent])
+    assert measure_logged_ratio(path, variant) < 0.7

@@ -1,6 +1,7 @@
 """A site's disclosure limits after an upgrade, for a resumed delta, in its error report and in ``site disclosure``."""
 
 import json
+import shutil
 from contextlib import closing
 
 import pytest
@@ -9,10 +10,11 @@ from msgspec.structs import replace
 from coframe.audit.disclosure import DisclosureError
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.credentials import load_credentials
-from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, DisclosurePolicy
+from coframe.site.disclosure_policy import DAY_MS, PINNED_LIMITS_FILE_NAME, DisclosurePolicy
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import load_settings
 from coframe.site.state import read_history
+from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import wait_until
 from tests.site.test_agent import start_agent
 from tests.site.test_commands import run_command
@@ -89,3 +91,36 @@ async def test_declining_site_sends_no_error_report(pool, nodes, site_directory)
     assert read_history(site_directory).entries[-1].error_code == "disclosure_limit"
     assert "Model: " in await run_command("site", "status", "-d", site_directory)
     assert not any(node.error_reports for node in nodes)
+
+
+async def test_commitments_under_a_clock_that_was_ahead_count_for_one_day(pool, create_site, monkeypatch):
+    pool.open_round()
+    async with create_site(max_submissions_per_day=1) as site:
+        current = await site.wait_for_round()
+        await site.store.update_state(commitment_times_ms=(get_unix_time_ms() + 365 * DAY_MS,))
+        with pytest.raises(DisclosureError, match="1 deltas in 24 hours"):
+            await site.prepare_submission(current)
+        monkeypatch.setattr("coframe.site.disclosure_policy.get_unix_time_ms", lambda: get_unix_time_ms() + DAY_MS + 1)
+        assert (await site.prepare_submission(current)).commitment.message.round_number == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the only record of the answered seeds is in the site's directory"
+)
+async def test_directory_that_is_restored_during_an_audit_refuses_a_second_challenge(
+    pool, create_site, tmp_path, tmp_path_factory
+):
+    pool.open_round()
+    async with create_site() as site:
+        submission = await site.prepare_submission(await site.wait_for_round())
+        status = await site.submit(submission)
+        backup = shutil.copytree(tmp_path, tmp_path_factory.mktemp("backup") / "site")
+        await site.answer_audit(submission, status)
+    shutil.rmtree(tmp_path)
+    shutil.copytree(backup, tmp_path)
+    pool.slots[1].answers.clear()
+    pool.seed_salt = b"second draw"
+    async with create_site() as site:
+        with pytest.raises(DisclosureError):
+            submission = await site.load_submission()
+            await site.answer_audit(submission, await site.submit(submission))

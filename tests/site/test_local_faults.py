@@ -10,12 +10,13 @@ import h5py
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from structlog.testing import capture_logs
 
 from coframe.audit.trace_directory import TraceDirectory
 from coframe.model.world_model import WorldModel
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
-from coframe.site.advice import summarize_entry
+from coframe.site.advice import get_advice, summarize_entry
 from coframe.site.client import SiteClient
 from coframe.site.credentials import load_credentials
 from coframe.site.log_contributor import LogContributor
@@ -252,3 +253,13 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(pool, nodes
         if pool.is_audited(2):
             pool.verify_audit(2)
         assert not (site_directory / "evidence").exists(), name
+
+
+async def test_slow_download_is_logged_and_named_in_the_advice(pool, create_site, monkeypatch):
+    monkeypatch.setattr("coframe.site.transport.SLOW_DOWNLOAD_S", 0)
+    pool.open_round()
+    with capture_logs() as events:
+        async with create_site() as site:
+            await site.wait_for_round()
+    assert ("slow download", "revision") in [(event["event"], event.get("kind")) for event in events]
+    assert "download_mbit_s" in get_advice(Reason.LATE)

@@ -1,7 +1,6 @@
 """The daemon behind ``coframe site run``: it takes part in every round until it is stopped."""
 
 import asyncio
-import glob
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -29,6 +28,7 @@ from coframe.site.credentials import CREDENTIALS_FILE_NAME, Credentials, load_cr
 from coframe.site.disclosure_policy import check_submission, load_confirmed_quorum
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
+from coframe.site.export_writer import ExportedRevision, ExportWriter, remove_partial_exports
 from coframe.site.input_layout import INPUT_LAYOUT_FILE_NAME
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.log_contributor import LogContributor
@@ -39,12 +39,11 @@ from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
 from coframe.site.revision_jobs import RevisionJobs
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
-from coframe.site.site_export import build_site_export, describe_revision
+from coframe.site.site_export import describe_revision
 from coframe.site.site_logs import SiteLogs
-from coframe.site.site_model import load_action_map
 from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryEntry, read_state
 from coframe.site.transport import ClientOptions, Exchange, PoolClient
-from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path, write_output_file
+from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
 
 MIN_ERROR_DELAY_S = 1.0
 MAX_ERROR_DELAY_S = 60.0
@@ -109,14 +108,6 @@ def check_export_paths(settings: SiteSettings) -> None:
         check_output_path(path, MODEL_EXPORT_SIGNATURE)
 
 
-def remove_partial_exports(settings: SiteSettings) -> None:
-    """Delete the temporary files of exports that a killed daemon was writing."""
-    for path in filter(None, (settings.export_path, settings.tuned_export_path)):
-        target = path.resolve()
-        for temporary_path in target.parent.glob(f".{glob.escape(target.name)}.{'[0-9a-f]' * 16}.tmp"):
-            temporary_path.unlink(missing_ok=True)
-
-
 def _is_fatal(error: Exception) -> bool:
     """Return whether ``error`` ends the session with the current key."""
     return isinstance(error, ForkError) or getattr(error, "reason", None) == Reason.UNAUTHENTICATED
@@ -131,7 +122,8 @@ class SiteAgent:
         self._remaining_round_count = round_count
         self._exported_revision: int | None = None
         self._scored_revision: int | None = None
-        self._revision_jobs = RevisionJobs()
+        self._export_writer = ExportWriter(directory, settings)
+        self._revision_jobs = RevisionJobs(self._export_writer.update_export)
         self._error_delay_s = MIN_ERROR_DELAY_S
         self._has_ended_round = False
         self._is_declining = False
@@ -293,9 +285,10 @@ class SiteAgent:
             return
         needs_export = self._settings.export_path is not None and head.number != self._exported_revision
         needs_jobs = self._has_ended_round and head.number != self._scored_revision
-        if not (needs_export or needs_jobs):
-            return
         with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported or scored"):
+            if not (needs_export or needs_jobs):
+                await self._export_writer.update_export()  # Training can have fitted the first rotation.
+                return
             config = await site.options.cache.get_revision_config(site.pool, head)
             assets = await site.options.cache.get_assets(site.pool, config.assets)
             await site.restore_weights(head.weights)
@@ -304,7 +297,11 @@ class SiteAgent:
                 with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
                     await self._start_revision_jobs(site, contributor, config, assets, weights)
             if needs_export:
-                await asyncio.to_thread(self._write_export, site, contributor.logs, config, assets, weights)
+                layout = await asyncio.to_thread(contributor.logs.resolve_layout, assets.stem)
+                metadata = describe_revision(site.pool.credentials.identity.public_key, head.number, hash_message(head))
+                self._export_writer.revision = ExportedRevision(config.model, assets, weights, layout, metadata)
+                self._exported_revision = head.number
+            await self._export_writer.update_export()
 
     async def _start_revision_jobs(
         self, site: SiteClient, contributor: LogContributor, config: PoolConfig, assets: PoolAssets, weights: Int32Array
@@ -320,14 +317,3 @@ class SiteAgent:
         pool_key = site.pool.credentials.identity.public_key
         self._revision_jobs.submit_revision(model, pool_key, hash_message(head), may_report)
         self._scored_revision = head.number
-
-    def _write_export(
-        self, site: SiteClient, logs: SiteLogs, config: PoolConfig, assets: PoolAssets, weights: Int32Array
-    ) -> None:
-        directory, settings, head = self._directory, self._settings, site.get_head()
-        assert settings.export_path is not None
-        metadata = describe_revision(site.pool.credentials.identity.public_key, head.number, hash_message(head))
-        layout, action_map = logs.resolve_layout(assets.stem), load_action_map(directory, settings, assets.stem)
-        export = build_site_export(directory, settings, config.model, assets, weights, layout, action_map, metadata)
-        write_output_file(settings.export_path, export.content, MODEL_EXPORT_SIGNATURE)
-        self._exported_revision = head.number

@@ -144,6 +144,11 @@ class SiteClient(PoolFollower):
         """Train, commit to the trace, and make the signed commitment durable. Nothing is sent."""
         record, config, credentials = current.record, current.config, self.pool.credentials
         contributor = contributor or self.contributor
+        now_ms, stored_times_ms = get_unix_time_ms(), self.store.state.commitment_times_ms
+        if (
+            max(stored_times_ms, default=0) > now_ms
+        ):  # The clock was ahead. These commitments count for one day from now.
+            await self.store.update_state(commitment_times_ms=tuple(min(item, now_ms) for item in stored_times_ms))
         commitment_times_ms = self._check_commitment_limits(current)
         round_format = get_round_format(record.version)
         trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)

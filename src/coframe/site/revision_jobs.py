@@ -1,6 +1,7 @@
 """What the daemon does with each revision in the background: it scores it, reports the score, and fine-tunes it."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -38,7 +39,9 @@ def record_score(model: SiteModel) -> ScoreHistory:
 class RevisionJobs:
     """Each kind of job has its own runner, so that neither fine-tuning nor the network delays a score."""
 
-    def __init__(self) -> None:
+    def __init__(self, after_scoring: Callable[[], Awaitable[None]]) -> None:
+        """Scoring can change the action rotation, so ``after_scoring`` updates the export."""
+        self._after_scoring = after_scoring
         self._scoring = LatestJobRunner("the revision was not scored")
         self._reporting = LatestJobRunner("the error report was not sent")
         self._tuning = LatestJobRunner("the tuned export was not updated")
@@ -59,6 +62,7 @@ class RevisionJobs:
 
     async def _score_revision(self, model: SiteModel, may_report: bool) -> None:
         history = await asyncio.to_thread(record_score, model)
+        await self._after_scoring()
         if not history.scores:
             return
         error = assess_scores("", history.scores)

@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+import structlog
 from blake3 import blake3
 
 from coframe.protocol.api import (
@@ -37,6 +39,10 @@ from coframe.site.requests import ClientOptions, Exchange, Request, UploadHook
 from coframe.storage.files import PRIVATE_FILE_MODE
 
 __all__ = ["ClientOptions", "Exchange", "PoolClient", "UploadHook"]
+
+SLOW_DOWNLOAD_S = 5.0
+
+logger = structlog.get_logger()
 
 T = TypeVar("T")
 
@@ -236,7 +242,7 @@ class PoolClient:
         The chunks are unverified until this returns. After a hash mismatch, it leaves the node and raises.
         """
         hasher = blake3()
-        offset = 0
+        offset, started_at = 0, time.monotonic()
 
         def receive_chunk(chunk: bytes) -> None:
             nonlocal offset
@@ -258,6 +264,8 @@ class PoolClient:
         except IntegrityError:
             self.connection.leave_node(self.connection.node_index)
             raise
+        if (duration_s := time.monotonic() - started_at) >= SLOW_DOWNLOAD_S:
+            logger.info("slow download", kind=str(blob.kind), bytes=blob.size, duration_s=round(duration_s))
 
     async def _send_request(self, request: Request) -> Any:
         return await self.connection.run_operation(lambda attempt: attempt.send_request(request))

@@ -1,0 +1,54 @@
+"""Keeps ``export_path`` at the newest revision, with the site's present action rotation."""
+
+import asyncio
+import glob
+from pathlib import Path
+from typing import NamedTuple
+
+from coframe.aggregation.assets import PoolAssets
+from coframe.model.formats import Int32Array
+from coframe.protocol.model_config import ModelConfig
+from coframe.site.input_layout import InputLayout
+from coframe.site.settings import SiteSettings
+from coframe.site.site_export import build_site_export
+from coframe.site.site_model import load_action_map
+from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, write_output_file
+
+
+class ExportedRevision(NamedTuple):
+    model: ModelConfig
+    assets: PoolAssets
+    weights: Int32Array  # They must not change afterwards.
+    layout: InputLayout
+    metadata: dict[str, str]
+
+
+def remove_partial_exports(settings: SiteSettings) -> None:
+    """Delete the temporary files of exports that a killed daemon was writing."""
+    for path in filter(None, (settings.export_path, settings.tuned_export_path)):
+        target = path.resolve()
+        for temporary_path in target.parent.glob(f".{glob.escape(target.name)}.{'[0-9a-f]' * 16}.tmp"):
+            temporary_path.unlink(missing_ok=True)
+
+
+class ExportWriter:
+    def __init__(self, directory: Path, settings: SiteSettings) -> None:
+        self._directory, self._settings = directory, settings
+        self._lock = asyncio.Lock()  # One write at a time, so that the file never goes back to an earlier revision.
+        self._written_inputs: object = None
+        self.revision: ExportedRevision | None = None
+
+    async def update_export(self) -> None:
+        """Write ``revision``, unless the file has it with the same rotation and layout."""
+        async with self._lock:
+            if self.revision is not None and self._settings.export_path is not None:
+                await asyncio.to_thread(self._write_export, self.revision, self._settings.export_path)
+
+    def _write_export(self, revision: ExportedRevision, path: Path) -> None:
+        directory, settings, (model, assets, weights, layout, metadata) = self._directory, self._settings, revision
+        action_map = load_action_map(directory, settings, assets.stem)
+        inputs = metadata, layout, None if action_map is None else action_map.tobytes()
+        if inputs != self._written_inputs:
+            export = build_site_export(directory, settings, model, assets, weights, layout, action_map, metadata)
+            write_output_file(path, export.content, MODEL_EXPORT_SIGNATURE)
+            self._written_inputs = inputs
