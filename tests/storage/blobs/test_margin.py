@@ -241,7 +241,7 @@ async def test_losing_as_many_disks_as_the_margin_allows_loses_nothing(
 
     def check_margin() -> int:
         margin = read_durability(pool, down_nodes).tolerated_failure_count
-        live_nodes = set(range(node_count)) - down_nodes
+        live_nodes = cluster.stores.keys() - down_nodes  # Draining nodes included.
         for nodes in itertools.combinations(live_nodes, len(live_nodes) - margin) if margin else ():
             assert all(is_archived(blob) or is_rebuildable(pool, blob, nodes) for blob in pool.contents), margin
         return margin
@@ -270,11 +270,23 @@ async def test_losing_as_many_disks_as_the_margin_allows_loses_nothing(
             shutil.rmtree(path)
             shutil.copytree(snapshot, path) if fault == "roll back" else path.mkdir()
 
+    async def advance_node_change() -> None:
+        """Between 5 and 3 nodes. As in the resizer, draining nodes leave once all serving nodes report their repair."""
+        count, generation = cluster.node_count, cluster.stores[0].peers.generation
+        reports = [read_recoding_status(cluster.directory / str(node)) for node in range(count)]
+        if all(report and report.generation == generation and not report.absent_nodes for report in reports):
+            await cluster.resize(*{(5, 5): (3, 5), (3, 5): (3, 3), (3, 3): (5, 5)}[count, len(cluster.stores)])
+
+    def list_serving_nodes() -> list[int]:
+        return sorted(set(range(cluster.node_count)) - down_nodes)
+
     for node in range(node_count):
         shutil.copytree(cluster.directory / str(node), tmp_path / f"snapshot-{node}")
     for _ in range(12):
+        if node_count == 5 and not down_nodes and check_margin() and generator.random() < 0.5:
+            await advance_node_change()
         if check_margin():
-            live_nodes = sorted(set(range(node_count)) - down_nodes)
+            live_nodes = list_serving_nodes()
             await pool.save_blob(SIZE, generator.choice(list(BlobKind)), generator.choice(live_nodes))
             pool.ended_round_number += 1
             await inject_fault(generator.choice(live_nodes))
@@ -284,14 +296,12 @@ async def test_losing_as_many_disks_as_the_margin_allows_loses_nothing(
         if down_nodes and generator.random() < 0.7:
             await start_node(generator.choice(sorted(down_nodes)))
         for _ in range(generator.randrange(1, 4 * pool.ended_round_number)):
-            await asyncio.gather(
-                *(pool.get_maintenance(n).run_pass() for n in range(node_count) if n not in down_nodes)
-            )
+            await asyncio.gather(*(pool.get_maintenance(n).run_pass() for n in list_serving_nodes()))
             check_margin()
     for node in sorted(down_nodes):
         await start_node(node)
     if (tmp_path / "archive-unmounted").exists():
         toggle_archive()
     await pool.run_until_idle()
-    assert (check_margin(), fault_count > 0) == (node_count // 2, True)
+    assert (check_margin(), fault_count > 0) == (cluster.node_count // 2, True)
     await pool.check_reads(0)
