@@ -6,7 +6,9 @@
 
 **Cause.** Recoding ran only without an archive. All nodes added their shards at once, each in its own order.
 
-**Fix.** Rounds that stay on the nodes are recoded. Nodes without a piece go first, and all nodes use the order of the digests, so nearly full disks complete the same blobs. The deadlock that the order prevents was not reproduced.
+**Fix.** Rounds that stay on the nodes are recoded. Nodes without a piece go first, and all nodes use the order of the digests, so nearly full disks complete the same blobs. A process that a node has refused for lack of room asks for its free space before the next write, and a node drops a shard beside its own verified full copy. On 5 and 7 nodes the first refused writes of each process keep their extra shards until the full node has room: deleting a shard beside a smaller code is not safe against another node's recoding.
+
+**Tried or rejected.** Ordering the recoding alone left 2.98 bytes a byte: the shards came from each write's first attempt.
 
 **Test.** `tests/storage/blobs/test_archive_faults.py::test_degraded_write_is_recoded_while_its_round_stays_on_the_nodes` and `::test_full_node_does_not_make_the_others_store_shards_beside_their_copies`.
 

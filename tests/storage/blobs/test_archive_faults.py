@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace as replace_fields
 
 from coframe.protocol.blobs import BlobKind
-from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs import StorageOptions
 from coframe.storage.blobs import archive as archive_module
 from coframe.storage.blobs.layout import Piece
@@ -201,20 +201,25 @@ async def test_degraded_write_is_recoded_while_its_round_stays_on_the_nodes(star
     assert pool.cluster.get_holdings(blob) == {node: [2] for node in range(3)}
 
 
-async def test_full_node_does_not_make_the_others_store_shards_beside_their_copies(start_cluster, monkeypatch):
-    pool, (blob, data) = MaintainedCluster(await start_cluster(3)), create_blob(SIZE)
-    pool.contents[blob] = data
-    for node in (0, 1):
-        await pool.cluster.stores[node].put_local(blob.kind, 1, data)
-
-    def refuse_write(*_):
-        raise RefusalError(Reason.STORAGE_FULL, "the disk is full")
-
-    monkeypatch.setattr(pool.cluster.stores[2].directory, "store_piece", refuse_write)
+@pytest.mark.parametrize(("node_count", "expected_codes"), [(3, [[1], [1]]), (5, [[2, 3], [2]])])
+async def test_full_node_does_not_make_the_others_store_shards_beside_their_copies(
+    start_cluster, node_count, expected_codes
+):
+    """Only the first write tries the full node. What it leaves is deleted where a full copy replaces it."""
+    pool = MaintainedCluster(await start_cluster(node_count, capacity_bytes=10 * SIZE))
+    (filler := pool.cluster.directory / "2" / "filler").write_bytes(bytes(10 * SIZE))
+    blobs = [await pool.save_blob(SIZE) for _ in range(2)]
     pool.ended_round_number += 1
     for _ in range(3):
         await pool.run_passes()
-    assert pool.cluster.get_holdings(blob) == {0: [1], 1: [1]}
+    assert all(
+        set(pool.cluster.get_holdings(blob)[0]) <= set(codes) | {1}
+        for blob, codes in zip(blobs, expected_codes, strict=True)
+    )
+    pool.check_invariant()
+    filler.unlink()
+    await pool.run_until_idle()
+    assert pool.cluster.get_holdings(blobs[0]) == {node: [node_count // 2 + 1] for node in range(node_count)}
 
 
 async def test_node_with_a_shorter_retention_repairs_what_the_others_keep(start_cluster):

@@ -1,7 +1,8 @@
 """Restores the storage invariant for the blobs of one round, and recodes them for storage at rest.
 
 Each node changes only its own disk. It deletes a piece only once every node has a shard of the at-rest code, and
-those shards stay. So nodes that act at the same time, or on old listings, cannot break the invariant between them.
+each node keeps that shard or a full copy. So nodes that act at the same time, or on old listings, cannot break the
+invariant between them.
 """
 
 import time
@@ -150,19 +151,27 @@ class Repairer:
             if (piece.is_full_copy and self._node_count > 1) or count_tolerated_losses(holdings) < 0:
                 continue
             code = piece.data_shard_count
-            if code not in holdings.get(self._node_index, ()):
-                # Nodes without a piece go first. If one of them is full, the others' shards would only take space.
-                if self._node_index in holdings and not holdings.keys() >= set(range(self._node_count)):
-                    check.is_work_left = True
-                    continue
-                if not await self._add_piece(piece, holdings, check):
-                    continue
+            own_codes = holdings.get(self._node_index, set())
+            # Nodes without a piece go first. If one of them is full, the others' shards would only take space.
+            if own_codes - {code} and not holdings.keys() >= set(range(self._node_count)):
+                if own_codes >= {FULL_COPY, code} and code != FULL_COPY:
+                    await self._drop_shard_beside_copy(piece)
+                check.is_work_left = True
+                continue
+            if code not in own_codes and not await self._add_piece(piece, holdings, check):
+                continue
             obsolete_codes = holdings[self._node_index] - {code}
             if all(code in holdings.get(node_index, ()) for node_index in range(self._node_count)):
                 for obsolete_code in obsolete_codes:
                     await run_disk_task(self._store.directory.delete_piece, Piece(blob, obsolete_code))
             elif obsolete_codes:
                 check.is_work_left = True
+
+    async def _drop_shard_beside_copy(self, shard: Piece) -> None:
+        """An intact full copy does all that this node's shard does, whatever the other nodes delete meanwhile."""
+        async with self._throttle.yield_to_traffic():
+            if await run_disk_task(self._store.directory.confirm_piece, Piece(shard.blob, FULL_COPY)):
+                await run_disk_task(self._store.directory.delete_piece, shard)
 
     async def _add_piece(self, piece: Piece, holdings: dict[int, set[int]], check: RoundCheck) -> bool:
         try:

@@ -19,7 +19,15 @@ from coframe.storage.blobs.directory import create_transfer_id
 from coframe.storage.blobs.erasure import encode_chunks
 from coframe.storage.blobs.file_io import run_compute_task
 from coframe.storage.blobs.layout import FULL_COPY, STRIPE_SIZE, Piece, count_stripes
-from coframe.storage.blobs.messages import BeginPiece, CommitPiece, DiscardPartialPiece, Request, StorePiece, WriteChunk
+from coframe.storage.blobs.messages import (
+    BeginPiece,
+    CommitPiece,
+    DiscardPartialPiece,
+    GetStatus,
+    Request,
+    StorePiece,
+    WriteChunk,
+)
 from coframe.storage.blobs.peers import PeerGroup
 from coframe.storage.blobs.scheduling import run_tasks
 from coframe.storage.blobs.service import EMPTY_BODY
@@ -27,6 +35,7 @@ from coframe.storage.blobs.service import EMPTY_BODY
 BLOB_STRIPE_LIMIT = 3  # Stripes in flight, and so in memory.
 MAX_FAILURES_PER_NODE = 3
 MAJORITY_WAIT_TICK_COUNT = 20
+SPACE_QUERY_TIMEOUT_S = 0.25
 
 StripeReader = Callable[[Piece, int], memoryview]
 """Returns the padded stripe with an index. It may run in a thread."""
@@ -54,7 +63,20 @@ class Replicator:
     def __init__(self, peers: PeerGroup) -> None:
         self.peers = peers
         self.transfer_counts: Counter[int] = Counter()
+        self.full_nodes: dict[bool, set[int]] = {False: set(), True: set()}  # By the refused ``may_use_reserve``.
         self._cleanup_tasks: set[asyncio.Task[object]] = set()
+
+    async def list_full_nodes(self, byte_count: int, may_use_reserve: bool) -> set[int]:
+        """Return the minority that has refused a write and still lacks room, if there is one.
+
+        A write that tried such a node first would leave the pieces of its first code on all the others.
+        """
+        if nodes := self.full_nodes[may_use_reserve]:
+            replies = await self.peers.query_nodes(GetStatus(), list(nodes), timeout_s=SPACE_QUERY_TIMEOUT_S)
+            nodes -= {
+                node for node, reply in replies.items() if reply.status and reply.status.available_bytes > byte_count
+            }
+        return set(nodes) if len(nodes) <= self.peers.fault_tolerance else set()
 
     def end_transfer(self, transfer: Transfer) -> None:
         self.transfer_counts[transfer.node_index] -= 1
@@ -130,6 +152,8 @@ class Replication:
                         raise  # The source failed, not a holder.
                 for node_index, error in errors.items():
                     self._errors.setdefault(node_index, []).append(error)
+                    if error.reason is Reason.STORAGE_FULL:
+                        self._replicator.full_nodes[self._may_use_reserve].add(node_index)
                     self._replicator.end_transfer(self._transfers.pop(node_index))
         finally:
             for transfer in self._transfers.values():
@@ -142,13 +166,15 @@ class Replication:
 
     async def _choose_holders(self) -> None:
         fault_tolerance = self._peers.fault_tolerance
+        share_size = Piece(self._blob, self._max_data_shard_count).size
+        full_nodes = await self._replicator.list_full_nodes(share_size, self._may_use_reserve)
         candidates = await self._wait_for_candidates()
         health = self._peers.health
         # Under saturation, one node's suspicion is often wrong or outdated. It counts only while the peer lags.
         lagging_nodes = health.list_lagging_nodes()
         suspected_nodes = health.get_suspected_nodes().union(self._errors).intersection(lagging_nodes)
         suspected_nodes |= health.get_suspected_nodes().intersection(self._errors)  # Or once it has failed this write.
-        avoided_nodes = set(candidates) & (health.elected_nodes | suspected_nodes)
+        avoided_nodes = set(candidates) & (health.elected_nodes | suspected_nodes | full_nodes)
         # Each further absent node costs the others more bytes, so a short lag excludes only one node.
         if len(candidates) - len(avoided_nodes) == self._peers.node_count:
             avoided_nodes = set(lagging_nodes[:1])
