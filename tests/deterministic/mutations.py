@@ -95,7 +95,7 @@ PLANTED_DEFECTS = {
         "promise 1", 5_000_000_043, [Edit(Ledger, "swap_slot", {"if open_state is None": "if True"})]
     ),
     "revision_on_one_node": Mutation(
-        "promise 1", 1_000_000_012, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
+        "promise 1", 5_000_000_012, [Edit(ReductionDirector, "_collect_majority", {">= self._peers.majority": ">= 1"})]
     ),
     "unconditional_end": Mutation(
         "promise 2", 4_000_000_035, [Edit(Ledger, "end_round", {"_swap_message(expected, ": "_swap_message({}, "})]

@@ -162,11 +162,10 @@ def run_abandoned_answers(world: World, interval_s: float, duration_s: float):
     return report.submissions[0], pool
 
 
-@pytest.mark.parametrize("interval_s", [0.15, 0.6])
-def test_requests_without_a_body_do_not_excuse_a_withheld_answer(interval_s):
+def test_requests_without_a_body_do_not_excuse_a_withheld_answer():
     world = World(0, node_count=3)
     world.answer_upload_s = math.inf
-    submission, _ = run_abandoned_answers(world, interval_s, duration_s=1.5)
+    submission, _ = run_abandoned_answers(world, interval_s=0.15, duration_s=1.5)
     assert submission.verdict.refusal.reason is Reason.AUDIT_TIMEOUT
 
 

@@ -7,8 +7,12 @@ from types import SimpleNamespace
 import pytest
 
 from coframe.concurrency import duty_cycle
+from coframe.concurrency.tasks import TaskCache
+from coframe.node.api.blob_access import _has_public_content
 from coframe.node.state import records
 from coframe.node.state.records import OLDER_ROUND_TIME_FRACTION, Records
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.errors import Reason, RefusalError
 
 NEWEST_ROUND, DECODING_S = 9, 0.5
 STATE = SimpleNamespace(ended_round_number=NEWEST_ROUND, result=None)
@@ -46,3 +50,20 @@ async def test_old_rounds_take_a_bounded_share_of_the_time(worker):
     for round_number in 10 * [1, 2, 3]:
         await worker.records.get_ended_round(STATE, round_number)
     assert worker.cpu_s - DECODING_S <= OLDER_ROUND_TIME_FRACTION * worker.now_s
+
+
+async def test_references_to_no_blob_do_not_make_the_worker_read_a_private_one_again():
+    private_blob, *missing_blobs = (describe_blob(BlobKind.RECORD, 0, b"record %d" % index) for index in range(20))
+    read_counts = Counter()
+
+    async def read_blob(blob):
+        read_counts[blob] += 1
+        if blob != private_blob:
+            raise RefusalError(Reason.NOT_FOUND, f"no node has blob {blob.digest}")
+        return b"record 0"
+
+    runtime = SimpleNamespace(blobs=SimpleNamespace(get=read_blob))
+    context = SimpleNamespace(runtime=runtime, public_blobs=set(), private_blobs=set(), content_checks=TaskCache(8))
+    for blob in 2 * [private_blob, *missing_blobs]:
+        assert not await _has_public_content(context, blob)
+    assert read_counts[private_blob] == 1

@@ -90,11 +90,14 @@ async def _is_legacy_roster(context: ApiContext, state: RoundState, blob: BlobRe
 
 async def _has_public_content(context: ApiContext, blob: BlobRef) -> bool:
     """Every configuration and all assets are public. Only the reports list those of past rounds, so this decodes."""
-    if blob.kind != BlobKind.RECORD:
+    if blob.kind != BlobKind.RECORD or blob in context.private_blobs:
         return False
 
     async def check_content() -> bool:
-        return await asyncio.to_thread(_is_config_or_assets, await context.runtime.blobs.get(blob))
+        is_public = await asyncio.to_thread(_is_config_or_assets, await context.runtime.blobs.get(blob))
+        # A site can evict ``content_checks`` with references to no blob, but it cannot add to these sets.
+        (context.public_blobs if is_public else context.private_blobs).add(blob)
+        return is_public
 
     try:
         return await context.content_checks.get_result(blob, check_content)

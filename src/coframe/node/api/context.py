@@ -35,6 +35,7 @@ class ApiContext:
     error_report_buckets: dict[str, TokenBucket] = field(default_factory=create_error_report_buckets)
     head_update: TaskCache[BlobRef, memoryview] = field(default_factory=lambda: TaskCache(1))
     public_blobs: set[BlobRef] = field(default_factory=set)  # Configurations, assets and the genesis weights.
+    private_blobs: set[BlobRef] = field(default_factory=set)  # Stored records whose content no site may read.
     content_checks: TaskCache[BlobRef, bool] = field(default_factory=lambda: TaskCache(8))
     checkpoints: TaskCache[str, EncryptedCheckpoint] = field(default_factory=lambda: TaskCache(1))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))

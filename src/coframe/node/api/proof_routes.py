@@ -39,7 +39,8 @@ async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
     async def build_index() -> dict[str, int]:
         # In the order of the names, a change of a site's index would tell who has joined or left.
         seed = context.runtime.signing_key.seed + bytes.fromhex(blob.digest)
-        names = sorted(public_keys, key=lambda name: derive_bytes("roster order", seed, name.encode()))
+        with context.records.older_round_work.measure_work():
+            names = sorted(public_keys, key=lambda name: derive_bytes("roster order", seed, name.encode()))
         return {name: index for index, name in enumerate(names)}
 
     indices = await context.roster_indices.get_result(blob, build_index)
@@ -56,8 +57,11 @@ async def _get_report_index(call: Call) -> ReportIndex | EntryIndex:
 
     async def build_index() -> ReportIndex | EntryIndex:
         report = (await context.records.get_ended_round(state, round_number)).report
-        return get_round_format(report.record.version).records.index_type(report)
+        with context.records.older_round_work.measure_work():
+            return get_round_format(report.record.version).records.index_type(report)
 
+    if round_number < state.ended_round_number:  # Here, a request that is cancelled leaves no task waiting.
+        await context.records.older_round_work.wait_for_turn()
     return await context.report_indices.get_result(round_number, build_index)
 
 
