@@ -4,11 +4,18 @@ from itertools import permutations
 
 from msgspec.structs import replace
 
-from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, encrypt_checkpoint, merge_members
+from coframe.protocol.checkpoints import (
+    MAX_CHECKPOINT_SIZE,
+    Checkpoint,
+    decrypt_checkpoint,
+    encrypt_checkpoint,
+    merge_members,
+)
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.gate_config import GateHistory
-from coframe.protocol.members import KeyChange, Member, Standing
+from coframe.protocol.members import KeyChange, Member, Role, Standing
 from coframe.protocol.signatures import SigningKey
+from coframe.site.attempt import MAX_REPLY_BYTES
 from tests.release.vectors import KEY, read_vector
 
 CHECKPOINT = decode_message(read_vector("backup", "Checkpoint"), Checkpoint)
@@ -39,3 +46,13 @@ def test_merge_keeps_the_newest_key_and_every_revocation_in_any_order() -> None:
         for member in ordered:
             members = merge_members(members, [member])
         assert members == {"north": replace(reissued, is_revoked=True)}
+
+
+def test_role_that_reads_least_wins_a_tie() -> None:
+    site = Member("north", public_key="1" * 64)
+    for known, member in permutations([site, replace(site, role=Role.AUDITOR)]):
+        assert merge_members({"north": known}, [member]) == {"north": site}
+
+
+def test_restored_pool_accepts_any_checkpoint_that_a_client_can_download() -> None:
+    assert MAX_CHECKPOINT_SIZE >= MAX_REPLY_BYTES

@@ -1,9 +1,7 @@
 """Builds the node directories of a restored pool. It opens no round until it is reconciled with its sites."""
 
-import errno
 import secrets
 from collections.abc import Collection
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,25 +16,23 @@ from coframe.admin.pool_directory import (
     read_target_settings,
     write_node_directory,
 )
+from coframe.admin.restored_blobs import BlobPlacement
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.ownership import claim_data_directory
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.reconciliation import RESTORE_KEY, RestoreState
-from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import Message, encode_message
-from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import KeyChange, Member, Role
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.pool_history import ProgressCallback
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
-from coframe.storage.blobs import store_local_blob
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
-COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memory.
 READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
 
 
@@ -97,11 +93,8 @@ def build_initial_records(backup: Backup, recovered: Collection[Member], adminis
 
 def restore_pool(
     backup: Backup, pool_directory: Path, output_directory: Path, on_progress: ProgressCallback | None = None
-) -> list[str]:
-    """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``.
-
-    Returns the error of each damaged file that was left out because the next round does not need it.
-    """
+) -> BlobPlacement:
+    """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``."""
     check_empty_directory(output_directory)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
@@ -114,7 +107,7 @@ def restore_pool(
     credentials, administrator = _choose_administrator(
         members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME), backup.manifest.opened_round
     )
-    blobs, required_blobs, errors = backup.list_blobs(), set(backup.list_required_blobs()), []
+    placement = BlobPlacement(backup, all_settings)
     initial_records = encode_message(build_initial_records(backup, members, administrator))
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
@@ -125,23 +118,7 @@ def restore_pool(
     for directory in directories:
         initialize_data_directory(directory, len(directories))
         write_file_atomically(directory.initial_records_path, initial_records, PRIVATE_FILE_MODE)
-
-    def copy_blob(index: int, blob: BlobRef) -> None:
-        try:
-            data = backup.read_blob(blob)
-        except (IntegrityError, OSError) as error:
-            if blob in required_blobs or (isinstance(error, OSError) and error.errno != errno.EIO):
-                raise
-            errors.append(str(error))
-            return
-        copy_count = all_settings[0].majority if blob.kind is BlobKind.SUBMISSION else len(directories)
-        for offset in range(copy_count):
-            store_local_blob(directories[(index + offset) % len(directories)].blobs_directory, blob, data)
-
-    with ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
-        for index, _ in enumerate(executor.map(copy_blob, range(len(blobs)), blobs)):
-            if on_progress is not None:
-                on_progress(index + 1, len(blobs))
+    placement.copy_blobs([directory.blobs_directory for directory in directories], on_progress)
     # Last, so that no node of an interrupted restore can start.
     authorities.save(output_directory)
     node_urls = tuple(settings.get_api_url(settings.node_index) for settings in all_settings)
@@ -151,4 +128,4 @@ def restore_pool(
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_data_directory(directory, settings.node_index)
-    return sorted(errors)
+    return placement

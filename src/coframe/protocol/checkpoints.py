@@ -24,7 +24,8 @@ from coframe.protocol.members import Member, MemberName, Role, Standing
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import SigningKey
 
-MAX_CHECKPOINT_SIZE = 32 << 20  # Of the encoded ``EncryptedCheckpoint``: 20,000 members take at most 28 MB.
+# Of the encoded ``EncryptedCheckpoint``. It is a client's limit for a reply, so any stored checkpoint can be sent back.
+MAX_CHECKPOINT_SIZE = 64 << 20
 # The size of the plaintext is a multiple of this times the member count plus the margin, so it shows no name's length.
 PADDING_BYTES_PER_MEMBER = 512
 PADDING_MEMBER_MARGIN = 16

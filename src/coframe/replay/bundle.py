@@ -94,6 +94,13 @@ async def export_bundle(
     if has_unrelated_files(directory):
         raise CoframeError(f"{directory} is not empty; choose a new directory for the bundle")
     history = await fetch_history(client, first_round, last_round)
+    key = client.credentials.key
+    manifest = encode_message(key.sign_message(BundleManifest(history, key.public_key)))
+    if len(manifest) > MAX_MANIFEST_SIZE:
+        raise CoframeError(
+            f"the manifest would have {len(manifest):,} bytes, and the limit is {MAX_MANIFEST_SIZE:,}; "
+            "export fewer rounds with --first-round and --last-round"
+        )
     link_sources = await asyncio.to_thread(_index_files_by_digest, link_directories)
     saved_paths: set[Path] = set()
 
@@ -130,9 +137,7 @@ async def export_bundle(
     for path in (directory / BLOB_DIRECTORY_NAME).glob("*/" + "[0-9a-f]" * 64 + "*"):
         if path not in saved_paths:
             path.unlink()
-    key = client.credentials.key
-    manifest = key.sign_message(BundleManifest(history, key.public_key))
-    write_file_atomically(directory / MANIFEST_NAME, encode_message(manifest), PRIVATE_FILE_MODE)
+    write_file_atomically(directory / MANIFEST_NAME, manifest, PRIVATE_FILE_MODE)
     return history
 
 

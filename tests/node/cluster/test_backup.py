@@ -4,15 +4,20 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from coframe.admin import backup as backup_module
 from coframe.admin.backup import Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.ports import allocate_loopback_address
 from coframe.admin.restored_pool import restore_pool
+from coframe.node.settings import read_settings_file, save_settings
 from coframe.protocol.blobs import BlobKind
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.replay import bundle
 from coframe.replay.bundle import get_blob_path
+from coframe.storage.blobs.archive import format_key
+from coframe.storage.blobs.options import StorageOptions
 from tests.node.cluster.training_pool import TrainingPool
 
 
@@ -65,7 +70,7 @@ async def test_backup_restores_despite_a_damaged_delta_or_a_large_manifest(pool,
     monkeypatch.setattr(bundle, "MAX_MANIFEST_SIZE", 100)
     backup = Backup(tmp_path / "backup")
     flip_bit(path := get_blob_path(backup.directory, backup.read_last_report().list_submitted_blobs()[0]))
-    [error] = restore_pool(backup, pool.directory, tmp_path / "restored")
+    [error] = restore_pool(backup, pool.directory, tmp_path / "restored").warnings
     assert path.name in error
 
 
@@ -102,3 +107,41 @@ async def test_members_are_not_older_than_the_opened_round(pool, tmp_path, monke
     monkeypatch.setattr(client, "list_members", stall_after_first_reply)
     manifest, _ = await write_backup(client, tmp_path / "backup")
     assert (manifest.opened_round, [member.name for member in manifest.members][-1]) == (2, "d")
+
+
+def measure_blobs(node_directory) -> int:
+    return sum(path.stat().st_size for path in node_directory.glob("data/blobs/pieces-v1/*/*/*"))
+
+
+async def test_restored_nodes_hold_no_more_than_the_lost_ones(pool, tmp_path):
+    await pool.run_round(2)
+    await write_backup(pool.administrator, tmp_path / "backup")
+    backup, source = Backup(tmp_path / "backup"), tmp_path / "source"
+    shutil.copytree(pool.directory, source, ignore=shutil.ignore_patterns("data"))
+    settings = replace(read_settings_file(source / "node-0"), nodes=tuple(allocate_loopback_address() for _ in "abc"))
+
+    def restore_three_nodes(name, **options) -> int:
+        for index in range(3):
+            (path := source / f"node-{index}").mkdir(exist_ok=True)
+            save_settings(path, replace(settings, node_index=index, storage=StorageOptions(**options)))
+        restore_pool(backup, source, tmp_path / name)
+        return sum(measure_blobs(tmp_path / name / f"node-{index}") for index in range(3))
+
+    submissions = [blob for blob in backup.list_blobs() if blob.kind is BlobKind.SUBMISSION]
+    submission_size = sum(blob.size for blob in submissions)
+    other_size = 3 * (sum(blob.size for blob in backup.list_blobs()) - submission_size)
+    assert restore_three_nodes("coded") < other_size + 1.7 * submission_size
+    assert restore_three_nodes("expired", retention_round_count=1) < other_size + 0.9 * submission_size
+    for blob in submissions:
+        (path := tmp_path / "archive" / format_key(blob)).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(backup.read_blob(blob))
+    assert restore_three_nodes("archived", archive_url=str(tmp_path / "archive")) == other_size
+    with pytest.raises(CoframeError, match="capacity_bytes = 1000;"):
+        restore_three_nodes("full", capacity_bytes=1000)
+    assert not (tmp_path / "full").exists()
+
+
+async def test_export_refuses_a_manifest_that_no_reader_accepts(pool, tmp_path, monkeypatch):
+    monkeypatch.setattr(bundle, "MAX_MANIFEST_SIZE", 100)
+    with pytest.raises(CoframeError, match="export fewer rounds"):
+        await bundle.export_bundle(pool.administrator, tmp_path / "bundle")

@@ -3,17 +3,24 @@
 import asyncio
 import json
 import shutil
+from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
-from coframe.admin.backup import Backup, write_backup
+from coframe.admin.backup import MANIFEST_NAME, Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.node.node_directory import NodeDirectory
+from coframe.protocol.checkpoints import decrypt_checkpoint, encrypt_checkpoint
+from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import CoframeError, Reason
 from coframe.protocol.members import Member
 from coframe.protocol.rounds import RoundReport
-from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
+from coframe.protocol.signatures import SigningKey
+from coframe.simulation.genesis import create_pool_definition
+from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, load_checkpoint, save_checkpoint, update_checkpoint
 from coframe.site.client import SiteClient
 from coframe.site.connection import Request
 from coframe.site.credentials import load_credentials
@@ -21,8 +28,10 @@ from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.key_recovery import recover_key
 from coframe.site.transport import PoolClient
-from tests.administration.live_pool import invoke_command
+from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal
+from tests.node.cluster import training_pool
+from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
 
@@ -235,3 +244,131 @@ async def test_stalled_uploads_of_a_site_do_not_block_the_reconciliation(pool):
         for upload in uploads:
             upload.cancel()
         await asyncio.gather(*uploads, return_exceptions=True)
+
+
+async def test_report_endpoints_read_no_body_outside_a_restore(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        for name in ("revisions", "report", "checkpoint"):
+            with expect_refusal(Reason.CONFLICT, "not waiting for the reports"):
+                await pool.sites["a"].pool.request("POST", f"/v1/restore/{name}", object, "malformed")
+
+
+async def test_supplied_weights_are_repaired_and_requested_again(pool_path):
+    async with TrainingPool(pool_path, 3, quorum=1) as pool:
+        async with LocalCluster(pool.directory):
+            await pool.enroll_sites("a")
+            await back_up_pool(pool)
+            await pool.run_round(1)
+        async with restore_cluster(pool) as cluster:
+
+            def list_copies() -> list:
+                return sorted(cluster.directory.glob("node-*/data/blobs/pieces-v1/revision/1/*"))
+
+            async def is_repaired() -> bool:
+                return len(list_copies()) >= 2
+
+            await report_heads(pool, "a")
+            await cluster.stop()
+            for path in list_copies()[1:]:
+                path.unlink()
+            cluster.start()
+            await wait_until(is_repaired)
+            await cluster.stop()
+            for path in list_copies():
+                path.unlink()
+            cluster.start()
+            await cluster.wait_until_ready()
+            await report_heads(pool, "a")
+            assert (await attempt_reconciliation(pool.administrator)).weights_revision == 1
+
+
+def load_pool_key(pool: TrainingPool) -> SigningKey:
+    return SigningKey(bytes.fromhex(NodeDirectory(pool.directory / "node-0").load_secrets().signing_key))
+
+
+async def test_interrupted_completion_keeps_its_results(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await back_up_pool(pool)
+    site, round_count = pool.sites["a"], 300
+    record = replace(site.store.state.record.message, round_number=round_count)
+    await site.store.update_state(record=load_pool_key(pool).sign_message(record))
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, "a")
+        assert await pool.administrator.request("POST", "/v1/admin/restore/finish?wait_ms=1", object) is False
+        async with asyncio.timeout(60):  # The work continues without a request.
+            while not (stored := await pool.administrator.list_results(2, 1)):
+                await asyncio.sleep(0.01)
+        await cluster.stop()
+        cluster.start()
+        await cluster.wait_until_ready()
+        await pool.administrator.request("POST", "/v1/admin/restore/finish", object)
+        results = await pool.administrator.list_results()
+        assert (len(results), results[1:2]) == (round_count, stored)
+
+
+async def test_lost_upgrade_and_its_settings_are_recovered_with_existing_assets(pool_path, monkeypatch):
+    monkeypatch.setattr(training_pool, "create_pool_definition", partial(create_pool_definition, format_version=2))
+    monkeypatch.setattr(training_pool, "remove_gate_limits", lambda gates: gates)
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool.directory):
+            await back_up_pool(pool)
+            await run_command(pool.directory, "configure", "--set", "rounds.deadline_s=200")
+            await run_command(pool.directory, "upgrade", "--force")
+        key = load_pool_key(pool)
+        checkpoint = decrypt_checkpoint(key, load_checkpoint(pool.directory / "admin"))
+        config = replace(checkpoint.config, assets=replace(checkpoint.config.assets, digest="0" * 64))
+        save_checkpoint(pool.directory / "admin", encrypt_checkpoint(key, replace(checkpoint, config=config)))
+        async with restore_cluster(pool) as cluster:
+            with pytest.raises(CoframeError, match="run `coframe pool upgrade` again"):
+                await run_command(cluster.directory, "reconcile")
+            await run_command(cluster.directory, "upgrade", "--force")
+            await run_command(cluster.directory, "reconcile")
+            settings = json.loads(await run_command(cluster.directory, "configure", "--json"))
+            assert (settings["format_version"], settings["rounds"]["deadline_s"]) == (3, 200)
+            assert await back_up_pool(pool) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="only the lost disks had the verdict", raises=AssertionError)
+async def test_suspension_after_the_newest_checkpoint_is_recovered(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a", contributor_type=WrongRootContributor)
+        await back_up_pool(pool)
+        await open_next_round(pool, 1)
+        await update_checkpoint(pool.administrator, pool.directory / "admin")
+        await pool.run_round(1)
+    (pool.sites["a"].store.directory / CHECKPOINT_FILE_NAME).unlink()  # The newest checkpoint is of the opening.
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, "a")
+        await run_command(cluster.directory, "reconcile")
+        members = json.loads(await run_command(cluster.directory, "members", "--json"))
+        assert {member["name"]: member["state"] for member in members}["a"] == "suspended"
+
+
+@pytest.mark.xfail(strict=True, reason="no site keeps the weights of the best revision", raises=AssertionError)
+async def test_best_revision_after_the_backup_stays_the_best(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await back_up_pool(pool)
+        await pool.run_round(1)
+        await run_command(pool.directory, "revert", 1)  # It makes revision 1 the best.
+        await run_command(pool.directory, "configure", "--set", "gates.weight_decay=0.5")  # Ruins revision 2.
+        await pool.run_round(2)
+        await run_command(pool.directory, "pause")
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, "a")
+        await run_command(cluster.directory, "reconcile")
+        assert (await open_next_round(pool, 3)).best_revision == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the pool does not sign a backup's members", raises=pytest.fail.Exception)
+async def test_backup_with_altered_members_is_refused(pool, tmp_path):
+    async with LocalCluster(pool.directory):
+        manifest, _ = await write_backup(pool.administrator, tmp_path / "backup")
+    altered = replace(manifest, members=(*manifest.members, Member("intruder", public_key="1" * 64)))
+    content = encode_message({"manifest": altered, "manifest_hash": hash_message(altered)})
+    (tmp_path / "backup" / MANIFEST_NAME).write_bytes(content)
+    with pytest.raises(CoframeError):
+        restore_cluster(pool)

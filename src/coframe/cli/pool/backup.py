@@ -32,9 +32,10 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
 def restore_backup(backup_directory: Path, pool_directory: Path, output_directory: Path) -> None:
     backup = Backup(backup_directory)
     with show_progress("Copying blobs") as on_progress:
-        errors = restore_pool(backup, pool_directory, output_directory, on_progress)
-    for error in errors:
-        click.echo(f"warning: the restored pool lacks a damaged file of a past round: {error}", err=True)
+        placement = restore_pool(backup, pool_directory, output_directory, on_progress)
+    for warning in placement.warnings:
+        click.echo(f"warning: {warning}", err=True)
     click.echo(f"Restored revisions 0 to {len(backup.manifest.history.revisions) - 1} in {output_directory}.")
+    click.echo(f"The blobs take up to {max(placement.node_sizes) / 1e6:,.1f} MB on each node.")
     click.echo("Stop every old node for good, start the new ones at the same addresses, then run:")
     click.echo(f"  coframe pool reconcile --credentials {shlex.quote(str(output_directory / 'admin'))}")

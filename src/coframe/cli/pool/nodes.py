@@ -73,8 +73,7 @@ def _update_node_urls(credentials: Path, node_set: NodeSet) -> None:
 def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
     status = run_with_client(credentials, _wait_without_loss if should_wait else node_changes.fetch_node_status)
     node_set = status.node_set
-    if node_set.generation:
-        _update_node_urls(credentials, node_set)
+    _update_node_urls(credentials, node_set)
     if as_json:
         print_json(status)
         return

@@ -1,11 +1,13 @@
 """The endpoint from which sites and administrators get the checkpoint that they keep for a restore."""
 
+from contextlib import suppress
+
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
@@ -14,12 +16,9 @@ from coframe.protocol.pool_config import PoolConfig
 async def _read_earlier_configs(context: ApiContext, state: RoundState, settings: PoolSettings) -> list[PoolConfig]:
     configs = []
     for blob in dict.fromkeys(item.config for item in (state.head, state.record) if item is not None):
-        try:
-            if blob != settings.config:
+        if blob != settings.config:
+            with suppress(RefusalError):  # An earlier restore may have lost it.
                 configs.append(await context.records.read_message(blob, PoolConfig))
-        except RefusalError as error:
-            if error.reason != Reason.NOT_FOUND:  # An earlier restore may have lost it.
-                raise
     return configs
 
 

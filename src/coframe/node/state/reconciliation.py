@@ -6,6 +6,7 @@ Sites supply only messages that the pool itself had signed, so a site can hide w
 import asyncio
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
@@ -37,12 +38,13 @@ from coframe.protocol.members import Member, MemberName, Role, Roster, Standing
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.storage.metadata import MetadataStore
 
 RESTORE_PREFIX = "restore/"
 RESTORE_KEY = RESTORE_PREFIX + "state"
 REPORT_PREFIX = RESTORE_PREFIX + "sites/"  # A site's name to the newest revision number that it knows of.
 DISMISSED_PREFIX = RESTORE_PREFIX + "dismissed/"  # The members that the administrator has revoked in the restored pool.
-WEIGHTS_PREFIX = RESTORE_PREFIX + "weights/"  # The numbers of the revisions whose weights a site has supplied.
+WEIGHTS_PREFIX = RESTORE_PREFIX + "weights/"  # A revision's number to the weights that a site has supplied.
 LOST_ROUND_CONCURRENCY = 8
 
 
@@ -82,6 +84,11 @@ class RestoreState(Message, frozen=True):
         if self.record is None or self.record.round_number <= self.members_round:
             return False
         return self.record.version >= 3 or self.record.roster != self.roster
+
+
+async def list_supplied_weights(metadata: MetadataStore) -> list[BlobRef]:
+    """Return the weights that a restored pool has received, and that no report names yet."""
+    return [decode_message(value, BlobRef) for value in (await metadata.get_prefix(WEIGHTS_PREFIX)).values()]
 
 
 def _has_current_settings(state: RestoreState, checkpoint: Checkpoint) -> bool:
@@ -155,7 +162,17 @@ class Reconciliation:
         if state is None or state.is_final:
             return None
         has_reported = await self._metadata.get(REPORT_PREFIX + name) is not None
-        return RestoreStatus(state.restore_id, state.head.number, state.weights_revision.number, has_reported)
+        weights_number, backup_number = state.weights_revision.number, (await self._ledger.get_state()).head.number
+        if weights_number > backup_number and not await self._has_supplied_weights(state.weights_revision):
+            weights_number = backup_number  # The sites supply them again.
+        return RestoreStatus(state.restore_id, state.head.number, weights_number, has_reported)
+
+    async def _has_supplied_weights(self, revision: Revision) -> bool:
+        if await self._metadata.get(format_numbered_key(WEIGHTS_PREFIX, revision.number)) is not None:
+            with suppress(RefusalError):
+                await self._runtime.blobs.get_local_path(revision.weights)
+                return True
+        return False
 
     async def append_revisions(self, signed_revisions: Sequence[Signed[Revision]]) -> None:
         """Extend the chain. Revisions that it already has are ignored."""
@@ -181,12 +198,12 @@ class Reconciliation:
         # Weights from before the end of the backup would undo a pending revert.
         if number <= (await self._ledger.get_state()).head.number:
             return None
-        is_stored = await self._metadata.get(format_numbered_key(WEIGHTS_PREFIX, number)) is not None
-        return None if is_stored else await self._ledger.get_revision(number)
+        revision = await self._ledger.get_revision(number)
+        return None if await self._has_supplied_weights(revision) else revision
 
     async def store_weights(self, revision: Revision, data: Bytes) -> None:
         await self._store_blob(revision.weights, data)
-        puts = {format_numbered_key(WEIGHTS_PREFIX, revision.number): b"1"}
+        puts = {format_numbered_key(WEIGHTS_PREFIX, revision.number): encode_message(revision.weights)}
         while True:
             state = await self.require_open_state()
             newest = max(state.weights_revision, revision, key=lambda item: item.number)
@@ -354,6 +371,12 @@ class Reconciliation:
 
         async def find_ancestor(number: int) -> Revision:
             """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""
+            if number > round_state.head.number and self._runtime.blobs.archive is not None:
+                with suppress(RefusalError):  # The lost nodes may have archived them.
+                    await self._runtime.blobs.put(
+                        chain[number].weights, await self._runtime.blobs.get(chain[number].weights)
+                    )
+                    supplied_numbers.add(number)
             for revision in _walk_ancestors(chain, number):
                 is_stored = revision.number <= round_state.head.number or revision.number in supplied_numbers
                 if is_stored and await self._has_blob(revision.weights):

@@ -9,6 +9,7 @@ from pathlib import Path
 from coframe.node.ownership import OWNER_FILE_NAME
 from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
+from coframe.node.state.reconciliation import list_supplied_weights
 from coframe.node.state.records import Records
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
@@ -69,8 +70,10 @@ class LedgerCatalog:
         return [config]
 
     async def get_progress(self) -> PoolProgress:
+        supplied_weights = await list_supplied_weights(self._metadata)  # First, since a later state has them.
         state, settings = await self._ledger.get_state(), await self._ledger.get_settings()
         blobs_in_use = {state.head.weights, state.head.update, *await self._list_config_blobs(settings.config)}
+        blobs_in_use.update(supplied_weights)
         if state.record is not None:
             blobs_in_use |= {state.record.base_weights, state.record.best_weights}
         if settings.revert_to is not None and settings.revert_to <= state.head.number:

@@ -56,6 +56,10 @@ class PoolProgress:
     def expired_round_count(self) -> int:
         return max(0, self.ended_round_number - self.retention_round_count) if self.retention_round_count else 0
 
+    def list_recovered_rounds(self) -> set[int]:
+        """Return the rounds whose weights a restored pool has received before it has ended them."""
+        return {blob.round_number for blob in self.blobs_in_use if blob.round_number > self.round_number}
+
 
 class UnreadableReportError(RefusalError):
     def __init__(self, report: BlobRef, cause: RefusalError) -> None:
@@ -237,9 +241,11 @@ class Maintenance:
             is_new_disk |= await run_disk_task(self._detect_new_disk)
         self._progress = progress
         if is_new_disk:
-            for round_number in range(progress.round_number + 1):
+            for round_number in (*range(progress.round_number + 1), *progress.list_recovered_rounds()):
                 checks.schedule_check(round_number, is_suspect=True)
         elif previous is not None:
+            for round_number in progress.list_recovered_rounds() - previous.list_recovered_rounds():
+                checks.schedule_check(round_number)
             for round_number in range(previous.ended_round_number + 1, progress.ended_round_number + 1):
                 checks.schedule_check(round_number)
                 checks.schedule_routine_check(0)
@@ -333,6 +339,8 @@ class Maintenance:
                 await self._maintain_ended_round(round_number, progress, inventory, check)
             else:
                 named_blobs = set() if round_number else self._list_pool_blobs(progress)
+                if round_number > progress.round_number:
+                    named_blobs = {blob for blob in progress.blobs_in_use if blob.round_number == round_number}
                 await self._repair_unlisted_blobs(round_number, inventory, check, named_blobs)
                 # The only copy of a blob that no report names yet may still be of use.
                 quarantined_names = {name for name in quarantined_names if _is_replaced(name, inventory)}

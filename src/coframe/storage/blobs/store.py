@@ -18,7 +18,7 @@ from coframe.storage.blobs.directory import PieceDirectory
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_compute_task, run_disk_task
 from coframe.storage.blobs.ingest import BodyReader, UploadReceiver
-from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Piece
+from coframe.storage.blobs.layout import FULL_COPY, MIN_CODED_SIZE, Piece, get_fault_tolerance
 from coframe.storage.blobs.messages import GetStatus, Reply
 from coframe.storage.blobs.options import PeerNetwork, Redundancy, StorageOptions
 from coframe.storage.blobs.peers import PeerGroup
@@ -40,6 +40,12 @@ def store_local_blob(blobs_directory: Path, blob: BlobRef, data: Bytes) -> None:
     """Durably store a full copy in the directory of a node that need not be running."""
     verify_blob(blob, data)
     PieceDirectory(blobs_directory, 0, StorageOptions()).store_piece(Piece(blob, FULL_COPY), data)
+
+
+def choose_at_rest_piece(blob: BlobRef, node_count: int, redundancy: Redundancy) -> Piece:
+    is_bulk = blob.kind is BlobKind.SUBMISSION and blob.size >= MIN_CODED_SIZE
+    is_coded = is_bulk and redundancy is not Redundancy.FULL_COPIES
+    return Piece(blob, node_count - get_fault_tolerance(node_count) if is_coded else FULL_COPY)
 
 
 class BlobStore:
@@ -174,9 +180,7 @@ class BlobStore:
 
     def get_at_rest_piece(self, blob: BlobRef) -> Piece:
         """Return what a node stores of ``blob`` after its round has ended."""
-        is_bulk = blob.kind is BlobKind.SUBMISSION and blob.size >= MIN_CODED_SIZE
-        is_coded = is_bulk and self.options.redundancy is not Redundancy.FULL_COPIES
-        return Piece(blob, self.peers.node_count - self.peers.fault_tolerance if is_coded else FULL_COPY)
+        return choose_at_rest_piece(blob, self.peers.node_count, self.options.redundancy)
 
     def _choose_piece(self, blob: BlobRef) -> Piece:
         """Return the piece with the most data shards that a write of ``blob`` may use."""

@@ -1,0 +1,102 @@
+"""Places a backup's blobs on the restored nodes, so that they need no more space than the lost nodes did."""
+
+import asyncio
+import errno
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from coframe.admin.backup import Backup
+from coframe.node.settings import SETTINGS_FILE_NAME, NodeSettings
+from coframe.protocol.blobs import BlobKind, BlobRef
+from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.replay.pool_history import ProgressCallback
+from coframe.storage.blobs.archive import format_key, open_archive
+from coframe.storage.blobs.directory import PieceDirectory
+from coframe.storage.blobs.layout import Piece
+from coframe.storage.blobs.maintenance import MIN_LOCAL_REPORT_COUNT
+from coframe.storage.blobs.options import StorageOptions
+from coframe.storage.blobs.store import choose_at_rest_piece
+
+COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memory.
+
+
+async def _find_archived_blobs(options: StorageOptions, blobs: Sequence[BlobRef]) -> set[BlobRef]:
+    sizes: dict[str, int] = {}
+    if (archive := open_archive(options)) is not None:
+        for round_number in {blob.round_number for blob in blobs}:
+            sizes |= await archive.list_sizes(round_number)
+    return {blob for blob in blobs if sizes.get(format_key(blob)) == blob.size}
+
+
+class BlobPlacement:
+    """Raises ``CoframeError`` if the pieces would exceed a node's ``capacity_bytes``."""
+
+    def __init__(self, backup: Backup, all_settings: Sequence[NodeSettings]) -> None:
+        self._backup, self._settings = backup, all_settings
+        self._required_blobs = set(backup.list_required_blobs())
+        self.warnings: list[str] = []
+        self._blobs = self._select_blobs()
+        self.node_sizes = [0] * len(all_settings)
+        for index in range(len(self._blobs)):
+            piece, node_indices = self._place_blob(index)
+            for node_index in node_indices:
+                self.node_sizes[node_index] += piece.size
+        for settings, size in zip(all_settings, self.node_sizes, strict=True):
+            if 0 < settings.storage.capacity_bytes < size:
+                message = (
+                    f"node {settings.node_index} would hold {size:,} bytes, but its {SETTINGS_FILE_NAME} has "
+                    f"capacity_bytes = {settings.storage.capacity_bytes}; raise it, or set the lost nodes' "
+                    "archive_url and retention_round_count there"
+                )
+                raise CoframeError(". ".join([message, *self.warnings]))
+
+    def _select_blobs(self) -> list[BlobRef]:
+        """Leave out what the nodes would delete at their start: expired submissions, and what the archive has."""
+        results, options = self._backup.manifest.history.results, [settings.storage for settings in self._settings]
+        retention_counts = [item.retention_round_count for item in options]
+        expired_count = len(results) - max(retention_counts) if all(retention_counts) else 0
+        blobs = [
+            blob
+            for blob in self._backup.list_blobs()
+            if blob.kind is not BlobKind.SUBMISSION or blob.round_number > expired_count
+        ]
+        if any(item.archive_url != options[0].archive_url for item in options):
+            return blobs
+        old_reports = {result.message.report for result in results[:-MIN_LOCAL_REPORT_COUNT]}
+        local_blobs = self._required_blobs - old_reports
+        candidates = [blob for blob in blobs if blob.round_number and blob not in local_blobs]
+        try:
+            with ThreadPoolExecutor(1) as executor:  # The caller's thread may have a running event loop.
+                archived_blobs = executor.submit(asyncio.run, _find_archived_blobs(options[0], candidates)).result()
+        except CoframeError as error:
+            self.warnings.append(f"This machine cannot list the archive, so the nodes get every blob: {error}")
+            return blobs
+        return [blob for blob in blobs if blob not in archived_blobs]
+
+    def _place_blob(self, index: int) -> tuple[Piece, list[int]]:
+        blob, first = self._blobs[index], self._settings[0]
+        piece = choose_at_rest_piece(blob, first.node_count, first.storage.redundancy)
+        holder_count = first.majority if piece.is_full_copy and blob.kind is BlobKind.SUBMISSION else first.node_count
+        return piece, [(index + offset) % first.node_count for offset in range(holder_count)]
+
+    def copy_blobs(self, blob_directories: Sequence[Path], on_progress: ProgressCallback | None) -> None:
+        """A damaged file that the next round does not need is left out, with a warning."""
+        directories = [PieceDirectory(path, index, StorageOptions()) for index, path in enumerate(blob_directories)]
+
+        def copy_blob(index: int) -> None:
+            piece, node_indices = self._place_blob(index)
+            try:
+                data = self._backup.read_blob(piece.blob)
+            except (IntegrityError, OSError) as error:
+                if piece.blob in self._required_blobs or (isinstance(error, OSError) and error.errno != errno.EIO):
+                    raise
+                self.warnings.append(f"The restored pool lacks a damaged file of a past round: {error}")
+                return
+            for node_index in node_indices:
+                directories[node_index].store_piece(piece, data)
+
+        with ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
+            for index, _ in enumerate(executor.map(copy_blob, range(len(self._blobs)))):
+                if on_progress is not None:
+                    on_progress(index + 1, len(self._blobs))
