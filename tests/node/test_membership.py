@@ -7,6 +7,9 @@ from coframe.protocol.api import KeyRotation
 from coframe.protocol.encoding import hash_bytes, hash_message
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member, Roster
+from coframe.protocol.pool_config import PoolConfig
+from coframe.site.credentials import save_node_urls
+from coframe.site.invitations import load_invitation
 from coframe.site.transport import PoolClient
 from tests.administration.live_pool import invoke_command
 from tests.node.api_pool import expect_refusal, start_api_pool
@@ -96,3 +99,20 @@ async def test_revocation_wins_against_continuous_key_rotations(tmp_path, monkey
         monkeypatch.setattr(PoolClient, "list_members", list_stale_members)
         await asyncio.to_thread(invoke_command, "pool", "revoke", "-c", tmp_path / "pool" / "admin", *names)
         assert [member.name for member in await list_members(pool.administrator) if member.is_revoked] == names
+
+
+async def test_node_refuses_audit_counts_that_displace_other_checks(tmp_path):
+    async with start_api_pool(tmp_path) as pool:
+        client = pool.administrator
+        config = await client.download_message((await client.get_settings()).config, PoolConfig)
+        with expect_refusal(Reason.MALFORMED_REQUEST, "exceed its seed trees"):
+            await client.put_config(replace(config, audit=replace(config.audit, min_gradient_checks_per_layer=2000)))
+
+
+async def test_invitation_omits_an_address_that_the_pool_no_longer_has(tmp_path):
+    async with start_api_pool(tmp_path) as pool:
+        admin_directory, urls = tmp_path / "pool" / "admin", pool.administrator.credentials.identity.node_urls
+        save_node_urls(admin_directory, (*urls, urls[0].replace("127.0.0.1", "localhost")))
+        arguments = "north", "-c", admin_directory, "--output-directory", tmp_path / "invitations"
+        await asyncio.to_thread(invoke_command, "pool", "enroll", *arguments)
+        assert load_invitation(next((tmp_path / "invitations").iterdir())).identity.node_urls == urls

@@ -83,7 +83,7 @@ async def _enroll_entries(
     tls = identity.ca_certificate is not None
     if addresses:
         identity = replace(identity, node_urls=tuple(format_url(host, port, tls) for host, port in addresses))
-    elif node_set.generation > 0:
+    elif node_set.generation > 0 or not set(identity.node_urls).isdisjoint(node_set.list_api_urls(tls)):
         identity = replace(identity, node_urls=node_set.list_api_urls(tls))
     changes: list[Member] = []
     invitations: dict[str, Invitation] = {}

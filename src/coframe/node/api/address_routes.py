@@ -39,9 +39,13 @@ def _list_announced_urls(context: ApiContext, record: RoundRecord | None) -> tup
     return NodeDirectory(context.runtime.directory).load_pool_record().identity.node_urls
 
 
+def count_announced_nodes(context: ApiContext) -> int:
+    return len({*context.runtime.identity.node_urls} & {*_list_announced_urls(context, context.view.state.record)})
+
+
 async def describe_pending_announcement(context: ApiContext) -> str | None:
     """Return None once a running site knows every node, or can learn it from the newest round."""
-    if set(context.runtime.identity.node_urls) <= set(_list_announced_urls(context, context.view.state.record)):
+    if count_announced_nodes(context) == len(context.runtime.identity.node_urls):
         return None
     if time.monotonic() - context.started_at < ANNOUNCEMENT_DELAY_S:
         return "waiting for the running sites to learn the nodes' addresses"

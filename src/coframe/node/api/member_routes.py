@@ -6,6 +6,7 @@ from functools import partial
 
 from coframe.aggregation.assets import check_assets_or_episodes, decode_assets, decode_withheld_episodes
 from coframe.aggregation.version3.config import check_withheld_episodes
+from coframe.audit.coverage import check_audit_coverage
 from coframe.formats import get_round_format
 from coframe.formats.upgrade import check_upgrade
 from coframe.node.api import restore_routes
@@ -150,6 +151,8 @@ async def _validate_config(call: Call, config: PoolConfig) -> None:
     current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
     try:
         get_round_format(config.version).check_config(config)
+        if (config.version, config.audit, config.recipe) != (current.version, current.audit, current.recipe):
+            await asyncio.to_thread(check_audit_coverage, config)
         if config.withheld:  # Every round would fail to load a missing or unfit blob.
             episodes = decode_withheld_episodes(await call.context.runtime.blobs.get(config.withheld))
             check_withheld_episodes(config.model, episodes)

@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from coframe.formats import get_round_format
+from coframe.node.api.address_routes import count_announced_nodes, describe_pending_announcement
 from coframe.node.api.context import ApiContext
 from coframe.node.api.error_report_routes import read_error_reports
 from coframe.node.api.node_routes import fetch_node_set_status
@@ -102,11 +103,14 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         notices.append(f"The pool is stalled: {failure}.")
     if (reason := await context.ledger.get_read_only_reason()) is not None:
         notices.append(f"The pool is read-only: {reason}")
-    if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step) is not None:
+    announcement = await describe_pending_announcement(context) if nodes else None
+    if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step or announcement) is not None:
         notices.append(f"A change of the nodes is pending: {step}.")
     site_errors = await read_site_errors(context)
     notices += _list_model_notices(site_errors)
     failure_limit = await fetch_failure_limit(context.runtime, nodes)
+    if announcement is not None:  # The sites need one node that they know.
+        failure_limit = min(failure_limit, count_announced_nodes(context) - 1)
     round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
     blobs = context.runtime.blobs
     spare_count = await blobs.count_spare_nodes(round_bytes, [node.index for node in nodes if node.is_available])
