@@ -1,10 +1,13 @@
-"""Collection before a round's end must know the final slots."""
+"""What the catalog lets maintenance delete although no current report omits it."""
 
 from types import SimpleNamespace
 
 import pytest
 
+from coframe.node.workers import maintenance_worker
 from coframe.node.workers.maintenance_worker import LedgerCatalog
+from coframe.protocol.errors import Reason
+from coframe.protocol.rounds import Refusal
 
 
 @pytest.mark.parametrize(
@@ -28,3 +31,23 @@ async def test_only_a_sealed_round_lists_its_submissions(phases, is_pending, exp
     catalog = LedgerCatalog(None, None)
     catalog._ledger = SimpleNamespace(get_state=get_state, list_slots=list_slots)
     assert await catalog.list_sealed_blobs(1) == expected
+
+
+@pytest.mark.parametrize(
+    ("reason", "expected"), [(Reason.ROUND_LOST, {"payload of own"}), (Reason.ROUND_ABORTED, set())]
+)
+async def test_only_this_pools_report_of_a_lost_round_names_submissions(monkeypatch, reason, expected):
+    async def read_report(pool_key):
+        record = SimpleNamespace(pool=pool_key, round_number=1)
+        return SimpleNamespace(record=record, list_submitted_blobs=lambda: [f"payload of {pool_key}"])
+
+    async def get_result(_):
+        return SimpleNamespace(skip=Refusal(reason, ""))
+
+    async def get_state():
+        return SimpleNamespace(require_record=lambda: SimpleNamespace(pool="own"))
+
+    monkeypatch.setattr(maintenance_worker, "decode_message", lambda report, _: report)
+    catalog = LedgerCatalog(None, SimpleNamespace(read_blob=read_report))
+    catalog._ledger = SimpleNamespace(get_state=get_state, get_result=get_result)
+    assert await catalog.list_lost_submissions(1, {"own", "other"}) == expected

@@ -231,3 +231,17 @@ async def test_node_with_a_shorter_retention_repairs_what_the_others_keep(start_
     pool.cluster.stores[0].options = replace_fields(pool.cluster.options, retention_round_count=1)
     await pool.run_until_idle()
     pool.check_invariant()
+
+
+async def test_retention_deletes_the_archived_submissions_of_a_lost_round(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, 1, retention_round_count=1)
+    payload, report = await pool.save_blob(SIZE), await pool.save_blob(1000, BlobKind.RECORD)
+    await pool.end_round()
+    pool.contents.clear()  # The report of a restored pool names neither.
+
+    async def list_lost_submissions(_, reports):
+        return {payload} if reports == {report} else set()
+
+    monkeypatch.setattr(pool, "list_lost_submissions", list_lost_submissions, raising=False)
+    await pool.end_round()
+    assert await pool.cluster.stores[0].archive.list_keys(1) == {f"v1/1/record/{report.digest}"}

@@ -51,7 +51,7 @@ def _list_node_metrics(slowness: Mapping[str, bool], health: NodeHealth | None) 
     yield _build_gauges("node_release", "1 for the release that this node runs.", "release", {RELEASE: 1})
     if health is not None:
         yield _build_gauges("peer_slow", "1 if the pool leaves that node out because it lags.", "node", slowness)
-        yield _build_gauge("node_has_capacity", "1 if a whole round fits on this node.", health.has_capacity)
+        yield _build_gauge("node_has_capacity", "1 if this node's share of a round fits.", health.has_capacity)
         yield _build_gauge("node_disk_free_bytes", "Free space of the fullest data volume.", health.disk_free_bytes)
         yield _build_gauge("node_disk_total_bytes", "Size of the fullest data volume.", health.disk_total_bytes)
         yield _build_gauge("node_resident_bytes", "Resident memory of the node's processes.", health.resident_bytes)

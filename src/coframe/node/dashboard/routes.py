@@ -8,6 +8,7 @@ from functools import partial
 
 import structlog
 from aiohttp import BasicAuth, web
+from msgspec.structs import replace
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
 from coframe.node.api.application import MAX_MEMBERSHIP_AGE_S, build_refusal
@@ -30,13 +31,14 @@ from coframe.node.dashboard.status import (
     read_site_errors,
     read_status,
 )
+from coframe.node.rounds.opener import get_site_bytes
 from coframe.node.rounds.progress import fetch_routing
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.read_tokens import verify_read_token
 from coframe.protocol.rounds import Refusal, RoundReport
-from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.explanation import explain_round
 from coframe.replay.round_facts import RecordSource, fetch_round_facts
 
@@ -175,11 +177,20 @@ class Dashboard:
         await self._context.view.refresh()
         return await read_members(self._context)
 
+    async def _has_room_for_round(self, status: PoolStatus) -> bool:
+        """``NodeHealth.has_capacity`` is the pool's, and stays true while the other nodes make up for this one."""
+        context = self._context
+        config = await context.records.get_config((await context.ledger.get_settings()).config)
+        site_count = sum(count for state, count in status.site_counts.items() if state in ENROLLED_STATES)
+        return await context.runtime.blobs.has_room_for_share(site_count * get_site_bytes(config))
+
     async def _serve_metrics(self, _: web.Request) -> web.Response:
         health, status = await fetch_health(self._control, self._context.runtime.settings.node_index), None
         with suppress(CoframeError, TimeoutError):
             async with asyncio.timeout(METADATA_TIMEOUT_S):
                 status = await read_status(self._context, self._control, [])
+                if health is not None and not await self._has_room_for_round(status):
+                    health = replace(health, has_capacity=False)
         settings = self._context.runtime.settings
         slow_nodes = (await fetch_routing(self._control, settings.node_index)).slow_nodes
         slowness = {str(index): index in slow_nodes for index in range(settings.node_count)}

@@ -14,7 +14,7 @@ from coframe.node.state.records import Records
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.rounds import RoundReport
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
@@ -96,6 +96,22 @@ class LedgerCatalog:
             raise UnreadableReportError(report_blob, error) from error
         report = decode_message(content, RoundReport)
         return {report_blob, *report.list_blobs(), *await self._list_config_blobs(report.record.config)}
+
+    async def list_lost_submissions(self, round_number: int, reports: set[BlobRef]) -> set[BlobRef]:
+        """Only the archived report of the original round names them. Another pool may share the archive."""
+        skip, blobs = (await self._ledger.get_result(round_number)).skip, set[BlobRef]()
+        if skip is not None and skip.reason is Reason.ROUND_LOST:
+            pool_key = (await self._ledger.get_state()).require_record().pool
+            for blob in reports:
+                try:
+                    report = decode_message(await self._blobs.read_blob(blob), RoundReport)
+                except RefusalError as error:
+                    if error.reason is Reason.UNAVAILABLE:
+                        raise
+                    continue
+                if (report.record.pool, report.record.round_number) == (pool_key, round_number):
+                    blobs.update(report.list_submitted_blobs())
+        return blobs
 
     async def list_sealed_blobs(self, round_number: int) -> set[BlobRef] | None:
         async def is_closed() -> bool:

@@ -1,9 +1,10 @@
 """Copies the blobs of an ended round to the archive, and evicts this node's pieces of them."""
 
+import re
 import time
 from collections.abc import Iterable
 
-from coframe.protocol.blobs import BlobRef
+from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs.archive import Archive, format_key
 from coframe.storage.blobs.file_io import run_disk_task
@@ -62,6 +63,15 @@ class Archiver:
         for blob in blobs:
             if format_key(blob) in keys:
                 await self._archive.delete_blob(blob)
+
+    async def list_records(self, round_number: int) -> set[BlobRef]:
+        prefix = format_key(BlobRef(BlobKind.RECORD, round_number, "", 0))
+        sizes = await self._archive.list_sizes(round_number)
+        return {
+            BlobRef(BlobKind.RECORD, round_number, key.removeprefix(prefix), size)
+            for key, size in sizes.items()
+            if re.fullmatch(f"{prefix}[0-9a-f]{{64}}", key)
+        }
 
     async def is_object_intact(self, blob: BlobRef) -> bool:
         async with self._throttle.yield_to_traffic():

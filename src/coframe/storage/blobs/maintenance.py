@@ -79,6 +79,9 @@ class Catalog(Protocol):
     async def list_sealed_blobs(self, round_number: int) -> set[BlobRef] | None:
         """Return the submissions that the round's report will name, or None unless it is sealed and has not ended."""
 
+    async def list_lost_submissions(self, round_number: int, reports: set[BlobRef]) -> set[BlobRef]:
+        """Return what this pool's reports among ``reports`` name, if a restore has lost the round."""
+
 
 class Maintenance:
     def __init__(self, store: BlobStore, catalog: Catalog, owner_path: Path | None = None) -> None:
@@ -497,6 +500,9 @@ class Maintenance:
             return
 
         await archiver.delete_blobs(round_number, blobs - retained_blobs)
+        is_expired = round_number <= progress.expired_round_count
+        if is_expired and not submissions and (reports := await archiver.list_records(round_number) - blobs):
+            await archiver.delete_blobs(round_number, await self._catalog.list_lost_submissions(round_number, reports))
         uploaded_blobs = await archiver.upload_share(round_number, list(unarchived_blobs & readable_blobs))
         check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
         check.is_work_left |= bool(unarchived_blobs)

@@ -168,6 +168,11 @@ class BlobStore:
         available = _list_available_bytes(replies)
         return sum(self._can_store(byte_count, available[count:]) for count in range(1, len(available)))
 
+    async def has_room_for_share(self, byte_count: int) -> bool:
+        """Return whether ``has_capacity`` would hold if every node had only this node's room."""
+        replies = await self.peers.query_nodes(GetStatus(), [self.peers.node_index])
+        return self._can_store(byte_count, _list_available_bytes(replies) * self.peers.node_count)
+
     def _can_store(self, byte_count: int, available: list[int]) -> bool:
         """``available`` has the nodes' available bytes, in descending order."""
         fault_tolerance = self.peers.fault_tolerance
