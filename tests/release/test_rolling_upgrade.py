@@ -1,4 +1,4 @@
-"""A pool that the real release 0.2.0 created and runs is upgraded while its sites train: nodes, sites, then format."""
+"""A pool that a real earlier release created and runs is upgraded while its sites train: nodes, sites, then format."""
 
 import asyncio
 import json
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.concurrency.processes import build_parent_death_hook
+from coframe.node.runtime import open_metadata
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.releases import RELEASE
@@ -24,9 +25,11 @@ from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT, DEFAULT_MIN_TR
 from coframe.site.evidence import load_evidence
 from coframe.site.state import read_history
 from coframe.site.transport import ClientOptions, PoolClient
+from coframe.storage.metadata.checksums import ChecksumStage, fetch_stage
+from tests.node.cluster.metadata_cluster import wait_until
 from tests.release.previous_release import build_release
 
-OLD_RELEASE = "0.2.0"
+OLD_FORMAT_VERSIONS = {"0.2.0": 2, "0.3.0": 3}  # Of a new pool, by release.
 NODE_COUNT = 3
 SITE_NAMES = ("east", "north", "west")
 # To save decoding time, the other sites get the lowest min_transition_count that is not a trial.
@@ -64,9 +67,10 @@ def write_logs(path, site_seed, min_transition_count):
 class MixedPool:
     """Every node, site and command is a process of either release."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, old_release):
         self.directory = directory
-        self.environments = {OLD_RELEASE: build_release(OLD_RELEASE), RELEASE: {}}
+        self.old_release = old_release
+        self.environments = {old_release: build_release(old_release), RELEASE: {}}
         self.sites = {}
 
     def start_program(self, release, *arguments, **options):
@@ -105,9 +109,16 @@ class MixedPool:
             write_logs(self.directory / f"{name}.hdf5", seed, count)
 
     async def create_site(self, name):
-        (entry,) = json.loads(await self.run_pool_command(OLD_RELEASE, "enroll", name, "--json"))
+        (entry,) = json.loads(await self.run_pool_command(self.old_release, "enroll", name, "--json"))
         arguments = entry["invitation"], "--directory", name, "--data", f"{name}.hdf5"
-        await self.run_program(OLD_RELEASE, "site", "join", *arguments)
+        await self.run_program(self.old_release, "site", "join", *arguments)
+        if self.old_release != "0.2.0":  # That release has no such setting.
+            self.lower_transition_count(name)
+
+    def lower_transition_count(self, name):
+        if name != DEFAULT_SETTINGS_SITE:
+            with (self.directory / name / "site.toml").open("a") as file:
+                file.write(f"min_transition_count = {DEFAULT_EXAMPLE_COUNT}\n")
 
     async def get_releases(self):
         nodes = json.loads(await self.run_pool_command(RELEASE, "status", "--json"))["nodes"]
@@ -120,6 +131,11 @@ async def wait_for_outcome(client, round_number):
         while (outcome := await client.get_outcome(round_number, MAX_WAIT_MS)) is None:
             pass
     assert outcome.result.message.skip is None
+
+
+async def fetch_checksum_stage(cluster):
+    async with open_metadata(cluster.get_node_directory(0)) as store:
+        return await fetch_stage(store.backend)
 
 
 async def get_round_number(client, after=0, wait_ms=0):
@@ -148,12 +164,14 @@ async def run_rounds(client):
 
 @pytest.mark.runs_first
 @pytest.mark.timeout(900)
-async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
-    pool = MixedPool(tmp_path)
-    assert (await pool.run_program(OLD_RELEASE, "--version")).strip() == OLD_RELEASE
+@pytest.mark.parametrize("old_release", OLD_FORMAT_VERSIONS)
+async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path, old_release):
+    pool, old_version = MixedPool(tmp_path, old_release), OLD_FORMAT_VERSIONS[old_release]
+    changes_format = old_version < FORMAT_VERSION
+    assert (await pool.run_program(old_release, "--version")).strip() == old_release
     (tmp_path / "pool.toml").write_text(POOL_FILE)
     await asyncio.gather(
-        pool.run_program(OLD_RELEASE, "pool", "init", "pool", "--config", "pool.toml"),
+        pool.run_program(old_release, "pool", "init", "pool", "--config", "pool.toml"),
         asyncio.to_thread(pool.write_site_logs),
     )
     cluster = LocalCluster(tmp_path / "pool")
@@ -162,41 +180,52 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
         credentials = load_credentials(tmp_path / "pool" / "admin")
         client = await stack.enter_async_context(PoolClient(credentials, ClientOptions(ROUND_TIMEOUT_S)))
         for index in range(NODE_COUNT):
-            cluster.start_node(index, pool.environments[OLD_RELEASE])
+            cluster.start_node(index, pool.environments[old_release])
         await cluster.wait_until_ready()
         await set_last_round(client, 1)
         await asyncio.gather(*map(pool.create_site, SITE_NAMES))
         for name in SITE_NAMES:
             stack.callback(pool.stop_site, name)
-            pool.restart_site(name, OLD_RELEASE)
+            pool.restart_site(name, old_release)
         await wait_for_outcome(client, 1)
-        assert "upgrade Coframe on the nodes" in await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
+        if changes_format:
+            assert "upgrade Coframe on the nodes" in await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
 
         # Node 0 leads: first an old node directs a new one, and then a new node directs an old one.
         for index in (1, 0, 2):
+            assert await fetch_checksum_stage(cluster) is ChecksumStage.ABSENT
             async with run_rounds(client):
                 await cluster.stop_node(index)
                 cluster.start_node(index)
                 await cluster.wait_until_ready()
-            status = await pool.run_pool_command(OLD_RELEASE, "status")
+            status = await pool.run_pool_command(old_release, "status")
             assert "no quorum" not in status and "replace" not in status
-        assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [OLD_RELEASE] * len(SITE_NAMES))
+        assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [old_release] * len(SITE_NAMES))
 
         for index, name in enumerate(SITE_NAMES):
-            refusal = await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
-            assert f"Sites with release {OLD_RELEASE}: {', '.join(SITE_NAMES[index:])}\n" in refusal
-            if name != DEFAULT_SETTINGS_SITE:
-                with (tmp_path / name / "site.toml").open("a") as file:
-                    file.write(f"min_transition_count = {DEFAULT_EXAMPLE_COUNT}\n")
+            if changes_format:
+                refusal = await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
+                assert f"Sites with release {old_release}: {', '.join(SITE_NAMES[index:])}\n" in refusal
+                pool.lower_transition_count(name)
             async with run_rounds(client):
                 pool.restart_site(name, RELEASE)
         assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [RELEASE] * len(SITE_NAMES))
 
-        assert "Nothing was changed" in await pool.run_pool_command(RELEASE, "upgrade", "--dry-run")
-        async with run_rounds(client):
-            assert "keeps the weights" in await pool.run_pool_command(RELEASE, "upgrade")
+        async def has_checksums():
+            return await fetch_checksum_stage(cluster) is ChecksumStage.REQUIRED
+
+        await wait_until(has_checksums)
+
+        if changes_format:
+            assert "Nothing was changed" in await pool.run_pool_command(RELEASE, "upgrade", "--dry-run")
+            async with run_rounds(client):
+                assert "keeps the weights" in await pool.run_pool_command(RELEASE, "upgrade")
+        else:
+            assert "already has format version" in await pool.run_pool_command(RELEASE, "upgrade")
         async with run_rounds(client):  # These rounds have momentum.
             pass
+        for index in range(NODE_COUNT):
+            assert "differs from" not in cluster.get_log_path(index).read_text()
 
         reports = [
             await client.download_message(item.message.report, RoundReport) for item in await client.list_results()
@@ -212,9 +241,10 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path):
         assert [item.participant for item in report.submissions if item.is_accepted] == list(SITE_NAMES)
     versions = [report.record.version for report in reports]
     first_index = versions.index(FORMAT_VERSION)
-    assert versions == [2] * first_index + [FORMAT_VERSION] * (len(reports) - first_index)
+    assert versions == [old_version] * first_index + [FORMAT_VERSION] * (len(reports) - first_index)
     assert any(report.record.previous_update for report in reports)
-    assert reports[first_index].record.base_weights == reports[first_index - 1].revision.weights
+    if changes_format:
+        assert reports[first_index].record.base_weights == reports[first_index - 1].revision.weights
     for name in SITE_NAMES:
         assert not load_evidence(tmp_path / name)
         assert {entry.error_code for entry in read_history(tmp_path / name).entries} == {None}

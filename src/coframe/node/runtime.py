@@ -8,8 +8,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.node.etcd.supervisor_calls import ReplicaFallback
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import NodeSettings, load_settings, read_node_set
+from coframe.node.settings import NodeSettings, load_settings, read_node_set, read_settings
 from coframe.node.state.node_set import fence_worker
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.nodes import NodeSet
@@ -17,6 +18,7 @@ from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import SigningKey
 from coframe.storage.blobs import BlobStore, PeerNetwork
 from coframe.storage.metadata import MetadataStore
+from coframe.storage.metadata.checksums import ChecksumStore
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 from coframe.storage.metadata.sqlite import SqliteStore
@@ -43,12 +45,14 @@ class NodeRuntime:
 
 
 @asynccontextmanager
-async def open_metadata(directory: NodeDirectory) -> AsyncIterator[MetadataStore]:
-    store: MetadataStore
-    if len(read_node_set(directory.path).nodes) == 1:
-        store = SqliteStore(directory.database_path)
+async def open_metadata(directory: NodeDirectory) -> AsyncIterator[ChecksumStore]:
+    if len(nodes := read_node_set(directory.path).nodes) == 1:
+        store = ChecksumStore(SqliteStore(directory.database_path))
     else:
-        store = EtcdStore(EtcdGateway.connect_socket(directory.etcd_socket_path))
+        fallback = ReplicaFallback(
+            nodes, read_settings(directory.path).node_index, directory.create_node_client_context
+        )
+        store = ChecksumStore(EtcdStore(EtcdGateway.connect_socket(directory.etcd_socket_path)), fallback.read_replica)
     try:
         yield store
     finally:

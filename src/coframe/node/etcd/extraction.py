@@ -5,19 +5,22 @@ cannot: it drops the entries after the stored commit index, and 3.4.16 panics on
 """
 
 import asyncio
+import re
 import secrets
 import shutil
 from contextlib import aclosing
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from coframe.node.etcd import write_ahead_log as wal
-from coframe.node.etcd.process import build_standalone_options, run_etcd
+from coframe.node.etcd.process import EtcdExitError, build_standalone_options, run_etcd
 from coframe.node.etcd.protobuf import Fields, encode_fields, iterate_fields
-from coframe.node.etcd.quorum import wait_for_quorum
+from coframe.node.etcd.quorum import fetch_revision, wait_for_quorum
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
+from coframe.protocol.errors import IntegrityError
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -30,6 +33,16 @@ CHANGE_MEMBER_ID = 3
 # raftpb.Snapshot.metadata and raftpb.SnapshotMetadata.conf_state; then voters and learners.
 CONFIGURATION_FIELD_PATH = (2, 1)
 MEMBER_ID_FIELDS = (1, 2)
+# Causes of a crash for which the log is not to blame.
+ENVIRONMENT_ERROR_PATTERN = re.compile(
+    "no space left|quota exceeded|out of memory|cannot allocate|too many open files|failed to create new OS thread"
+    "|resource temporarily unavailable|permission denied|read-only file system|downgrade"
+)
+
+
+class ExtractedDatabase(NamedTuple):
+    revision: int  # etcd's count of successful writes.
+    records: dict[str, bytes]  # As they are stored.
 
 
 def _list_member_ids(state_directory: Path, log: wal.RaftLog) -> set[int]:
@@ -65,24 +78,41 @@ def write_standalone_copy(state_directory: Path, output_directory: Path) -> None
         (wal.STATE_RECORD, encode_fields(term, 0, last_index + len(changes))),
     ]
     output_directory.mkdir(PRIVATE_DIRECTORY_MODE)
-    shutil.copytree(state_directory / wal.SNAPSHOT_PATH, output_directory / wal.SNAPSHOT_PATH)
+    (output_directory / wal.SNAPSHOT_PATH).mkdir(parents=True)
+    for path in filter(Path.is_file, (state_directory / wal.SNAPSHOT_PATH).iterdir()):
+        shutil.copyfile(path, output_directory / wal.SNAPSHOT_PATH / path.name)
     (output_directory / wal.WAL_PATH).mkdir()
-    (output_directory / wal.WAL_PATH / f"{0:016x}-{0:016x}.wal").write_bytes(wal.encode_segment(records))
+    (output_directory / wal.WAL_PATH / wal.FIRST_SEGMENT_NAME).write_bytes(wal.encode_segment(records))
 
 
 async def extract_records(directory: NodeDirectory, settings: NodeSettings, state_directory: Path) -> dict[str, bytes]:
-    """Return the records. ``state_directory`` is only read."""
+    return (await extract_database(directory, settings, state_directory)).records
+
+
+async def extract_database(
+    directory: NodeDirectory, settings: NodeSettings, state_directory: Path
+) -> ExtractedDatabase:
+    """``state_directory`` is only read. Raises ``IntegrityError`` if it is unreadable, or crashes etcd."""
     copy_directory = directory.etcd_directory / "extraction"
     shutil.rmtree(copy_directory, ignore_errors=True)
     try:
-        await asyncio.to_thread(write_standalone_copy, state_directory, copy_directory)
+        with wal.convert_read_errors(state_directory):
+            await asyncio.to_thread(write_standalone_copy, state_directory, copy_directory)
         options = build_standalone_options(directory, settings, copy_directory)
         async with (
             run_etcd(settings.etcd.executable, options, copy_directory) as process,
             aclosing(EtcdGateway.connect_socket(copy_directory / directory.etcd_member_socket_path.name)) as gateway,
         ):
+
+            async def read_database() -> ExtractedDatabase:
+                await wait_for_quorum(gateway)
+                return ExtractedDatabase(await fetch_revision(gateway), await EtcdStore(gateway).get_prefix(""))
+
             async with asyncio.timeout(REPLAY_TIMEOUT_S):
-                await process.run_while_alive(wait_for_quorum(gateway))
-            return await EtcdStore(gateway).get_prefix("")
+                return await process.run_while_alive(read_database())
+    except EtcdExitError as error:
+        if error.crash_line is None or ENVIRONMENT_ERROR_PATTERN.search(str(error)):
+            raise
+        raise IntegrityError(str(error)) from error
     finally:
         shutil.rmtree(copy_directory, ignore_errors=True)

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple, NoReturn
 
 from coframe.node.etcd.guard import Statuses
-from coframe.node.etcd.log_store import EPOCH_KEY, SUPERVISOR_PREFIX, LogStore
+from coframe.node.etcd.log_store import EPOCH_KEY, SUPERVISOR_PREFIX, LogStore, encode_epoch_records
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, wait_for_quorum
 from coframe.node.etcd.steps import FoundingStep
 from coframe.node.state.initial_records import import_records
@@ -40,7 +40,7 @@ async def complete_founding(gateway: EtcdGateway, logs: LogStore, founding: Foun
         message = f"the new members formed no quorum in {MAX_STALL_S:g} s; check that each etcd_peer_port is reachable"
         raise UnavailableError(message) from None
     if founding.records is not None:
-        await import_records(store, {**founding.records, EPOCH_KEY: b"%d" % founding.epoch}, EPOCH_KEY)
+        await import_records(store, encode_epoch_records(founding.records, founding.epoch), EPOCH_KEY)
     while await store.get(EPOCH_KEY) is None:
         await asyncio.sleep(POLL_INTERVAL_S)
     reach_crash_point(FoundingStep.AFTER_RECORDS_IMPORTED)

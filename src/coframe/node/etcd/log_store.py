@@ -8,18 +8,29 @@ import re
 import secrets
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
+from itertools import chain
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import structlog
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
-from coframe.node.etcd.extraction import extract_records
+from coframe.node.etcd.extraction import extract_database
 from coframe.node.etcd.steps import ResizingStep
-from coframe.node.etcd.write_ahead_log import EMPTY_POSITION, WAL_PATH, LogPosition, check_log, read_log
+from coframe.node.etcd.supervisor_calls import LogSummary
+from coframe.node.etcd.write_ahead_log import (
+    EMPTY_POSITION,
+    WAL_PATH,
+    LogPosition,
+    check_log,
+    convert_read_errors,
+    read_log,
+)
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
 from coframe.node.state.initial_records import import_records
-from coframe.protocol.encoding import Count, Message, encode_message
+from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.files import (
@@ -30,7 +41,8 @@ from coframe.storage.files import (
     write_file_atomically,
 )
 from coframe.storage.metadata import MetadataStore
-from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from coframe.storage.metadata.checksums import ChecksumStore, encode_records, verify_records
+from coframe.storage.metadata.sqlite import SqliteStore, create_database, delete_database
 
 SUPERVISOR_PREFIX = "supervisor/"  # Records that do not outlive their epoch.
 EPOCH_KEY = f"{SUPERVISOR_PREFIX}epoch"  # In decimal, and written after all other records. Absent in epoch 0.
@@ -55,6 +67,12 @@ class EpochFile(Message, frozen=True):
     epoch: Count = 0
     is_complete: bool = True  # False while a new cluster's log may lack some of those records.
     version: Literal[1] = 1
+    # The epoch, term and index of the log that this one succeeds. It makes that log unnecessary once it reaches them.
+    previous_rank: tuple[Count, Count, Count] | UnsetType = UNSET
+    checksum: Digest | UnsetType = UNSET  # The hash of the other fields. Releases before 0.4.0 wrote none.
+
+    def compute_checksum(self) -> str:
+        return hash_message(replace(self, checksum=UNSET))
 
 
 class StoredLog(NamedTuple):
@@ -64,6 +82,19 @@ class StoredLog(NamedTuple):
     position: LogPosition
     path: Path
 
+    @property
+    def rank(self) -> tuple[int, int, int]:
+        return self.epoch, *self.position
+
+
+class LogContent(NamedTuple):
+    records: dict[str, bytes]  # Those with which the next epoch starts, verified and without their checksums.
+    summary: LogSummary
+
+
+def encode_epoch_records(records: Mapping[str, bytes], epoch: int) -> dict[str, bytes]:
+    return encode_records({**records, EPOCH_KEY: b"%d" % epoch})
+
 
 async def fetch_epoch(store: MetadataStore) -> int:
     return int(await store.get(EPOCH_KEY) or 0)
@@ -71,28 +102,37 @@ async def fetch_epoch(store: MetadataStore) -> int:
 
 def _read_epoch_file(directory: Path) -> EpochFile:
     try:
-        return read_message_file(directory / EPOCH_FILE_NAME, EpochFile)
+        with convert_read_errors(path := directory / EPOCH_FILE_NAME):
+            content = read_message_file(path, EpochFile)
     except FileNotFoundError:
         return EpochFile()
+    if content.checksum not in (UNSET, content.compute_checksum()):
+        raise IntegrityError(f"{path} does not match its checksum")
+    return content
+
+
+def _read_etcd_log(path: Path) -> StoredLog | None:
+    with convert_read_errors(path):
+        content = _read_epoch_file(path)
+        if content.is_complete and (raft_log := read_log(path)).last_position != EMPTY_POSITION:
+            check_log(path, raft_log)
+            return StoredLog(content.epoch, raft_log.last_position, path)
+    return None
 
 
 def _write_epoch_file(directory: Path, content: EpochFile) -> None:
     create_directory(directory, PRIVATE_DIRECTORY_MODE)
+    content = replace(content, checksum=content.compute_checksum())
     write_file_atomically(directory / EPOCH_FILE_NAME, encode_message(content))
 
 
 @asynccontextmanager
-async def _open_database(path: Path) -> AsyncIterator[MetadataStore]:
+async def _open_database(path: Path) -> AsyncIterator[SqliteStore]:
     store = SqliteStore(path)
     try:
         yield store
     finally:
         await store.close()
-
-
-def _delete_database(path: Path) -> None:
-    for suffix in ("", "-wal", "-shm"):
-        Path(f"{path}{suffix}").unlink(missing_ok=True)
 
 
 class LogStore:
@@ -103,6 +143,7 @@ class LogStore:
         self._settings = settings
         self._current_path = directory.etcd_state_directory
         self._previous_path = directory.etcd_previous_directory
+        self._extraction_lock = asyncio.Lock()
 
     def read_last_epoch(self) -> int:
         """Return the highest epoch in which this node has started a member."""
@@ -111,35 +152,39 @@ class LogStore:
         return 0
 
     def _list_etcd_logs(self) -> list[StoredLog]:
-        logs = []
+        current = None
         try:
-            for path in (self._previous_path, self._current_path):
-                if (content := _read_epoch_file(path)).is_complete and (
-                    raft_log := read_log(path)
-                ).last_position != EMPTY_POSITION:
-                    check_log(path, raft_log)
-                    logs.append(StoredLog(content.epoch, raft_log.last_position, path))
+            current = _read_etcd_log(self._current_path)
+            logs = list(filter(None, (_read_etcd_log(self._previous_path), current)))
         except IntegrityError as error:
-            # The other log may be old, so the disk counts as lost.
             log.error("etcd_log_damaged", error=str(error))
-            return []
+            # Unless the current log has superseded the damaged one, it may be old, and the disk counts as lost.
+            previous_rank = _read_epoch_file(self._current_path).previous_rank if current else UNSET
+            return [current] if current and previous_rank is not UNSET and current.rank >= previous_rank else []
         return logs
 
     async def find_best_log(self) -> StoredLog | None:
         logs = await asyncio.to_thread(self._list_etcd_logs)
         if (path := self._directory.database_path).exists():
             async with _open_database(path) as store:
-                logs.append(StoredLog(await fetch_epoch(store), EMPTY_POSITION, path))
+                logs.append(StoredLog(await fetch_epoch(ChecksumStore(store)), EMPTY_POSITION, path))
         return max(logs, default=None)
 
-    async def read_records(self, stored_log: StoredLog) -> dict[str, bytes]:
-        """Return the records with which the next epoch starts."""
+    async def read_content(self, stored_log: StoredLog) -> LogContent:
+        """Raises ``IntegrityError`` if the log is damaged."""
         if stored_log.path == self._directory.database_path:
             async with _open_database(stored_log.path) as store:
-                records = await store.get_prefix("")
+                await store.check_database()
+                revision, stored = 0, await store.get_prefix("")
         else:
-            records = await extract_records(self._directory, self._settings, stored_log.path)
-        return {key: value for key, value in records.items() if not key.startswith(SUPERVISOR_PREFIX)}
+            async with self._extraction_lock:
+                revision, stored = await extract_database(self._directory, self._settings, stored_log.path)
+        records = await asyncio.to_thread(verify_records, stored)
+        if (epoch := records.get(EPOCH_KEY, b"0")) != b"%d" % stored_log.epoch:
+            raise IntegrityError(f"its records are of epoch {epoch!r}, but {EPOCH_FILE_NAME} has {stored_log.epoch}")
+        records = {key: value for key, value in records.items() if not key.startswith(SUPERVISOR_PREFIX)}
+        parts = chain.from_iterable((key.encode(errors="surrogateescape"), records[key]) for key in sorted(records))
+        return LogContent(records, LogSummary(revision, derive_bytes("metadata records", *parts).hex()))
 
     def _delete_log(self, path: Path) -> None:
         """The rename ensures that a crash leaves all of the log or none. An operator's files in it are kept."""
@@ -168,17 +213,18 @@ class LogStore:
             self._delete_log(self._current_path)
             if best_log is None:  # A damaged log would make this disk count as lost at every later start.
                 self._delete_log(self._previous_path)
-        _write_epoch_file(self._current_path, content)
+        _write_epoch_file(self._current_path, replace(content, previous_rank=best_log.rank if best_log else UNSET))
 
     def complete_log(self, epoch: int) -> None:
-        _write_epoch_file(self._current_path, EpochFile(epoch))
+        content = replace(_read_epoch_file(self._current_path), epoch=epoch, is_complete=True)
+        _write_epoch_file(self._current_path, content)
 
-    def retain_log(self) -> None:
-        """Have the current log renamed instead of deleted, since it may be the only intact copy of a record."""
-        write_file_atomically(self._current_path / RETENTION_FILE_NAME, b"")
+    def retain_log(self, path: Path | None = None) -> None:
+        """Have a log, by default the current one, renamed instead of deleted. It may have a record's only copy."""
+        write_file_atomically((path or self._current_path) / RETENTION_FILE_NAME, b"")
 
     def delete_database(self) -> None:
-        _delete_database(self._directory.database_path)
+        delete_database(self._directory.database_path)
 
     def delete_etcd_logs(self) -> None:
         for path in (self._previous_path, self._current_path):
@@ -189,11 +235,12 @@ class LogStore:
         path = self._directory.database_path
         temporary_path = path.with_name(f".{path.name}.tmp")
         for obsolete_path in (path, temporary_path):
-            _delete_database(obsolete_path)
+            delete_database(obsolete_path)
         create_database(temporary_path)
         # Closing the last connection moves SQLite's write-ahead log into the file, and fsyncs it.
         async with _open_database(temporary_path) as store:
-            await import_records(store, {**records, EPOCH_KEY: b"%d" % epoch}, EPOCH_KEY)
+            await import_records(store, encode_epoch_records(records, epoch), EPOCH_KEY)
         temporary_path.rename(path)
+        delete_database(temporary_path)
         fsync_directory(path.parent)
         reach_crash_point(ResizingStep.AFTER_DATABASE_WRITTEN)

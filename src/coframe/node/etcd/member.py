@@ -4,13 +4,15 @@ import asyncio
 import secrets
 import time
 from collections.abc import Callable
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
 from functools import partial
 
 import structlog
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.node.etcd.agreement import check_agreement, check_evidence, fetch_evidence
+from coframe.node.etcd.checksum_rollout import can_all_nodes_read_checksums
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S
 from coframe.node.etcd.defragmentation import defragment_periodically
 from coframe.node.etcd.founding import Founding, complete_founding, raise_on_lost_founder
@@ -25,19 +27,23 @@ from coframe.node.etcd.guard import (
     list_founding_members,
     select_founders,
 )
-from coframe.node.etcd.log_store import EpochFile, LogStore, StoredLog, fetch_epoch
+from coframe.node.etcd.log_store import EpochFile, LogContent, LogStore, StoredLog, fetch_epoch
 from coframe.node.etcd.membership import plan_rejoin
 from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etcd
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
-from coframe.node.etcd.rejoin import MemberChanges, fetch_voter_urls, list_members
+from coframe.node.etcd.rejoin import MemberChanges, fetch_cluster_id, fetch_voter_urls
 from coframe.node.etcd.scrubbing import Scrubber
 from coframe.node.etcd.step_down import step_down_when_blocking
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
+from coframe.node.etcd.supervisor_calls import EvidenceReply, EvidenceRequest, request_verification
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
+from coframe.node.etcd.write_ahead_log import write_empty_log
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.node.state.record_checks import check_records
+from coframe.node.state.rollback_check import RollbackError, find_newest_report_round, stop_pool_on_rollback
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
+from coframe.storage.metadata.checksums import STAGE_KEY, ChecksumStore
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
@@ -48,17 +54,24 @@ PROMOTION_TIMEOUT_S = 60.0
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
 # it only after 6 s, or after a restart.
 ANNOUNCEMENT_TIMEOUT_S = 1.0
+REJOIN_REMEDY = (
+    "Restore a backup with `coframe pool restore`. If this node's data is from before a restore, delete its data/"
+)
 
 log = structlog.get_logger()
 
 
-async def read_successor_records(state: SupervisorState, logs: LogStore, best_log: StoredLog) -> dict[str, bytes]:
-    """Return the records of the next epoch. Their node set, and this node's, is then the newer of the two."""
-    records = await logs.read_records(best_log)
+async def read_checked_content(logs: LogStore, stored_log: StoredLog) -> LogContent:
     try:
-        await asyncio.to_thread(check_records, records)
+        content = await logs.read_content(stored_log)
+        await asyncio.to_thread(check_records, content.records)
     except IntegrityError as error:
-        raise IntegrityError(f"{best_log.path} is damaged; delete it if it has a replica: {error}") from error
+        raise IntegrityError(f"{stored_log.path} is damaged: {error}") from error
+    return content
+
+
+def build_successor_records(state: SupervisorState, records: dict[str, bytes]) -> dict[str, bytes]:
+    """Return the records of the next epoch. Their node set, and this node's, is then the newer of the two."""
     reach_crash_point(FoundingStep.AFTER_RECORDS_EXTRACTED)
     state.adopt_node_set(decode_node_set(records))
     return records | build_node_set_records(state.node_set)
@@ -78,6 +91,8 @@ class EtcdMember:
         self._trust_disk = trust_disk
         self._logs = LogStore(state.directory, state.settings)
         self._best_log: StoredLog | None = None
+        self._damaged_log: StoredLog | None = None  # The most recent of all nodes, but of no use.
+        self._scrubber: Scrubber | None = None
         self._epoch = 0
         self._has_failed = False
         self._retry_delay_s = MIN_RETRY_DELAY_S
@@ -88,13 +103,30 @@ class EtcdMember:
             try:
                 await self._run_once()
             except (CoframeError, OSError) as error:
-                log.warning("etcd_stopped", error=str(error) or repr(error))
+                is_data_error = isinstance(error, IntegrityError | RollbackError)
+                (log.error if is_data_error else log.warning)("etcd_stopped", error=str(error) or repr(error))
                 self._has_failed = not isinstance(error, UnavailableError | TimeoutError)
             finally:
-                self._state.member = MemberStatus("joining", "")
+                self._state.member, self._scrubber = MemberStatus("joining", ""), None
             await self._start_waiting()
             await asyncio.sleep(self._retry_delay_s)
             self._retry_delay_s = min(1.5 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+
+    async def verify_database(self) -> bool:
+        """Return whether every record of the running member matches its checksum. If not, the member stops."""
+        if self._scrubber is None:
+            raise UnavailableError("this node has no running etcd member")
+        return await self._scrubber.verify_checksums()
+
+    async def build_evidence(self, request: EvidenceRequest) -> EvidenceReply:
+        summary, best_log = None, self._best_log
+        is_requested = best_log is not None and best_log.rank == (request.log_epoch, *request.log_position)
+        if best_log is not None and is_requested and self._state.member.state == "waiting":
+            try:
+                summary = (await read_checked_content(self._logs, best_log)).summary
+            except (CoframeError, OSError) as error:
+                log.error("etcd_log_unreadable", error=str(error) or repr(error))
+        return EvidenceReply(await asyncio.to_thread(find_newest_report_round, self._directory), summary)
 
     async def _start_waiting(self) -> None:
         self._directory.etcd_socket_path.unlink(missing_ok=True)
@@ -104,7 +136,7 @@ class EtcdMember:
             "waiting",
             secrets.token_hex(8),
             self._directory.is_first_start,
-            log_position=best_log.position if best_log else None,
+            log_position=best_log.position if best_log and best_log != self._damaged_log else None,
             log_epoch=log_epoch,
             last_epoch=max(log_epoch, self._logs.read_last_epoch()),
             trusts_disk=self._trust_disk,
@@ -153,17 +185,38 @@ class EtcdMember:
             self._directory.etcd_socket_path.symlink_to(self._directory.etcd_member_socket_path.name)
             self._state.member = MemberStatus("running", self._state.member.run_id, last_epoch=self._epoch or UNSET)
             self._trust_disk = False
+            self._scrubber = Scrubber(self._state, self._gateway, self._logs.retain_log)
             await process.run_while_alive(
                 self._monitor_member(),
                 defragment_periodically(self._gateway, self._settings.node_index),
-                Scrubber(self._state, self._gateway, self._logs.retain_log).run(),
+                self._scrubber.run(),
                 step_down_when_blocking(self._state, self._gateway, process),
             )
+
+    async def _read_agreed_records(self, best_log: StoredLog, statuses: Statuses) -> dict[str, bytes]:
+        evidence = asyncio.create_task(fetch_evidence(self._state, statuses, best_log))
+        try:
+            content = await read_checked_content(self._logs, best_log)
+            replies = await evidence
+            check_agreement(content.summary, [reply.summary for reply in replies.values() if reply.summary])
+        except IntegrityError:
+            # After one failure, an equally recent log is preferred. Without one, this disk counts as lost.
+            if self._has_failed and best_log.path != self._directory.database_path:
+                self._damaged_log = best_log
+                with suppress(OSError):
+                    self._logs.retain_log(best_log.path)
+            raise
+        finally:
+            evidence.cancel()
+        check_evidence(content.records, replies, self._state.node_set.smaller_count // 2 + 1)
+        return build_successor_records(self._state, content.records)
 
     async def _prepare_founding(self, statuses: Statuses) -> Founding:
         records = {}
         if self._best_log is not None and not is_first_start(statuses):
-            records = await read_successor_records(self._state, self._logs, self._best_log)
+            records = await self._read_agreed_records(self._best_log, statuses)
+        elif await can_all_nodes_read_checksums(self._state, self._state.node_set):
+            records = {STAGE_KEY: b""}
 
         def identify_runs(items: Statuses) -> list[tuple[str, str, int] | None]:
             return [(item.run_id, item.state, item.generation) if item else None for item in items]
@@ -198,10 +251,15 @@ class EtcdMember:
         state.member = MemberStatus("joining", state.member.run_id)
         _, peer_index = max((item.is_leader, index) for index, item in enumerate(statuses) if item and item.has_quorum)
         gateway = EtcdGateway.connect_tls(node_set.nodes[peer_index].supervisor_url, state.ssl_context)
-        changes, store = MemberChanges(gateway, self._settings.node_index), EtcdStore(gateway)
+        changes, store = MemberChanges(gateway, self._settings.node_index), ChecksumStore(EtcdStore(gateway))
         plan_changes = partial(plan_rejoin, self._settings.node_index, node_set)
         async with AsyncExitStack() as resources:
             await resources.enter_async_context(aclosing(gateway))
+            # The new member may get a copy of the leader's database, and this node's log may have the last intact one.
+            if not await request_verification(node_set.nodes[peer_index], state.ssl_context):
+                raise UnavailableError(f"the database of node {peer_index} is damaged")
+            report_round = await asyncio.to_thread(find_newest_report_round, self._directory)
+            await stop_pool_on_rollback(store, self._settings.node_index, report_round, REJOIN_REMEDY)
             if not state.adopt_node_set(await fetch_node_set(store)):
                 plan_changes(await fetch_voter_urls(gateway), statuses)  # A node that cannot join takes no lock.
             # A member change that has timed out can still commit, so after an error the others wait for the expiry.
@@ -218,8 +276,9 @@ class EtcdMember:
             reach_crash_point(RejoinStep.AFTER_LOG_REPLACED)
             learner = await changes.add_member(own_url, is_learner=True)
             reach_crash_point(RejoinStep.AFTER_LEARNER_ADDED)
-            peer_urls = [member.peer_url for member in await list_members(gateway)]
-            process = await stack.enter_async_context(self._start_etcd(peer_urls))
+            cluster_id = await fetch_cluster_id(gateway)
+            write_empty_log(self._directory.etcd_state_directory, int(learner.member_id), cluster_id)
+            process = await stack.enter_async_context(self._start_etcd([]))
             reach_crash_point(RejoinStep.AFTER_LEARNER_STARTED)
             async with asyncio.timeout(PROMOTION_TIMEOUT_S):
                 await process.run_while_alive(changes.promote_learner(learner))
@@ -229,7 +288,7 @@ class EtcdMember:
                         await process.run_while_alive(wait_for_quorum(self._gateway))
                 except TimeoutError:
                     await stack.aclose()
-                    process = await stack.enter_async_context(self._start_etcd(peer_urls))
+                    process = await stack.enter_async_context(self._start_etcd([]))
                     await process.run_while_alive(wait_for_quorum(self._gateway))
             reach_crash_point(RejoinStep.AFTER_MEMBER_CAUGHT_UP)
         return process

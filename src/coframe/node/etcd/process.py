@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Awaitable, Iterable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import cache
 from pathlib import Path
+from typing import NoReturn, TypeVar
 
 import structlog
 
@@ -34,7 +35,10 @@ SUPPORTED_VERSIONS = ("3.4", "3.5", "3.6")
 STANDALONE_PEER_SOCKET_NAME = "peer.sock:0"
 STANDALONE_HEARTBEAT_INTERVAL_MS = 10
 
+CRASH_PATTERN = re.compile(r'^(panic: |fatal error: |unexpected fault address)|"level":"(panic|fatal)"')
+
 Options = dict[str, object]
+T = TypeVar("T")
 
 log = structlog.get_logger()
 
@@ -133,25 +137,31 @@ def build_standalone_options(directory: NodeDirectory, settings: NodeSettings, s
 
 
 class EtcdExitError(CoframeError):
-    def __init__(self, exit_code: int, last_lines: list[str]) -> None:
-        super().__init__(f"etcd exited with code {exit_code}: {' '.join(last_lines)[-1000:]}")
+    def __init__(self, exit_code: int, last_lines: list[str], crash_line: str | None = None) -> None:
+        """``crash_line`` is the first line of a panic or a fatal error. The last lines are then a stack trace."""
+        output = crash_line[:1000] if crash_line else " ".join(last_lines)[-1000:]
+        super().__init__(f"etcd exited with code {exit_code}: {output}")
+        self.crash_line = crash_line
 
 
 class EtcdProcess:
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self._process = process
         self._last_lines: deque[str] = deque(maxlen=2)
+        self._crash_line: str | None = None
         self._reader = asyncio.create_task(self._read_output())
 
     async def _read_output(self) -> None:
         # etcd warns about every failed dial and slow request, many times a second while a peer is down.
         while self._process.stderr is not None and (line := await self._process.stderr.readline()):
             self._last_lines.append(line.decode(errors="replace").strip())
+            if self._crash_line is None and CRASH_PATTERN.search(self._last_lines[-1]):
+                self._crash_line = self._last_lines[-1]
             log.debug("etcd_output", line=self._last_lines[-1])
 
-    async def run_while_alive(self, *awaitables: Awaitable[None]) -> None:
+    async def run_while_alive(self, *awaitables: Awaitable[T]) -> T:
         """Wait for the first of ``awaitables``. Raises ``EtcdExitError`` if etcd exits before that."""
-        await run_until_first(self._raise_on_exit(), *awaitables)
+        return await run_until_first(self._raise_on_exit(), *awaitables)
 
     @contextmanager
     def pause_execution(self) -> Iterator[None]:
@@ -163,9 +173,9 @@ class EtcdProcess:
             with suppress(ProcessLookupError):
                 self._process.send_signal(signal.SIGCONT)
 
-    async def _raise_on_exit(self) -> None:
+    async def _raise_on_exit(self) -> NoReturn:
         await asyncio.shield(self._reader)
-        raise EtcdExitError(await self._process.wait(), list(self._last_lines))
+        raise EtcdExitError(await self._process.wait(), list(self._last_lines), self._crash_line)
 
 
 @asynccontextmanager

@@ -8,6 +8,7 @@ from coframe.storage.metadata.gateway import EtcdGateway
 POLL_INTERVAL_S = 0.05
 IDLE_POLL_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 1.0
+PROBE_REQUEST = {"key": b"probe"}
 
 
 async def is_member_leader(gateway: EtcdGateway) -> bool:
@@ -19,10 +20,15 @@ async def is_member_leader(gateway: EtcdGateway) -> bool:
 async def probe_member(gateway: EtcdGateway) -> tuple[bool, bool]:
     """Return whether a linearizable read succeeds, which etcd refuses on a learner, and whether the member leads."""
     try:
-        await gateway.call_once("kv/range", {"key": b"probe"}, PROBE_TIMEOUT_S)
+        await gateway.call_once("kv/range", PROBE_REQUEST, PROBE_TIMEOUT_S)
         return True, await is_member_leader(gateway)
     except UnavailableError:
         return False, False
+
+
+async def fetch_revision(gateway: EtcdGateway) -> int:
+    """Return how many writes have succeeded on the member, once it has applied all committed entries."""
+    return int((await gateway.call_once("kv/range", PROBE_REQUEST))["header"]["revision"])
 
 
 async def wait_for_quorum(gateway: EtcdGateway) -> None:

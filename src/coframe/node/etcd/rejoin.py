@@ -31,6 +31,10 @@ async def list_members(gateway: EtcdGateway) -> list[EtcdMembership]:
     return [EtcdMembership(item["ID"], item["peerURLs"][0], item.get("isLearner", False)) for item in members]
 
 
+async def fetch_cluster_id(gateway: EtcdGateway) -> int:
+    return int((await gateway.call("cluster/member/list", {}))["header"]["cluster_id"])
+
+
 async def fetch_voter_urls(gateway: EtcdGateway) -> set[str]:
     return {member.peer_url for member in await list_members(gateway) if not member.is_learner}
 

@@ -1,31 +1,45 @@
 """A node's replica of the metadata: SQLite while it is the pool's only node, and otherwise an etcd member."""
 
 import asyncio
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Literal
 
+import msgspec
 import structlog
 
 from coframe.concurrency.tasks import run_until_first
+from coframe.node.etcd.checksum_rollout import advance_checksums, roll_out_checksums
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.log_store import LogStore
-from coframe.node.etcd.member import EtcdMember, read_successor_records
+from coframe.node.etcd.member import EtcdMember, build_successor_records, read_checked_content
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
 from coframe.node.etcd.resizing import Resizer
-from coframe.node.etcd.supervisor_api import serve_supervisor_api
+from coframe.node.etcd.supervisor_api import OwnCalls, serve_supervisor_api
+from coframe.node.etcd.supervisor_calls import (
+    EVIDENCE_METHOD,
+    RELEASE_METHOD,
+    VERIFY_METHOD,
+    EvidenceReply,
+    EvidenceRequest,
+    ReleaseReply,
+    VerifyReply,
+)
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
 from coframe.node.runtime import open_metadata
 from coframe.node.settings import is_listed
 from coframe.node.state.initial_records import InitialRecords, import_records
 from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set, fetch_node_set, swap_node_set
-from coframe.protocol.errors import CoframeError
+from coframe.node.state.rollback_check import check_rollback, find_newest_report_round
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
+from coframe.protocol.releases import RELEASE
 from coframe.storage.files import fsync_directory, read_message_file
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
 GROWTH_TIMEOUT_S = 15.0
 MISSING_DATABASE_POLL_INTERVAL_S = 5.0
+RESTORE_REMEDY = "Run `coframe pool restore` with a backup"
 
 Backend = Literal["sqlite", "etcd"]
 
@@ -38,6 +52,7 @@ class MetadataReplica:
         self._directory = state.directory
         self._trust_disk = trust_disk
         self._ready_backend: Backend | None = None
+        self._member: EtcdMember | None = None
 
     def _get_backend(self) -> Backend | None:
         """Return None if the pool has not yet added this node, or has removed it."""
@@ -56,8 +71,27 @@ class MetadataReplica:
                 self._serve_supervisors(gateway), self._run_backends(gateway), self._state.announce_node_set()
             )
 
+    def _require_member(self) -> EtcdMember:
+        if self._member is None:
+            raise UnavailableError("this node runs no etcd member")
+        return self._member
+
+    async def _handle_release(self, _body: bytes) -> ReleaseReply:
+        return ReleaseReply(RELEASE)
+
+    async def _handle_verify(self, _body: bytes) -> VerifyReply:
+        return VerifyReply(await self._require_member().verify_database())
+
+    async def _handle_evidence(self, body: bytes) -> EvidenceReply:
+        return await self._require_member().build_evidence(msgspec.json.decode(body, type=EvidenceRequest))
+
     async def _serve_supervisors(self, gateway: EtcdGateway) -> None:
         state = self._state
+        own_calls: OwnCalls = {
+            RELEASE_METHOD: self._handle_release,
+            VERIFY_METHOD: self._handle_verify,
+            EVIDENCE_METHOD: self._handle_evidence,
+        }
 
         def has_peers() -> bool:
             return max(len(state.node_set.nodes), len(state.node_set.target)) > 1
@@ -65,7 +99,7 @@ class MetadataReplica:
         while True:
             try:
                 async with serve_supervisor_api(
-                    self._directory, state.settings, gateway, state.build_status, state.adopt_node_set
+                    self._directory, state.settings, gateway, state.build_status, state.adopt_node_set, own_calls
                 ):
                     await asyncio.Event().wait()
             except OSError:
@@ -85,7 +119,7 @@ class MetadataReplica:
             else:
                 work = self._run_sqlite() if backend == "sqlite" else self._follow_other_nodes()
             await run_until_first(work, wait_for_other_backend(backend))
-            self._trust_disk = False
+            self._trust_disk, self._member = False, None
 
     async def _follow_other_nodes(self) -> None:
         state, previous_advice = self._state, None
@@ -103,10 +137,16 @@ class MetadataReplica:
     async def _prepare_database(self) -> bool:
         """Return whether the node has a database that can be current."""
         state, logs = self._state, LogStore(self._directory, self._state.settings)
-        if (best_log := await logs.find_best_log()) is None:
-            return False
+        try:
+            if (best_log := await logs.find_best_log()) is None:
+                return False
+            records = (await read_checked_content(logs, best_log)).records
+        except IntegrityError as error:
+            raise IntegrityError(f"{error}. {RESTORE_REMEDY}") from error
+        report_round = await asyncio.to_thread(find_newest_report_round, self._directory)
+        check_rollback(records, state.settings.node_index, report_round, RESTORE_REMEDY)
         if best_log.path != self._directory.database_path:
-            records = await read_successor_records(state, logs, best_log)
+            records = build_successor_records(state, records)
             if state.node_set.generation == 0:
                 raise CoframeError(f"node.toml lists one node, but {best_log.path} is the log of a pool of several")
             if self._get_backend() != "sqlite":
@@ -148,7 +188,7 @@ class MetadataReplica:
             await caught_up.wait()
             await self._serve_store(gateway)
 
-        member = EtcdMember(self._state, gateway, caught_up.set, self._trust_disk)
+        member = self._member = EtcdMember(self._state, gateway, caught_up.set, self._trust_disk)
         await run_until_first(member.run(), serve_when_caught_up(), self._abandon_stalled_growth())
 
     async def _abandon_stalled_growth(self) -> None:
@@ -172,7 +212,14 @@ class MetadataReplica:
     async def _serve_store(self, gateway: EtcdGateway | None) -> None:
         async with open_metadata(self._directory) as store:
             await self._finish_first_start(store)
-            await run_until_first(self._follow_node_set(store), Resizer(self._state, store, gateway).run())
+            if len(self._state.node_set.target) == 1 and gateway is None:
+                with suppress(UnavailableError):  # On a full disk, the node still serves.
+                    await advance_checksums(self._state, store.backend)
+            await run_until_first(
+                self._follow_node_set(store),
+                Resizer(self._state, store, gateway).run(),
+                roll_out_checksums(self._state, store.backend),
+            )
 
     async def _finish_first_start(self, store: MetadataStore) -> None:
         directory = self._directory

@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 
 import aiohttp
@@ -23,6 +23,8 @@ STATUS_TIMEOUT_S = 1.0
 # A ValueError comes from a malformed host, which 0.2.0 accepted into the node set.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError, ValueError)
 
+OwnCalls = Mapping[str, Callable[[bytes], Awaitable[object]]]
+
 
 @asynccontextmanager
 async def serve_supervisor_api(
@@ -31,7 +33,10 @@ async def serve_supervisor_api(
     gateway: EtcdGateway,
     get_status: Callable[[], MemberStatus],
     adopt_node_set: Callable[[NodeSet], object],
+    own_calls: OwnCalls,
 ) -> AsyncIterator[None]:
+    """``own_calls`` has the methods of ``supervisor_calls.py``. Each gets the request's body."""
+
     async def handle_status(_request: web.Request) -> web.Response:
         return web.Response(body=encode_message(get_status()), content_type="application/json")
 
@@ -41,7 +46,10 @@ async def serve_supervisor_api(
 
     async def forward_call(request: web.Request) -> web.Response:
         try:
-            reply = await gateway.call_once(request.match_info["method"], await request.json())
+            if (method := request.match_info["method"]) in own_calls:
+                reply = await own_calls[method](await request.read())
+            else:
+                reply = await gateway.call_once(method, await request.json())
         except UnavailableError as error:
             return web.Response(status=503, text=error.message)
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")

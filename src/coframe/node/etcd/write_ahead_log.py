@@ -3,8 +3,9 @@
 A segment is a sequence of frames: a little-endian 64-bit length, a protobuf record and padding, then zeros.
 """
 
+import os
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -13,6 +14,8 @@ import google_crc32c
 
 from coframe.node.etcd.protobuf import Fields, encode_fields
 from coframe.protocol.errors import IntegrityError
+from coframe.storage.blobs.file_io import DAMAGE_ERRORS
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 # Record types, and field numbers of walpb.Record, raftpb.Entry, raftpb.HardState, walpb.Snapshot and
 # etcdserverpb.Metadata.
@@ -28,6 +31,8 @@ SECTOR_SIZE = 512
 WAL_PATH = Path("member", "wal")
 SNAPSHOT_PATH = Path("member", "snap")
 DATABASE_PATH = SNAPSHOT_PATH / "db"
+FIRST_SEGMENT_NAME = f"{0:016x}-{0:016x}.wal"
+SEGMENT_SIZE = 64_000_000  # etcd allocates each segment in advance, so that an fsync changes no file metadata.
 
 Record = tuple[int, bytes]
 """A record's type and data."""
@@ -54,6 +59,17 @@ class RaftLog:
     @property
     def last_position(self) -> LogPosition:
         return self.entries[-1][0] if self.entries else self.snapshot_position
+
+
+@contextmanager
+def convert_read_errors(path: Path) -> Iterator[None]:
+    """Treat a bad sector under ``path`` like changed bytes."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in DAMAGE_ERRORS:
+            raise
+        raise IntegrityError(f"{path} is unreadable: {error}") from error
 
 
 def _extend_crc(crc: int, data: bytes) -> int:
@@ -122,6 +138,21 @@ def encode_segment(records: Iterable[Record], crc: int = 0) -> bytes:
     return bytes(segment)
 
 
+def write_empty_log(state_directory: Path, member_id: int, cluster_id: int) -> None:
+    """Make etcd start as the member ``member_id``, which learns everything else from the leader.
+
+    Without a log, etcd takes its ID from the first peer that answers, and a stale one names a removed voter's.
+    """
+    records = [(METADATA_RECORD, encode_fields(member_id, cluster_id)), (SNAPSHOT_RECORD, encode_fields(0, 0))]
+    for path in (SNAPSHOT_PATH, WAL_PATH):
+        create_directory(state_directory / path, PRIVATE_DIRECTORY_MODE)
+    write_file_atomically(
+        path := state_directory / WAL_PATH / FIRST_SEGMENT_NAME, encode_segment(records), PRIVATE_FILE_MODE
+    )
+    with path.open("r+b") as file:
+        os.posix_fallocate(file.fileno(), 0, SEGMENT_SIZE)
+
+
 def read_log(state_directory: Path) -> RaftLog:
     """Return the log of the member in ``state_directory``, including the entries after its commit index."""
     entries: list[tuple[LogPosition, bytes]] = []
@@ -176,7 +207,7 @@ def check_log(state_directory: Path, log: RaftLog) -> None:
 def read_member_id(state_directory: Path) -> int | None:
     """Return the ID of the member in ``state_directory``, or None if no segment starts with a valid one."""
     for path in (state_directory / WAL_PATH).glob("*.wal"):
-        with suppress(IntegrityError), path.open("rb") as file:
+        with suppress(IntegrityError), convert_read_errors(path), path.open("rb") as file:
             for record_type, data, _ in _read_records(file.read(SECTOR_SIZE)):
                 if record_type == METADATA_RECORD:
                     return Fields(data).get_integer(METADATA_MEMBER_ID)

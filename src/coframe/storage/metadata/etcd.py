@@ -2,7 +2,7 @@
 
 import asyncio
 from base64 import b64decode
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import aclosing, suppress
 from itertools import groupby
 from typing import Any, NamedTuple
@@ -56,7 +56,8 @@ def _build_transaction(transaction: Transaction) -> dict[str, Any]:
 
 
 def _decode_record(record: Reply) -> tuple[str, bytes]:
-    return b64decode(record["key"]).decode(), b64decode(record.get("value", ""))
+    # A damaged key need not be UTF-8. It then fails its record's checksum.
+    return b64decode(record.get("key", "")).decode(errors="surrogateescape"), b64decode(record.get("value", ""))
 
 
 def _decode_event(event: Reply) -> tuple[str, bytes | None]:
@@ -96,9 +97,25 @@ class EtcdStore(MetadataStore):
     async def list_keys(self, prefix: str) -> list[str]:
         return list((await self._read_snapshot(compute_prefix_range(prefix), keys_only=True)).records)
 
+    async def iterate_pages(self) -> AsyncIterator[dict[str, bytes]]:
+        async for _, page in self._read_pages(compute_prefix_range(""), keys_only=False, is_snapshot=False):
+            yield page
+
     async def _read_snapshot(self, key_range: KeyRange, keys_only: bool = False) -> _Snapshot:
+        pages = self._read_pages(key_range, keys_only, is_snapshot=True)
+        async with aclosing(pages):
+            reply, page = await anext(pages)
+            snapshot = _Snapshot(reply["header"]["cluster_id"], int(reply["header"]["revision"]), page)
+            async for reply, page in pages:
+                snapshot.check_cluster(reply)
+                snapshot.records.update(page)
+        return snapshot
+
+    async def _read_pages(
+        self, key_range: KeyRange, keys_only: bool, is_snapshot: bool
+    ) -> AsyncGenerator[tuple[Reply, dict[str, bytes]], None]:
         limit = MAX_PAGE_RECORD_COUNT if keys_only else FIRST_PAGE_RECORD_COUNT
-        request, snapshot = _build_range(key_range) | {"limit": limit, "keys_only": keys_only}, None
+        request = _build_range(key_range) | {"limit": limit, "keys_only": keys_only}
         while True:
             try:
                 reply = await self._gateway.call("kv/range", request)
@@ -107,15 +124,14 @@ class EtcdStore(MetadataStore):
                     raise
                 request["limit"] = max(1, request["limit"] // 4)
                 continue
-            snapshot = snapshot or _Snapshot(reply["header"]["cluster_id"], int(reply["header"]["revision"]), {})
-            snapshot.check_cluster(reply)
             page = dict(map(_decode_record, reply.get("kvs", ())))
-            snapshot.records.update(page)
+            yield reply, page
             if not reply.get("more"):
-                return snapshot
+                return
             page_bytes = sum(len(key) + len(value) for key, value in page.items())
             request["limit"] = min(max(1, len(page) * PAGE_BYTES // page_bytes), MAX_PAGE_RECORD_COUNT)
-            request["revision"] = snapshot.revision
+            if is_snapshot:
+                request.setdefault("revision", int(reply["header"]["revision"]))
             request["key"] = b64decode(reply["kvs"][-1]["key"]) + b"\0"
 
     async def _commit_transaction(self, transaction: Transaction) -> bool:

@@ -4,13 +4,15 @@ import asyncio
 import sqlite3
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
 
-from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.releases import UPGRADE_ADVICE
 from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory
+from coframe.storage.metadata.revision_file import RevisionFile, get_revision_path
 from coframe.storage.metadata.store import (
     KeyRange,
     MetadataStore,
@@ -41,6 +43,8 @@ T = TypeVar("T")
 
 def create_database(path: Path) -> None:
     """Create an empty database, unless ``path`` already is one."""
+    if not path.exists():
+        get_revision_path(path).unlink(missing_ok=True)
     path.touch(PRIVATE_FILE_MODE)
     connection = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
     try:
@@ -50,11 +54,15 @@ def create_database(path: Path) -> None:
     fsync_directory(path.parent)
 
 
+def delete_database(path: Path) -> None:
+    for file_path in (path, Path(f"{path}-wal"), Path(f"{path}-shm"), get_revision_path(path)):
+        file_path.unlink(missing_ok=True)
+
+
 class _Connection:
     """A connection and the thread that uses it."""
 
-    def __init__(self, path: Path, begin_statement: str) -> None:
-        self._begin_statement = begin_statement
+    def __init__(self, path: Path, is_writer: bool) -> None:
         try:
             uri = f"{path.absolute().as_uri()}?mode=rw"
             self._connection = sqlite3.connect(
@@ -67,33 +75,46 @@ class _Connection:
         if version != SCHEMA_VERSION:
             self._connection.close()
             raise CoframeError(f"{path} has schema version {version}, expected {SCHEMA_VERSION} {UPGRADE_ADVICE}")
+        self._revision_file = RevisionFile(path) if is_writer else None
         self._executor = ThreadPoolExecutor(1, "sqlite")
 
-    async def run_transaction(self, operation: Callable[[sqlite3.Connection], T]) -> T:
-        def run_operation() -> T:
+    def _run_operation(self, operation: Callable[[sqlite3.Connection], T]) -> T:
+        if self._revision_file is None:
             with self._connection:
-                self._connection.execute(self._begin_statement)
+                self._connection.execute("BEGIN")
                 return operation(self._connection)
+        # SQLite before 3.51.3 can lose a commit that coincides with another connection's checkpoint, which follows
+        # that connection's commit outside SQLite's own write lock ("The WAL-Reset Bug" in its wal.html).
+        with self._revision_file.hold_lock(BUSY_TIMEOUT_S):
+            with self._connection:
+                self._connection.execute("BEGIN IMMEDIATE")
+                result, revision = operation(self._connection), _read_revision(self._connection)
+            self._revision_file.advance_revision(revision)
+        return result
 
+    async def run_transaction(self, operation: Callable[[sqlite3.Connection], T]) -> T:
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, run_operation)
-        except sqlite3.OperationalError as error:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, self._run_operation, operation)
+        except (sqlite3.DatabaseError, OSError) as error:
             raise UnavailableError(f"the metadata database failed: {error}") from error
 
     async def close(self) -> None:
         await asyncio.get_running_loop().run_in_executor(self._executor, self._connection.close)
         self._executor.shutdown()
+        if self._revision_file is not None:
+            self._revision_file.close()
 
 
 def _read_value(connection: sqlite3.Connection, key: str) -> bytes | None:
-    row = connection.execute("SELECT value FROM records WHERE key = ?", (key.encode(),)).fetchone()
-    return None if row is None else bytes(row[0])
+    row = connection.execute("SELECT CAST(value AS BLOB) FROM records WHERE key = ?", (key.encode(),)).fetchone()
+    return None if row is None else bytes(row[0] or b"")
 
 
 def _read_records(connection: sqlite3.Connection, key_range: KeyRange) -> dict[str, bytes]:
-    query = "SELECT key, value FROM records WHERE key >= ? AND key < ? ORDER BY key"
+    # Damage can change a column's type, or leave a key that is not UTF-8. The record then fails its checksum.
+    query = "SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM records WHERE key >= ? AND key < ? ORDER BY records.key"
     rows = connection.execute(query, key_range)
-    return {key.decode(): value for key, value in rows}
+    return {key.decode(errors="surrogateescape"): value or b"" for key, value in rows}
 
 
 def _read_revision(connection: sqlite3.Connection) -> int:
@@ -142,8 +163,26 @@ class SqliteStore(MetadataStore):
     """Opens a database that ``create_database`` made. Reads have their own thread, so they never wait for an fsync."""
 
     def __init__(self, path: Path) -> None:
-        self._reader = _Connection(path, "BEGIN")
-        self._writer = _Connection(path, "BEGIN IMMEDIATE")
+        self._path = path
+        self._reader = _Connection(path, is_writer=False)
+        self._writer = _Connection(path, is_writer=True)
+
+    async def check_database(self) -> None:
+        """Raise ``IntegrityError`` if the database's structure is damaged, or it has lost a committed transaction."""
+
+        def find_problem(connection: sqlite3.Connection) -> str | None:
+            try:
+                if (result := connection.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+                    return str(result)
+                actual = _read_revision(connection)
+            except sqlite3.DatabaseError as error:
+                return str(error)
+            return f"it has {actual} transactions, but {expected} had committed" if actual < expected else None
+
+        with closing(RevisionFile(self._path)) as revision_file:
+            expected = revision_file.read_revision()
+        if (problem := await self._reader.run_transaction(find_problem)) is not None:
+            raise IntegrityError(problem)
 
     async def get(self, key: str) -> bytes | None:
         return await self._reader.run_transaction(lambda connection: _read_value(connection, key))

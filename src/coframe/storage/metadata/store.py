@@ -1,7 +1,7 @@
 """The interface that both metadata stores implement."""
 
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Collection, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from types import MappingProxyType
@@ -73,6 +73,10 @@ class MetadataStore(ABC):
         """Return the keys of ``get_prefix``."""
         return list(await self.get_prefix(prefix))
 
+    async def iterate_pages(self) -> AsyncIterator[dict[str, bytes]]:
+        """Yield all records. Each page is a snapshot, and a later page may be a later one."""
+        yield await self.get_prefix("")
+
     async def get_range(self, start_key: str, end_key: str) -> dict[str, bytes]:
         """Return one snapshot of the records with ``start_key <= key < end_key``, sorted by key."""
         return await self._read_range((start_key.encode(), end_key.encode())) if start_key < end_key else {}
@@ -94,6 +98,10 @@ class MetadataStore(ABC):
 
     @abstractmethod
     async def _commit_transaction(self, transaction: Transaction) -> bool: ...
+
+    async def commit_transaction(self, transaction: Transaction) -> bool:
+        """As ``transact``, without the fence and the request's conditions. For a layer below those."""
+        return await self._commit_transaction(transaction)
 
     async def transact(
         self,

@@ -1,0 +1,64 @@
+"""Checks the records with which a node would found a cluster against what the other nodes hold."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from coframe.node.etcd.extraction import REPLAY_TIMEOUT_S
+from coframe.node.etcd.guard import Statuses
+from coframe.node.etcd.log_store import StoredLog
+from coframe.node.etcd.supervisor_calls import (
+    EVIDENCE_METHOD,
+    EvidenceReply,
+    EvidenceRequest,
+    LogSummary,
+    call_supervisor,
+)
+from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.state.rollback_check import check_rollback, find_newest_report_round
+from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.storage.metadata.checksums import STAGE_KEY
+
+RECOVERY_REMEDY = (
+    "Start every node with its current disk. If the others have a current log, delete data/etcd on this node. "
+    "Otherwise restore a backup with `coframe pool restore`"
+)
+
+
+async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: StoredLog) -> dict[int, EvidenceReply]:
+    """Return the replies by node index, this node's own without a summary."""
+    request, own_index = EvidenceRequest(own_log.epoch, own_log.position), state.settings.node_index
+
+    async def fetch_reply(index: int) -> EvidenceReply | None:
+        if index == own_index:
+            return EvidenceReply(await asyncio.to_thread(find_newest_report_round, state.directory), None)
+        node = state.node_set.nodes[index]
+        return await call_supervisor(node, state.ssl_context, EVIDENCE_METHOD, EvidenceReply, request, REPLAY_TIMEOUT_S)
+
+    indices = [index for index, status in enumerate(statuses) if status is not None]
+    replies = await asyncio.gather(*map(fetch_reply, indices))
+    return {index: reply for index, reply in zip(indices, replies, strict=True) if reply is not None}
+
+
+def check_agreement(own: LogSummary, others: Sequence[LogSummary]) -> None:
+    """Logs of one position must have the same records. Raises ``IntegrityError`` if the ``own`` ones are wrong.
+
+    The more common records are right, or else those of more writes: a damaged member fails comparisons.
+    """
+    counts = Counter(summary.digest for summary in (own, *others))
+    ranks = [(counts[summary.digest], summary.revision) for summary in others if summary.digest != own.digest]
+    if ranks and max(ranks) > (counts[own.digest], own.revision):
+        raise IntegrityError("its records differ from those of other nodes' logs that end with the same entry")
+    if ranks and max(ranks) == (counts[own.digest], own.revision):
+        raise CoframeError(
+            "the nodes' logs end with the same entry but have different records, and none has a majority; "
+            "delete data/etcd on the node whose disk is damaged, or restore a backup"
+        )
+
+
+def check_evidence(records: Mapping[str, bytes], replies: Mapping[int, EvidenceReply], majority: int) -> None:
+    """A majority of the nodes stores each report. A pool without checksums may have nodes that cannot reply."""
+    for index, reply in replies.items():
+        check_rollback(records, index, reply.report_round, RECOVERY_REMEDY)
+    if STAGE_KEY in records and len(replies) < majority:
+        raise UnavailableError(f"only nodes {sorted(replies)} named their newest report, expected {majority} nodes")
