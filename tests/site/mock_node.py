@@ -64,6 +64,7 @@ class MockNode:
                 web.get("/v1/checkpoint", self._reply_null),
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
+                web.get("/v1/node-urls", self._refuse_endpoint),
                 web.get("/v1/next-round", self._refuse_endpoint),
                 web.get("/v1/revisions", self._list_revisions),
                 web.post("/v1/rounds/{round}/commitment", self._pin_commitment),

@@ -13,7 +13,9 @@ from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from coframe.audit.trace_directory import TraceDirectory
+from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
+from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.site.advice import get_advice, summarize_entry
@@ -26,6 +28,7 @@ from coframe.site.status import read_status
 from coframe.site.work_directory import get_work_directory
 from tests.site.mock_pool import wait_until
 from tests.site.test_agent import run_audited_round, start_agent
+from tests.site.test_client import run_declined_round
 from tests.site.view_logs import write_view_logs
 
 
@@ -263,3 +266,17 @@ async def test_slow_download_is_logged_and_named_in_the_advice(pool, create_site
             await site.wait_for_round()
     assert ("slow download", "revision") in [(event["event"], event.get("kind")) for event in events]
     assert "download_mbit_s" in get_advice(Reason.LATE)
+
+
+async def test_trace_outside_the_audits_ranges_is_not_committed(pool, create_site):
+    model = pool.config.model
+    architecture = replace(model.architecture, loss_terms=(*model.architecture.loss_terms, "whitening"))
+    pool.config, weights = (
+        replace(pool.config, model=replace(model, architecture=architecture)),
+        pool.get_weights(0).copy(),
+    )
+    split_layers(model, weights)[list_layers(model, "encoder")[-1].index][-1] = 4 << 24  # The mean of each latent unit.
+    pool.revisions[0] = replace(pool.revisions[0], weights=pool.add_blob(weights.tobytes(), BlobKind.REVISION))
+    async with create_site() as site:
+        entry = await run_declined_round(pool, site)
+    assert (entry.error_code, pool.received_commitments) == ("trace_range", {})

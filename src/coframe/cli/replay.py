@@ -9,6 +9,7 @@ import click
 from coframe.cli.client import choose_source, run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.progress import show_progress
+from coframe.concurrency.tasks import run_until_first
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import MAX_INTEGER
@@ -25,6 +26,7 @@ from coframe.replay.member_replay import (
 )
 from coframe.replay.verification import ReplaySummary, create_pool_recomputer, replay_bundle
 from coframe.site.network_settings import load_network_settings
+from coframe.site.node_addresses import follow_node_urls
 from coframe.site.transport import PoolClient
 from coframe.storage.files import read_message_file
 
@@ -75,6 +77,9 @@ def replay_history(
         return summary.last_round
 
     async def follow_pool(client: PoolClient) -> None:
+        await run_until_first(follow_rounds(client), follow_node_urls(client, directory))
+
+    async def follow_rounds(client: PoolClient) -> None:
         start, batch_round_count, has_resumed = first_round, MAX_BATCH_ROUND_COUNT, False
         while last_round is None or start <= last_round:
             try:

@@ -37,7 +37,7 @@ BlobSource = BundleSource | PoolSource
 
 
 def describe_pool_source(client: PoolClient, download_mbit_s: float | None) -> PoolSource:
-    credentials, options = client.credentials, client.connection.options
+    credentials, options = client.credentials.with_node_urls(client.connection.node_urls), client.connection.options
     network = NetworkSettings(options.proxy or "", download_mbit_s=download_mbit_s)
     return PoolSource(credentials.identity, credentials.name, credentials.key.seed, network, options.retry_timeout_s)
 

@@ -4,6 +4,7 @@ import errno
 from typing import NamedTuple
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.audit.ranges import TraceRangeError
 from coframe.model.variety import InsufficientVarietyError
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.gate_config import FULL_WEIGHT, Measurements
@@ -12,6 +13,7 @@ from coframe.site.state import DISCLOSURE_LIMIT_CODE, LOCAL_ERROR_CODE, HistoryE
 
 ACCEPTED_CODE = "accepted"
 INSUFFICIENT_VARIETY_CODE = "insufficient_variety"
+TRACE_RANGE_CODE = "trace_range"
 DAMPED_WEIGHT_LIMIT = FULL_WEIGHT // 4  # The default `no_gain_weight`, which an honest delta can get.
 DISK_FULL_ADVICE = "Free space on the disk of the site's directory; the site continues by itself."
 _DISK_FULL_PREFIXES = (f"[Errno {errno.ENOSPC}]", f"[Errno {errno.EDQUOT}]")
@@ -62,6 +64,10 @@ _ADVICE = {
         "Nothing was sent. Check with `coframe data preview` that the camera and the actions change, and add "
         "recordings in which the robot moves."
     ),
+    TRACE_RANGE_CODE: (
+        "Nothing was sent. Check that the camera's exposure resembles that of the pool's public logs. If it does, ask "
+        "the administrator to lower recipe.step_size."
+    ),
     LOCAL_ERROR_CODE: "Fix the cause on this machine; the site tries again in the next round.",
     Violation.DROPPED_DELTA: _SEND_EVIDENCE,
     Violation.INVALID_REPORT: _SEND_EVIDENCE,
@@ -81,6 +87,8 @@ def classify_failure(failure: Exception) -> tuple[str, str]:
         return str(failure.reason), failure.message
     if isinstance(failure, InsufficientVarietyError):
         return INSUFFICIENT_VARIETY_CODE, str(failure)
+    if isinstance(failure, TraceRangeError):
+        return TRACE_RANGE_CODE, str(failure)
     return DISCLOSURE_LIMIT_CODE if isinstance(failure, DisclosureError) else LOCAL_ERROR_CODE, str(failure)
 
 

@@ -34,6 +34,7 @@ from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.log_contributor import LogContributor
 from coframe.site.logs import LogError
 from coframe.site.network_settings import build_client_options
+from coframe.site.node_addresses import follow_node_urls
 from coframe.site.notices import NoticeKind, save_notice
 from coframe.site.options import SiteOptions
 from coframe.site.restore_reporter import report_head
@@ -163,7 +164,10 @@ class SiteAgent:
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
         async with SiteClient(self._directory, credentials, contributor, options) as site:
-            poller = asyncio.create_task(poll_pool(credentials, self._directory, client_options))
+            pollers = [
+                asyncio.create_task(poll_pool(credentials, self._directory, client_options)),
+                asyncio.create_task(follow_node_urls(site.pool, self._directory)),
+            ]
             try:
                 await self._connect_site(site)
                 await self._run_rounds(site, contributor)
@@ -180,8 +184,9 @@ class SiteAgent:
                     save_notice(self._directory, NoticeKind.KEY, notice)
                 await self._wait_after_error(error)
             finally:
-                poller.cancel()
-                await asyncio.wait([poller])
+                for poller in pollers:
+                    poller.cancel()
+                await asyncio.wait(pollers)
 
     async def _connect_site(self, site: SiteClient) -> None:
         credentials = site.pool.credentials

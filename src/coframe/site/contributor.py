@@ -14,6 +14,7 @@ from coframe.alignment.procrustes import IDENTITY
 from coframe.audit.commitment import TrainedDelta, estimate_training_memory
 from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
+from coframe.audit.ranges import TraceRangeError
 from coframe.concurrency.resources import get_available_memory
 from coframe.formats import get_round_format
 from coframe.model.data import Transitions, TransitionSource
@@ -67,6 +68,8 @@ class Contributor:
         if self.frame is not None:
             frame, start_weights = self.frame, fold_rotation(job.config.model, job.base_weights, self.frame)
         trained = self.train_delta(job, start_weights)
+        if trained.range_excess is not None and self.train_and_commit is None:  # A forger submits it anyway.
+            raise TraceRangeError(f"no audit could pass: {trained.range_excess}")
         self._memory_traces[job.directory] = trained.memory_trace
         rules = get_round_format(job.config.version).combining
         payload = rules.build_payload(job.config, job.assets, frame, start_weights, trained.delta)
