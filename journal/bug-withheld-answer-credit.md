@@ -13,6 +13,8 @@ length never decreases. A report names its round and the worker's run, and the t
 A request that names another round no longer resets the total, or earns any.
 
 The timer still adds the totals of different workers, up to the step's duration. It gets no intervals, and guessing them from the reports' arrival would take credit from honest sites whenever a report is late.
+The first fix left a hole there, found by calculation: a timer is about 1 ms late in each report interval, and a site that trickled to the 28 workers of seven nodes would have got back a tenth of its time.
+So a report interval in which a request waited for less than a tenth now earns nothing.
 
 **Test.** `tests/deterministic/test_node_faults.py::test_requests_without_a_body_do_not_excuse_a_withheld_answer`, `tests/node/test_transfer_monitor.py`,
 `tests/node/test_round_timer.py::test_reports_that_arrive_out_of_order_are_credited_once`.

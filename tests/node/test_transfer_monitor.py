@@ -4,12 +4,14 @@ import asyncio
 from contextlib import asynccontextmanager, suppress
 from types import SimpleNamespace
 
+import pytest
 from aiohttp.test_utils import make_mocked_request
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.node.api.request_waits import IntervalUnion
+from coframe.node.api import request_waits
+from coframe.node.api.request_waits import IntervalUnion, RequestWaits
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.control import MissingEndpointError
 from coframe.node.transfers import TRANSFER_PATH, ReportSender, TransferReport, WorkerReport
@@ -50,6 +52,18 @@ def test_overlapping_waits_count_once(intervals):
         union.add_interval(start, start + length)
         covered.update(range(start, start + length))
         assert union.total_s == len(covered)
+
+
+@pytest.mark.parametrize(("wait_s", "expected_s"), [(0.005, 0), (0.1, 100)])
+def test_latency_of_a_healthy_node_does_not_add_up_in_a_long_request(monkeypatch, wait_s, expected_s):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(request_waits, "time", clock)
+    waits, credited_s = RequestWaits(), 0.0
+    for _ in range(1000):
+        clock.now_s += 0.25
+        waits.add_interval(clock.now_s - wait_s, clock.now_s)
+        credited_s += sum(end - start for start, end in waits.take_intervals(0.25))
+    assert credited_s == pytest.approx(expected_s)
 
 
 async def test_node_of_an_earlier_release_gets_the_report_that_it_can_decode():

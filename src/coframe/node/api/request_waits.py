@@ -7,6 +7,8 @@ from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
 
 Interval = tuple[float, float]
+# Smaller shares are a healthy node's latency. A site that kept a request open on every worker could add those up.
+MIN_WAIT_FRACTION = 0.1
 
 
 class IntervalUnion:
@@ -32,13 +34,13 @@ class RequestWaits:
     def __init__(self) -> None:
         self.total_s = 0.0
         self._intervals: list[Interval] = []
+        self._new_intervals: list[Interval] = []  # Since ``_taken_at``, and not yet in ``total_s``.
         self._node_wait_count = self._site_wait_count = 0
-        self._updated_at = time.monotonic()
+        self._updated_at = self._taken_at = time.monotonic()
 
     def add_interval(self, start: float, end: float) -> None:
         if end > start:
-            self.total_s += end - start
-            self._intervals.append((start, end))
+            self._new_intervals.append((start, end))
 
     def change_counts(self, node_wait_change: int, site_wait_change: int) -> None:
         now = time.monotonic()
@@ -49,8 +51,16 @@ class RequestWaits:
         self._site_wait_count += site_wait_change
 
     def take_intervals(self, min_total_s: float) -> list[Interval]:
-        """Return each interval until now once, but none while ``total_s`` is below ``min_total_s``."""
+        """Return each interval until now at most once, but none while ``total_s`` is below ``min_total_s``.
+
+        The intervals since the previous call are dropped if they cover less than ``MIN_WAIT_FRACTION`` of that time.
+        """
         self.change_counts(0, 0)
+        new_s = sum(end - start for start, end in self._new_intervals)
+        if new_s >= MIN_WAIT_FRACTION * (self._updated_at - self._taken_at):
+            self.total_s += new_s
+            self._intervals += self._new_intervals
+        self._new_intervals, self._taken_at = [], self._updated_at
         if self.total_s < min_total_s:
             return []
         intervals, self._intervals = self._intervals, []
