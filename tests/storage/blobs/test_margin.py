@@ -107,6 +107,25 @@ async def test_volume_that_changes_under_a_running_node_is_repaired(start_cluste
     assert 1 in pool.cluster.get_holdings(await pool.save_blob(SIZE, node=1))
 
 
+async def test_volume_that_detaches_during_a_pass_gets_no_piece_and_no_status(start_cluster, tmp_path, monkeypatch):
+    pool = await create_pool(start_cluster, 3, 1)
+    path, get_progress = pool.cluster.directory / "1", pool.get_progress
+    (path / "owner.json").touch()
+    worker = maintenance.Maintenance(pool.cluster.stores[1], pool, path / "owner.json")
+    await worker.run_pass()
+
+    async def detach_and_get_progress():
+        path.rename(tmp_path / "volume")
+        path.mkdir()
+        return await get_progress()
+
+    monkeypatch.setattr(pool, "get_progress", detach_and_get_progress)
+    await worker.run_pass()
+    with pytest.raises(RefusalError, match="attach its volume"):
+        await worker.run_pass()
+    assert list(path.iterdir()) == []
+
+
 async def test_scrubber_finds_a_round_whose_directory_is_gone(start_cluster):
     pool = await create_pool(start_cluster, 3, 2)
     shutil.rmtree(pool.cluster.directory / "1/pieces-v1/submission/1")

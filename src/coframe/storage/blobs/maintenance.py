@@ -220,11 +220,17 @@ class Maintenance:
     def _is_busy(self) -> bool:
         return bool(self._progress and self._progress.is_publishing) or self._directory.has_active_transfers()
 
+    def _require_volume(self) -> None:
+        """A detached volume leaves its mount point, and the next mount would hide the pieces rebuilt there."""
+        if self._owner_path is not None and not self._owner_path.exists():
+            raise UnavailableError(DETACHED_VOLUME_MESSAGE)
+
     def _detect_new_disk(self) -> bool:
         """Return whether the earlier checks may describe another disk. The status then says that nothing is checked."""
         has_pieces = self._pool_piece is None or self._directory.get_path(self._pool_piece).exists()
         if has_pieces and self._status_writer.is_directory_unchanged():
             return False
+        self._require_volume()  # Again: its detachment may be the change that was just found.
         self._directory.create_directories()
         self._store.working_copies.create_directories()
         self._status_writer.reset_status()
@@ -232,9 +238,7 @@ class Maintenance:
         return True
 
     async def _find_work(self) -> PoolProgress:
-        # A detached volume leaves its mount point, and the next mount would hide the pieces that were rebuilt there.
-        if self._owner_path is not None and not await run_disk_task(self._owner_path.exists):
-            raise UnavailableError(DETACHED_VOLUME_MESSAGE)
+        await run_disk_task(self._require_volume)
         previous, progress = self._progress, await self._catalog.get_progress()
         checks, options = self._checks, self._store.options
         is_new_disk = (
