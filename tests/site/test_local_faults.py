@@ -15,12 +15,14 @@ from structlog.testing import capture_logs
 from coframe.audit.trace_directory import TraceDirectory
 from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
+from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
+from coframe.protocol.signatures import SigningKey
 from coframe.site.advice import get_advice, summarize_entry
 from coframe.site.client import SiteClient
-from coframe.site.credentials import load_credentials
+from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import load_settings
 from coframe.site.state import DirectoryLockedError, HistoryEntry, SiteStore, read_history, read_state
@@ -160,6 +162,30 @@ async def test_restart_removes_a_partial_export_and_exports_the_head(pool, site_
     await wait_until(lambda: agent.done() or export_path.exists(), 30)
     await stop_agent(agent)
     assert get_exported_revision(export_path) == 1 and not partial_path.exists()
+
+
+async def test_restart_keeps_an_export_that_is_current(pool, nodes, site_directory):
+    path = site_directory / "model"
+    await run_audited_round(pool, site_directory, export_path=path, action_rotation=False)
+    expected = path.stat().st_mtime_ns
+    agent = start_agent(site_directory, export_path=path, action_rotation=False)
+    await wait_until(lambda: agent.done() or any("after=1" in target for node in nodes for target in node.targets))
+    await stop_agent(agent)
+    assert path.stat().st_mtime_ns == expected
+
+
+async def test_daemon_completes_an_interrupted_key_rotation(pool, site_directory, monkeypatch):
+    def refuse_old_key(header, *arguments):
+        if old.key.public_key in header:
+            raise RefusalError(Reason.UNAUTHENTICATED, "the key was replaced")
+        return verify_authorization(header, *arguments)
+
+    current = load_credentials(site_directory)
+    save_credentials(site_directory, current, "credentials.next.json")
+    save_credentials(site_directory, old := Credentials(current.identity, current.name, SigningKey(b"o" * 32)))
+    monkeypatch.setattr("tests.site.mock_node.verify_authorization", refuse_old_key)
+    await run_audited_round(pool, site_directory)
+    assert load_credentials(site_directory).key.public_key == current.key.public_key
 
 
 async def test_status_of_a_site_whose_key_is_refused(nodes, site_directory, monkeypatch):

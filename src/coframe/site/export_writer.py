@@ -2,6 +2,8 @@
 
 import asyncio
 import glob
+import json
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,6 +33,18 @@ def remove_partial_exports(settings: SiteSettings) -> None:
             temporary_path.unlink(missing_ok=True)
 
 
+def _split_export(content: bytes) -> tuple[object, bytes]:
+    """Return the header and the tensors' bytes. The order of a safetensors header's metadata differs between writes."""
+    end = 8 + int.from_bytes(content[:8], "little")
+    return json.loads(content[8:end]), content[end:]
+
+
+def _has_same_export(path: Path, content: bytes) -> bool:
+    with suppress(OSError, ValueError):
+        return path.is_file() and _split_export(path.read_bytes()) == _split_export(content)
+    return False
+
+
 class ExportWriter:
     def __init__(self, directory: Path, settings: SiteSettings) -> None:
         self._directory, self._settings = directory, settings
@@ -50,5 +64,7 @@ class ExportWriter:
         inputs = metadata, layout, None if action_map is None else action_map.tobytes()
         if inputs != self._written_inputs:
             export = build_site_export(directory, settings, model, assets, weights, layout, action_map, metadata)
-            write_output_file(path, export.content, MODEL_EXPORT_SIGNATURE)
+            # A controller may reload the file whenever it changes, so a restart does not replace an equal one.
+            if self._written_inputs is not None or not _has_same_export(path, export.content):
+                write_output_file(path, export.content, MODEL_EXPORT_SIGNATURE)
             self._written_inputs = inputs
