@@ -15,6 +15,7 @@ import structlog
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
 from coframe.node.etcd.process import EtcdProcess
 from coframe.node.etcd.quorum import is_member_leader
+from coframe.node.etcd.rejoin import fetch_voter_urls
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -22,6 +23,7 @@ from coframe.storage.metadata.gateway import EtcdGateway
 POLL_INTERVAL_S = FAILURE_TIMEOUT_S / 4
 # A follower campaigns within two, but the heartbeats that the kernel has queued keep arriving for seconds.
 MAX_PAUSE_ELECTION_TIMEOUT_COUNT = 16
+MIN_VOTER_COUNT = 3  # Fewer elect no successor.
 
 log = structlog.get_logger()
 
@@ -29,10 +31,13 @@ log = structlog.get_logger()
 async def _is_blocking_majority(state: SupervisorState, gateway: EtcdGateway) -> bool:
     """Return whether this member leads, and a majority of the nodes runs without a quorum or does not reply."""
     with suppress(UnavailableError):
-        if state.node_set.is_stable and await is_member_leader(gateway):
+        if await is_member_leader(gateway):
             statuses = await state.poll_nodes()
+            if not (node_set := state.node_set).is_stable:  # A joining or draining node need not be running.
+                by_url = {node.etcd_peer_url: item for node, item in zip(node_set.nodes, statuses, strict=True)}
+                statuses = [by_url.get(url) for url in await fetch_voter_urls(gateway)]
             blocked_count = sum(item is None or (item.state == "running" and not item.has_quorum) for item in statuses)
-            return 2 * blocked_count > len(statuses)
+            return len(statuses) >= MIN_VOTER_COUNT and 2 * blocked_count > len(statuses)
     return False
 
 
