@@ -1,5 +1,7 @@
 """A repeated ``add-node`` or ``remove-node`` continues the interrupted change, and ``cluster up`` follows a move."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +12,7 @@ from coframe.cli.pool import nodes
 from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.nodes import NodeSet, NodeSetStatus
+from coframe.protocol.status import Durability
 from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.transport import PoolClient
 from tests.node.cluster.metadata_cluster import build_untrained_definition
@@ -81,3 +84,19 @@ async def test_cluster_does_not_start_a_node_that_has_moved(tmp_path, monkeypatc
     monkeypatch.setattr(cluster, "start_node", started_indices.append)
     await cluster.follow_node_set()
     assert (started_indices, cluster.settings.nodes) == (remaining_indices, tuple(addresses))
+
+
+def test_credentials_learn_the_nodes_of_a_restored_pool(tmp_path, monkeypatch):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch)  # As after a restore, the generation is 0.
+    urls = pool.status.node_set.list_api_urls(tls=True)
+    save_node_urls(directory / "admin", urls[:1])
+    nodes.show_nodes(directory / "admin", False, True)
+    assert load_credentials(directory / "admin").identity.node_urls == urls
+
+
+def test_wait_fails_if_blobs_were_lost_during_the_change(tmp_path, monkeypatch):
+    RecodingPool(directory := tmp_path / "pool", monkeypatch)
+    durabilities = [Durability(0, 1, False, "Nothing is lost."), Durability(3, 0, True, "3 blobs are lost.")]
+    monkeypatch.setattr(nodes, "_fetch_durability", AsyncMock(side_effect=durabilities))
+    with pytest.raises(CoframeError, match="3 blobs are lost"):
+        nodes.show_nodes(directory / "admin", True, True)

@@ -12,6 +12,7 @@ from coframe.admin.backup import MANIFEST_NAME, Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.checkpoints import decrypt_checkpoint, encrypt_checkpoint
 from coframe.protocol.encoding import encode_message, hash_message
@@ -20,7 +21,13 @@ from coframe.protocol.members import Member
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.genesis import create_pool_definition
-from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, load_checkpoint, save_checkpoint, update_checkpoint
+from coframe.site.checkpoint_file import (
+    CHECKPOINT_FILE_NAME,
+    load_checkpoint,
+    save_checkpoint,
+    send_checkpoint,
+    update_checkpoint,
+)
 from coframe.site.client import SiteClient
 from coframe.site.connection import Request
 from coframe.site.credentials import load_credentials
@@ -232,15 +239,18 @@ async def test_stalled_uploads_of_a_site_do_not_block_the_reconciliation(pool):
                 await asyncio.Future()
 
         request = Request("POST", "/v1/restore/checkpoint", object, body=bytes(30 << 20), before_chunk=stall_upload)
+        for site in pool.sites.values():
+            site.pool.connection.idle_timeout_s = 300  # A retry would release the node's permit.
         uploads = [
             asyncio.create_task(site.pool.connection.run_operation(lambda attempt: attempt.send_request(request)))
             for site in pool.sites.values()
         ]
         for _ in uploads:
             await stalled_count.acquire()
+        async with asyncio.timeout(BODY_IDLE_TIMEOUT_S - 5):  # Before the node ends the stalled uploads.
+            await send_checkpoint(pool.administrator, cluster.directory / "admin")
         await run_command(cluster.directory, "revoke", "a", "b")
-        await run_command(cluster.directory, "reconcile")
-        assert not any(upload.done() for upload in uploads)
+        assert "the head is 0." in await run_command(cluster.directory, "reconcile")
         for upload in uploads:
             upload.cancel()
         await asyncio.gather(*uploads, return_exceptions=True)
