@@ -1,12 +1,18 @@
 """The lock that orders member changes and defragmentations has one holder at a time."""
 
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from coframe.node.etcd import cluster_lock, defragmentation
+from coframe.node.etcd import cluster_lock, defragmentation, rejoin, resizing
 from coframe.node.etcd.cluster_lock import LOCK_KEY, ClusterLock
+from coframe.node.settings import build_address
+from coframe.node.state.node_set import fetch_node_set, swap_node_set
 from coframe.protocol.errors import UnavailableError
+from coframe.protocol.nodes import NodeSet
+from coframe.storage.metadata.checksums import ChecksumStore
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 
 TIMEOUT_S = 0.2
@@ -86,3 +92,26 @@ async def test_an_abandoned_lock_is_acquired(store, value):
     async with asyncio.timeout(60), ClusterLock(store, 0).hold():
         assert (await store.get(LOCK_KEY)).startswith(b"node-0/")
     assert (await store.get(LOCK_KEY)).startswith(b"none/")
+
+
+async def test_a_resizer_that_has_lost_the_lock_commits_no_node_set(store, monkeypatch):
+    nodes = tuple(build_address(f"node-{index}.example", 7400) for index in range(3))
+    requested, shrunk = NodeSet(1, nodes, 3, nodes[:1], 0), NodeSet(2, nodes, 1, nodes[:1], 0)
+    await swap_node_set(store, NodeSet.build_initial(nodes), requested)
+    state = SimpleNamespace(settings=SimpleNamespace(node_index=0))
+    resizer = resizing.Resizer(state, ChecksumStore(store), gateway=object())
+    monkeypatch.setattr(rejoin, "EtcdStore", lambda _: store)
+    monkeypatch.setattr(rejoin.MemberChanges, "apply_changes", AsyncMock())
+    monkeypatch.setattr(resizer, "_plan_step", AsyncMock(return_value=(resizing.Step("", shrunk), [])))
+
+    async def commit_after_takeover(*arguments):
+        await store.transact({}, {LOCK_KEY: b"node-2/token/nonce/5"})
+        return await swap_node_set(*arguments)
+
+    monkeypatch.setattr(cluster_lock, "RENEWAL_INTERVAL_S", 60)  # The resizer is paused.
+    monkeypatch.setattr(resizing, "swap_node_set", commit_after_takeover)
+    await resizer._attempt_step(requested)
+    assert await fetch_node_set(store) == requested
+    monkeypatch.setattr(resizing, "swap_node_set", swap_node_set)
+    await resizer._attempt_step(requested)
+    assert await fetch_node_set(store) == shrunk

@@ -13,10 +13,12 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.node_changes import remove_nodes
 from coframe.concurrency.processes import build_parent_death_hook
 from coframe.node.runtime import open_metadata
 from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.releases import RELEASE
 from coframe.protocol.rounds import RoundReport
 from coframe.simulation.warehouse import generate_raw_episodes
@@ -200,6 +202,10 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path, 
                 await cluster.wait_until_ready()
             status = await pool.run_pool_command(old_release, "status")
             assert "no quorum" not in status and "replace" not in status
+            if index == 0:
+                async with PoolClient(credentials.with_node_urls((cluster.settings.get_api_url(0),))) as node_client:
+                    with pytest.raises(RefusalError, match=r"upgrade nodes \[2\] to release"):
+                        await remove_nodes(node_client, tmp_path / "pool")
         assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [old_release] * len(SITE_NAMES))
 
         for index, name in enumerate(SITE_NAMES):

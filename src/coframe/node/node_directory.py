@@ -66,6 +66,11 @@ class NodeDirectory:
         return self.path / "initial-records.json"
 
     @property
+    def restored_marker_path(self) -> Path:
+        """Exists on a node that a restore has written. Every data directory of such a node has an owner."""
+        return self.path / "restored"
+
+    @property
     def keys_directory(self) -> Path:
         return self.path / "keys"
 

@@ -1,7 +1,8 @@
 """Keeps a node from changing a disk that belongs to another node or pool.
 
 ``data/``, ``data/blobs/`` and ``data/etcd/`` can each be a volume, so each has an ``owner.json``. The owner of a
-directory without that file, such as one that an earlier release wrote, is inferred from its content.
+directory without that file, such as one that an earlier release wrote, is inferred from its content. So is
+the owner of one whose file is damaged.
 """
 
 import mmap
@@ -11,11 +12,15 @@ from itertools import chain, islice
 from pathlib import Path
 from typing import Literal
 
-from coframe.node.etcd.write_ahead_log import DATABASE_PATH, read_member_id
+import structlog
+
+from coframe.node.etcd.write_ahead_log import DATABASE_PATH, convert_read_errors, read_member_id
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import NODE_SET_FILE_NAME, save_node_set_hashes
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, IntegrityError
+from coframe.protocol.releases import UPGRADE_ADVICE
 from coframe.storage.blobs.directory import PIECES_DIRECTORY_NAME, infer_node_indices
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, read_message_file, write_file_atomically
 
@@ -24,6 +29,9 @@ RECORD_SAMPLE_COUNT = 8
 POOL_KEY_PATTERN = rb'"pool":"([0-9a-f]{64})"'  # In every round record, and so in every report.
 MEMBER_KEY_PATTERN = rb"member_keys/(%s)"
 MEMBER_NAME_PATTERN = rb'\{"id":%d,[^{}]*"name":"node-([0-9])"'  # In the bucket `members` of etcd's database.
+RESTORE_OWNERS = "this pool before or after a `pool restore`", "the nodes of keys/secrets.json"
+
+log = structlog.get_logger()
 
 
 class DiskOwner(Message, frozen=True):
@@ -91,12 +99,31 @@ def _check_content(directory: NodeDirectory, path: Path, expected: DiskOwner) ->
             raise ForeignDiskError(directory.data_directory, f"node {min(indices)}", f"node {expected.node_index}")
 
 
-def _check_owner(path: Path, expected: DiskOwner) -> None:
-    actual = read_message_file(path / OWNER_FILE_NAME, DiskOwner)
+def _read_owner(path: Path) -> DiskOwner | None:
+    """Return None if the file is absent or damaged."""
+    try:
+        with convert_read_errors(path / OWNER_FILE_NAME):
+            return read_message_file(path / OWNER_FILE_NAME, DiskOwner)
+    except FileNotFoundError:
+        return None
+    except IntegrityError as error:
+        if UPGRADE_ADVICE in str(error):
+            raise
+        log.error("owner_file_damaged", error=str(error))
+        return None
+
+
+def _has_state(directory: NodeDirectory, path: Path) -> bool:
+    if path == directory.blobs_directory:
+        return any((path / PIECES_DIRECTORY_NAME).glob("*/*/*"))
+    return any(_list_files_with_pool_key(directory, path))
+
+
+def _check_owner(path: Path, actual: DiskOwner, expected: DiskOwner) -> None:
     if actual.pool != expected.pool:
         raise ForeignDiskError(path, f"pool {actual.pool}", f"pool {expected.pool}")
     if actual.token_hash != expected.token_hash:
-        raise ForeignDiskError(path, "this pool before or after a `pool restore`", "the nodes of keys/secrets.json")
+        raise ForeignDiskError(path, *RESTORE_OWNERS)
     if actual.node_index != expected.node_index:
         raise ForeignDiskError(path, f"node {actual.node_index}", f"node {expected.node_index}")
 
@@ -106,12 +133,24 @@ def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
     token_hash = hash_bytes(directory.load_secrets().peer_token.encode())
     owner = DiskOwner(directory.load_pool_record().identity.public_key, token_hash, node_index)
     paths = (directory.data_directory, directory.etcd_directory, directory.blobs_directory)
-    unclaimed_paths = [path for path in paths if not (path / OWNER_FILE_NAME).exists()]
+    unclaimed_paths = []
     for path in paths:
-        if path in unclaimed_paths:
-            _check_content(directory, path, owner)
-        else:
-            _check_owner(path, owner)
+        if (actual := _read_owner(path)) is not None:
+            _check_owner(path, actual, owner)
+            continue
+        _check_content(directory, path, owner)
+        # No record tells the pool before a restore from the pool after it, but only an earlier release wrote no owner.
+        if (
+            directory.restored_marker_path.exists()
+            and not (path / OWNER_FILE_NAME).exists()
+            and _has_state(directory, path)
+        ):
+            raise ForeignDiskError(path, *RESTORE_OWNERS)
+        unclaimed_paths.append(path)
     for path in unclaimed_paths:
         create_directory(path, PRIVATE_DIRECTORY_MODE)
         write_file_atomically(path / OWNER_FILE_NAME, encode_message(owner))
+    if directory.initial_records_path.exists():
+        write_file_atomically(directory.restored_marker_path, b"")
+        if not (directory.path / NODE_SET_FILE_NAME).exists():
+            save_node_set_hashes(directory.path)  # A surviving machine's file then fails its check.

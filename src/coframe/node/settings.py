@@ -10,13 +10,14 @@ from msgspec.structs import replace
 
 from coframe.concurrency.resources import count_available_cores
 from coframe.protocol.config_files import load_config
-from coframe.protocol.encoding import Count, Message, encode_message
+from coframe.protocol.encoding import Count, Message, encode_message, hash_bytes
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url, is_valid_host
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 SETTINGS_FILE_NAME = "node.toml"
 NODE_SET_FILE_NAME = "nodes.json"
+NODE_SET_HASHES_FILE_NAME = "nodes.hashes"
 LOOPBACK_HOST = "127.0.0.1"
 ALL_INTERFACES = "::"  # As a listen host: both IPv4 and IPv6.
 PORTS_PER_NODE = 5
@@ -137,8 +138,29 @@ def read_node_set(node_directory: Path) -> NodeSet:
         return NodeSet.build_initial(read_settings_file(node_directory).nodes)
 
 
+def _hash_node_set_file(node_directory: Path) -> str:
+    """An absent file counts as empty."""
+    path = node_directory / NODE_SET_FILE_NAME
+    return hash_bytes(path.read_bytes() if path.exists() else b"")
+
+
+def save_node_set_hashes(node_directory: Path, *next_contents: bytes) -> None:
+    """Declare the current ``nodes.json`` intact, and ``next_contents`` too, since a crash may leave any of them."""
+    lines = (_hash_node_set_file(node_directory), *map(hash_bytes, next_contents), "")
+    write_file_atomically(node_directory / NODE_SET_HASHES_FILE_NAME, "\n".join(lines).encode(), PRIVATE_FILE_MODE)
+
+
+def is_node_set_file_intact(node_directory: Path) -> bool:
+    """Releases before 0.4.0 wrote no hashes. No process may be saving a node set."""
+    path = node_directory / NODE_SET_HASHES_FILE_NAME
+    if not path.exists() or not (node_directory / NODE_SET_FILE_NAME).exists():
+        return True
+    return _hash_node_set_file(node_directory).encode() in path.read_bytes()
+
+
 def save_node_set(node_directory: Path, node_set: NodeSet) -> None:
-    write_file_atomically(node_directory / NODE_SET_FILE_NAME, encode_message(node_set), PRIVATE_FILE_MODE)
+    save_node_set_hashes(node_directory, content := encode_message(node_set))
+    write_file_atomically(node_directory / NODE_SET_FILE_NAME, content, PRIVATE_FILE_MODE)
 
 
 def is_listed(settings: NodeSettings, nodes: tuple[NodeAddress, ...]) -> bool:

@@ -2,11 +2,23 @@
 
 from cryptography import x509
 
+from coframe.node.etcd.write_ahead_log import WAL_PATH
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import ALL_INTERFACES, SETTINGS_FILE_NAME, NodeSettings, read_node_set
+from coframe.node.settings import (
+    ALL_INTERFACES,
+    NODE_SET_FILE_NAME,
+    NODE_SET_HASHES_FILE_NAME,
+    SETTINGS_FILE_NAME,
+    NodeSettings,
+    is_node_set_file_intact,
+    read_node_set,
+)
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import check_distinct_ports, check_host
 from coframe.protocol.signatures import SigningKey
+from coframe.storage.metadata.sqlite import create_database, delete_database
+
+EMPTY_DIRECTORY_ADVICE = "install the restored node in an empty directory"
 
 
 def _check_addresses(directory: NodeDirectory, settings: NodeSettings) -> None:
@@ -28,6 +40,26 @@ def _check_certificate(directory: NodeDirectory, settings: NodeSettings) -> None
         raise CoframeError(f"cannot read a certificate from {path}: {error}") from error
     if (name := certificate.subject.rfc4514_string()) != f"CN=node-{settings.node_index}":
         raise CoframeError(f"{path} was issued to {name}, but node_index is {settings.node_index}")
+
+
+def prepare_stored_state(directory: NodeDirectory) -> None:
+    """The caller holds the directory's lock. A node set spreads to every node on which it is the newest."""
+    is_restored = directory.initial_records_path.exists()
+    if not is_node_set_file_intact(directory.path):
+        path = directory.path / NODE_SET_FILE_NAME
+        if is_restored:
+            raise CoframeError(f"{path} is from before the restore; {EMPTY_DIRECTORY_ADVICE}")
+        raise CoframeError(
+            f"{path} does not match {NODE_SET_HASHES_FILE_NAME}, so one of them is damaged; copy both from another "
+            "node, or from this node's directory in the pool directory"
+        )
+    if is_restored and len(read_node_set(directory.path).nodes) == 1:
+        for path in (directory.etcd_state_directory, directory.etcd_previous_directory):
+            if (path / WAL_PATH).exists():
+                raise CoframeError(f"{path} is from before the restore; {EMPTY_DIRECTORY_ADVICE}")
+        # No worker has used this database, and SQLite would apply a surviving machine's write-ahead log to it.
+        delete_database(directory.database_path)
+        create_database(directory.database_path)
 
 
 def check_node_files(directory: NodeDirectory, settings: NodeSettings) -> None:

@@ -3,13 +3,17 @@
 import aiohttp
 import pytest
 
+from coframe.admin.pool_directory import create_pool
 from coframe.node.etcd.defragmentation import recover_from_full_quota
+from coframe.node.etcd.process import build_member_options
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import load_settings
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.api_pool import start_api_pool
-from tests.node.cluster.metadata_cluster import wait_until
+from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
 from tests.node.cluster.standalone_etcd import run_standalone_etcd
 
 
@@ -44,3 +48,12 @@ async def test_readiness_and_status_name_a_full_quota(pool_path):
 
         await wait_until(is_reported)
         await pool.enroll_members("site")
+
+
+async def test_a_member_has_no_quota(pool_path):
+    create_pool(pool_path, build_untrained_definition(), 3)
+    directory = NodeDirectory(pool_path / "node-0")
+    quota = build_member_options(directory, load_settings(directory.path), []).get("quota-backend-bytes", 0)
+    assert quota < 0  # etcd takes 0 for 2 GiB.
+    async with run_standalone_etcd(pool_path / "etcd", {"quota-backend-bytes": quota}) as gateway:
+        assert await EtcdStore(gateway).transact({"key": None}, {"key": b"value"})

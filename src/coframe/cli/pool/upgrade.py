@@ -17,7 +17,7 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.releases import RELEASE
+from coframe.protocol.releases import FORMAT_RELEASE
 from coframe.simulation.upgrade import derive_upgrade
 from coframe.site.transport import PoolClient
 
@@ -37,8 +37,8 @@ def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: 
     if is_refused:
         raise CoframeError(
             f"the pool stays at format version {previous.version}, because version {FORMAT_VERSION} needs release "
-            f"{RELEASE} on these machines. Upgrade Coframe on them, or pass --force to shut them out until then.\n"
-            + "\n".join(outdated.describe_programs())
+            f"{FORMAT_RELEASE} or later on these machines. Upgrade Coframe on them, or pass --force to shut them out "
+            "until then.\n" + "\n".join(outdated.describe_programs())
         )
     if not as_json:
         click.echo("\n".join(_describe_result(previous, config, outdated)))
@@ -88,5 +88,6 @@ def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: Outdate
             "`coframe pool configure --validation-logs PATH`.",
         ]
     if programs := outdated.describe_programs():
-        lines += [f"These machines take no part in such rounds until they run release {RELEASE}:", *programs]
+        lines.append(f"These machines take no part in such rounds until they run release {FORMAT_RELEASE} or later:")
+        lines += programs
     return lines

@@ -7,7 +7,7 @@ from msgspec import Struct
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
-from coframe.protocol.releases import RELEASE, describe_mismatch, get_release_order
+from coframe.protocol.releases import FORMAT_RELEASE, describe_mismatch, get_release_order
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.site.transport import PoolClient
@@ -49,7 +49,7 @@ async def find_outdated_programs(client: PoolClient) -> OutdatedPrograms:
     nodes = {
         node.index: node.release
         for node in status.nodes
-        if node.release is None or get_release_order(node.release) < get_release_order(RELEASE)
+        if node.release is None or get_release_order(node.release) < get_release_order(FORMAT_RELEASE)
     }
     sites = {
         member.name: member.release

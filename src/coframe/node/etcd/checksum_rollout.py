@@ -1,18 +1,23 @@
 """Gives every metadata value a checksum, once all nodes run a release that reads them."""
 
 import asyncio
-from collections.abc import Sequence
+import ssl
+from collections.abc import Collection, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
 
 import structlog
 
+from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.etcd.supervisor_calls import RELEASE_METHOD, ReleaseReply, call_supervisor
 from coframe.node.etcd.supervisor_state import SupervisorState
+from coframe.node.node_directory import NodeDirectory
 from coframe.node.state.node_set import NODE_SET_KEY, build_node_set_records
-from coframe.protocol.errors import UnavailableError
-from coframe.protocol.nodes import NodeSet
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.nodes import NodeAddress, NodeSet
+from coframe.protocol.releases import RELEASE
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.checksums import (
+    STAGE_KEY,
     ChecksumStage,
     add_checksums,
     advance_stage,
@@ -27,10 +32,33 @@ RETRY_INTERVAL_S = 2.0
 log = structlog.get_logger()
 
 
+async def list_unconfirmed_nodes(nodes: Collection[NodeAddress], ssl_context: ssl.SSLContext) -> list[NodeAddress]:
+    """Return those of ``nodes`` that run a release without checksums, or do not answer."""
+    replies = await asyncio.gather(
+        *(call_supervisor(node, ssl_context, RELEASE_METHOD, ReleaseReply) for node in nodes)
+    )
+    return [node for node, reply in zip(nodes, replies, strict=True) if reply is None]
+
+
 async def can_all_nodes_read_checksums(state: SupervisorState, node_set: NodeSet) -> bool:
     others = {*node_set.nodes, *node_set.target} - {state.settings.address}
-    calls = (call_supervisor(node, state.ssl_context, RELEASE_METHOD, ReleaseReply) for node in others)
-    return None not in await asyncio.gather(*calls)
+    return not await list_unconfirmed_nodes(others, state.ssl_context)
+
+
+async def check_new_nodes(state: SupervisorState, store: MetadataStore, nodes: Collection[NodeAddress]) -> None:
+    """Raise ``UnavailableError`` unless ``nodes`` can read the values in ``store``."""
+    if nodes and await store.get(STAGE_KEY) and (old_nodes := await list_unconfirmed_nodes(nodes, state.ssl_context)):
+        raise UnavailableError(f"the new node at {old_nodes[0].host} does not answer, or needs release {RELEASE}")
+
+
+async def check_upgrade_complete(directory: NodeDirectory, store: MetadataStore, node_set: NodeSet) -> None:
+    """Refuse to start a change of the nodes among mixed releases, which disagree on the voters of a recovery."""
+    if node_set.is_stable and len(node_set.nodes) > 1 and await store.get(STAGE_KEY) is None:
+        statuses = await fetch_statuses(directory, node_set.nodes)
+        running = [node for node, status in zip(node_set.nodes, statuses, strict=True) if status is not None]
+        if old_nodes := await list_unconfirmed_nodes(running, directory.create_node_client_context()):
+            indices = [node_set.nodes.index(node) for node in old_nodes]
+            raise RefusalError(Reason.CONFLICT, f"upgrade nodes {indices} to release {RELEASE} before the nodes change")
 
 
 async def _convert_replicas(replicas: Sequence[MetadataStore]) -> int:

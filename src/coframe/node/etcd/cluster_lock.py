@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from coframe.concurrency.tasks import start_task
 from coframe.protocol.errors import UnavailableError
-from coframe.storage.metadata import MetadataStore
+from coframe.storage.metadata import MetadataStore, ValuePrefix
 
 LOCK_KEY = "supervisor/lock"
 RENEWAL_INTERVAL_S = 0.5
@@ -36,7 +36,7 @@ class ClusterLock:
     """The value is ``OWNER/TOKEN/NONCE/TIMEOUT_S`` and never repeats, so a delayed copy of a write changes nothing.
 
     Another node takes the lock over once the value has not changed for ``timeout_s``. A paused holder can lose it, so
-    the holder calls ``renew`` before each change that must be exclusive.
+    the holder calls ``renew`` before each change of the members, and each write expects ``build_condition``.
     """
 
     def __init__(self, store: MetadataStore, node_index: int, timeout_s: float | None = None) -> None:
@@ -61,6 +61,10 @@ class ClusterLock:
             await self._release()
         finally:
             _ACTIVE_TOKENS.discard(self._holder.token)
+
+    def build_condition(self) -> dict[str, bytes | None]:
+        """Return the expected values of a transaction that may commit only while this lock is held."""
+        return {LOCK_KEY: ValuePrefix(f"{self._holder.owner}/{self._holder.token}/".encode())}
 
     async def renew(self) -> None:
         if not await self._swap_value(self._holder.owner):

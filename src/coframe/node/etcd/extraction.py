@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 
 from coframe.node.etcd import write_ahead_log as wal
-from coframe.node.etcd.process import EtcdExitError, build_standalone_options, run_etcd
+from coframe.node.etcd.process import EtcdExitError, EtcdVersionError, build_standalone_options, run_etcd
 from coframe.node.etcd.protobuf import Fields, encode_fields, iterate_fields
 from coframe.node.etcd.quorum import fetch_revision, wait_for_quorum
 from coframe.node.node_directory import NodeDirectory
@@ -36,7 +36,7 @@ MEMBER_ID_FIELDS = (1, 2)
 # Causes of a crash for which the log is not to blame.
 ENVIRONMENT_ERROR_PATTERN = re.compile(
     "no space left|quota exceeded|out of memory|cannot allocate|too many open files|failed to create new OS thread"
-    "|resource temporarily unavailable|permission denied|read-only file system|downgrade"
+    "|resource temporarily unavailable|permission denied|read-only file system"
 )
 
 
@@ -111,6 +111,9 @@ async def extract_database(
             async with asyncio.timeout(REPLAY_TIMEOUT_S):
                 return await process.run_while_alive(read_database())
     except EtcdExitError as error:
+        if "cannot be downgraded" in str(error) or "invalid downgrade" in str(error):
+            message = f"a later version of etcd has written {state_directory}; install that version: {error}"
+            raise EtcdVersionError(message) from error
         if error.crash_line is None or ENVIRONMENT_ERROR_PATTERN.search(str(error)):
             raise
         raise IntegrityError(str(error)) from error

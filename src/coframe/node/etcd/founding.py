@@ -14,7 +14,7 @@ from coframe.node.etcd.log_store import EPOCH_KEY, SUPERVISOR_PREFIX, LogStore, 
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, wait_for_quorum
 from coframe.node.etcd.steps import FoundingStep
 from coframe.node.state.initial_records import import_records
-from coframe.protocol.errors import UnavailableError
+from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata import MAX_STALL_S
 from coframe.storage.metadata.etcd import EtcdStore
@@ -22,6 +22,7 @@ from coframe.storage.metadata.gateway import EtcdGateway
 
 BARRIER_KEY = f"{SUPERVISOR_PREFIX}barrier"
 FOUNDER_PREFIX = f"{SUPERVISOR_PREFIX}founders/"
+NEEDED_FOUNDER_TIMEOUT_S = 4 * MAX_STALL_S
 
 
 class Founding(NamedTuple):
@@ -30,15 +31,20 @@ class Founding(NamedTuple):
     records: Mapping[str, bytes] | None = None  # None on all founders but the one that imports them.
 
 
-async def complete_founding(gateway: EtcdGateway, logs: LogStore, founding: Founding, node_index: int) -> None:
-    """Return once the cluster may serve."""
-    store = EtcdStore(gateway)
+async def complete_founding(
+    gateway: EtcdGateway, logs: LogStore, founding: Founding, node_index: int, has_failed: bool
+) -> None:
+    """Return once the cluster may serve. A node that ``has_failed`` is a founder only if the others need it."""
+    store, timeout_s = EtcdStore(gateway), NEEDED_FOUNDER_TIMEOUT_S if has_failed else MAX_STALL_S
     try:
-        async with asyncio.timeout(MAX_STALL_S):
+        async with asyncio.timeout(timeout_s):
             await wait_for_quorum(gateway)
     except TimeoutError:
-        message = f"the new members formed no quorum in {MAX_STALL_S:g} s; check that each etcd_peer_port is reachable"
-        raise UnavailableError(message) from None
+        # A local failure, so that the next founding does without this node if it can.
+        raise CoframeError(
+            f"this node's member reached no quorum in {timeout_s:g} s; check the speed of its disk, and that each "
+            "etcd_peer_port is reachable"
+        ) from None
     if founding.records is not None:
         await import_records(store, encode_epoch_records(founding.records, founding.epoch), EPOCH_KEY)
     while await store.get(EPOCH_KEY) is None:

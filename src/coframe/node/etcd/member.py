@@ -29,7 +29,7 @@ from coframe.node.etcd.guard import (
 )
 from coframe.node.etcd.log_store import EpochFile, LogContent, LogStore, StoredLog, fetch_epoch
 from coframe.node.etcd.membership import plan_rejoin
-from coframe.node.etcd.process import EtcdProcess, build_member_options, run_etcd
+from coframe.node.etcd.process import EtcdProcess, EtcdVersionError, build_member_options, run_etcd
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
 from coframe.node.etcd.rejoin import MemberChanges, fetch_cluster_id, fetch_voter_urls
 from coframe.node.etcd.scrubbing import Scrubber
@@ -37,6 +37,7 @@ from coframe.node.etcd.step_down import step_down_when_blocking
 from coframe.node.etcd.steps import FoundingStep, RejoinStep
 from coframe.node.etcd.supervisor_calls import EvidenceReply, EvidenceRequest, request_verification
 from coframe.node.etcd.supervisor_state import DUPLICATE_NODE_MESSAGE, SupervisorState
+from coframe.node.etcd.versions import check_cluster_version
 from coframe.node.etcd.write_ahead_log import write_empty_log
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.node.state.record_checks import check_records
@@ -102,6 +103,8 @@ class EtcdMember:
         while True:
             try:
                 await self._run_once()
+            except EtcdVersionError:
+                raise
             except (CoframeError, OSError) as error:
                 is_data_error = isinstance(error, IntegrityError | RollbackError)
                 (log.error if is_data_error else log.warning)("etcd_stopped", error=str(error) or repr(error))
@@ -240,7 +243,7 @@ class EtcdMember:
         process = await stack.enter_async_context(self._start_etcd(peer_urls, "".join(founding.run_ids)))
         reach_crash_point(FoundingStep.AFTER_FOUNDER_STARTED)
         await process.run_while_alive(
-            complete_founding(self._gateway, self._logs, founding, self._settings.node_index),
+            complete_founding(self._gateway, self._logs, founding, self._settings.node_index, self._has_failed),
             raise_on_lost_founder(founding, state.poll_nodes),
         )
         log.info("etcd_cluster_founded", epoch=founding.epoch)
@@ -255,6 +258,7 @@ class EtcdMember:
         plan_changes = partial(plan_rejoin, self._settings.node_index, node_set)
         async with AsyncExitStack() as resources:
             await resources.enter_async_context(aclosing(gateway))
+            await check_cluster_version(state, statuses)
             # The new member may get a copy of the leader's database, and this node's log may have the last intact one.
             if not await request_verification(node_set.nodes[peer_index], state.ssl_context):
                 raise UnavailableError(f"the database of node {peer_index} is damaged")
@@ -302,7 +306,7 @@ class EtcdMember:
             state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)
             if has_quorum:
                 self._on_caught_up()
-                self._retry_delay_s = MIN_RETRY_DELAY_S
+                self._retry_delay_s, self._has_failed = MIN_RETRY_DELAY_S, False
                 if self._settings.node_index >= state.node_set.serving_count:
                     await state.poll_nodes()  # The pool may have abandoned this cluster, and returned to SQLite.
             else:

@@ -30,8 +30,10 @@ SNAPSHOT_ENTRY_COUNT = 1000  # Bounds the Raft log in memory, with the 5,000 ent
 HEAP_GROWTH_PERCENT = 50  # Between collections. Go's 100 costs 30 MB more; see journal/node-memory.md.
 THREAD_COUNT = 1  # A second costs a quarter more CPU time, and helps only at saturation; see journal/metadata-cost.md.
 STOP_GRACE_PERIOD_S = 1.0  # Enough to transfer the leadership.
-# 3.3 has no learners, and 3.7 has renamed an option of build_member_options.
-SUPPORTED_VERSIONS = ("3.4", "3.5", "3.6")
+# 3.3 has no learners. 3.6 reads the members from a database in which 3.5.1 to 3.5.19 leave every promoted learner
+# marked as one, and a rejoining node removes learners.
+SUPPORTED_VERSIONS = ("3.4", "3.5")
+WITHOUT_TLS_1_3_PATTERN = re.compile(r"etcd Version: 3\.5\.[0-7]\b|Go Version: go1\.(1[0-2]|[0-9])\b")
 STANDALONE_PEER_SOCKET_NAME = "peer.sock:0"
 STANDALONE_HEARTBEAT_INTERVAL_MS = 10
 
@@ -43,29 +45,38 @@ T = TypeVar("T")
 log = structlog.get_logger()
 
 
+class EtcdVersionError(CoframeError):
+    """The node exits, since no later attempt can succeed with this executable."""
+
+
 def find_etcd_executable(name: str = "etcd") -> str:
     """Search PATH, then the directory of the Python interpreter."""
     executable = shutil.which(name) or shutil.which(name, path=Path(sys.executable).parent)
     if executable is None:
         raise CoframeError(
-            f"a pool of several nodes needs etcd 3.4 to 3.6, but {name!r} is not on PATH; install the Debian package "
+            f"a pool of several nodes needs etcd 3.4 or 3.5, but {name!r} is not on PATH; install the Debian package "
             "etcd-server or the conda-forge package etcd, or use one node"
         )
-    if (version := _read_version(executable)) not in SUPPORTED_VERSIONS:
+    if (version := read_etcd_version(executable)) not in SUPPORTED_VERSIONS:
         raise CoframeError(
-            f"{executable} has version {version}, expected etcd 3.4 to 3.6; install the conda-forge package etcd, "
+            f"{executable} has version {version}, expected etcd 3.4 or 3.5; install the conda-forge package etcd, "
             "or name another file in [etcd] executable"
         )
     return executable
 
 
 @cache
-def _read_version(executable: str) -> str:
-    """Return MAJOR.MINOR."""
+def read_etcd_version(executable: str) -> str:
+    """Return MAJOR.MINOR. Refuses a build that has no TLS 1.3."""
     result = subprocess.run([executable, "--version"], env=_build_environment(), capture_output=True, text=True)
     if (match := re.search(r"etcd Version: (\d+\.\d+)", result.stdout)) is None:
         output = (result.stdout + result.stderr).strip()[:300]
         raise CoframeError(f"`{executable} --version` printed {output!r}, expected etcd's version")
+    if WITHOUT_TLS_1_3_PATTERN.search(result.stdout) and match[1] in SUPPORTED_VERSIONS:
+        raise CoframeError(
+            f"{executable} has no TLS 1.3; install etcd 3.5.8 or later, the Debian package etcd-server or the "
+            "conda-forge package etcd"
+        )
     return match[1]
 
 
@@ -118,12 +129,16 @@ def build_member_options(
         "auto-compaction-retention": f"{HISTORY_RETENTION_S}s",
         "snapshot-count": SNAPSHOT_ENTRY_COUNT,
         "max-wals": 2,
+        # Revisions and results stay for ever, so at any quota the pool would end. Its disk is the limit.
+        "quota-backend-bytes": -1,
         # Behind NAT or with several interfaces, a peer's source address is not the host in its certificate.
         "experimental-peer-skip-client-san-verification": "true",
         "peer-cert-file": directory.node_key_pair_path,
         "peer-key-file": directory.node_key_pair_path,
         "peer-trusted-ca-file": directory.node_ca_path,
         "peer-client-cert-auth": "true",
+        # etcd 3.4.23 has no minimum version. This leaves TLS 1.2 only a suite that no node's P-256 key can use.
+        "cipher-suites": "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
     }
 
 

@@ -6,7 +6,7 @@ the pool once the others hold every blob. Either way the smaller size's guarante
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ import structlog
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
+from coframe.node.etcd.checksum_rollout import check_new_nodes
 from coframe.node.etcd.guard import Statuses
 from coframe.node.etcd.membership import plan_evictions, plan_step_changes
 from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S
@@ -218,6 +219,7 @@ class Resizer:
             step, statuses = await self._plan_step(node_set)
         if (successor := step.node_set) is None:
             return
+        await check_new_nodes(self._state, self._store, set(successor.nodes) - set(node_set.nodes))
         if self._gateway is None:
             await self._commit_step(node_set, successor)
             return
@@ -228,9 +230,11 @@ class Resizer:
                 0
             ].node_set != successor:  # The wait for the lock may have been long.
                 return
-            await changes.lock.renew()
-            await self._commit_step(node_set, successor)
+            # A node that took the lock over may have given a draining node a voter again.
+            await self._commit_step(node_set, successor, changes.lock.build_condition())
 
-    async def _commit_step(self, previous: NodeSet, node_set: NodeSet) -> None:
+    async def _commit_step(
+        self, previous: NodeSet, node_set: NodeSet, conditions: Mapping[str, bytes | None] | None = None
+    ) -> None:
         reach_crash_point(ResizingStep.BEFORE_NODE_SET_COMMITTED)
-        await swap_node_set(self._store, previous, node_set)
+        await swap_node_set(self._store, previous, node_set, conditions)

@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from coframe.concurrency.name_lookups import HostResolver
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
@@ -73,7 +74,7 @@ async def serve_supervisor_api(
 
 
 def open_status_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context, resolver=HostResolver()))
 
 
 async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddress]) -> list[MemberStatus | Exception]:

@@ -27,8 +27,10 @@ async def fetch_node_set(store: MetadataStore) -> NodeSet | None:
     return decode_node_set({NODE_SET_KEY: await store.get(NODE_SET_KEY)})
 
 
-async def swap_node_set(store: MetadataStore, previous: NodeSet, node_set: NodeSet) -> bool:
-    expected = {NODE_SET_KEY: build_node_set_records(previous).get(NODE_SET_KEY)}
+async def swap_node_set(
+    store: MetadataStore, previous: NodeSet, node_set: NodeSet, conditions: Mapping[str, bytes | None] | None = None
+) -> bool:
+    expected = {**(conditions or {}), NODE_SET_KEY: build_node_set_records(previous).get(NODE_SET_KEY)}
     return await store.transact(expected, build_node_set_records(node_set)) or await fetch_node_set(store) == node_set
 
 

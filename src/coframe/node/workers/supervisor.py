@@ -20,7 +20,7 @@ from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import claim_data_directory
 from coframe.node.settings import NodeSettings, is_listed, load_settings
-from coframe.node.start_checks import check_node_files
+from coframe.node.start_checks import check_node_files, prepare_stored_state
 from coframe.node.workers.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
 from coframe.protocol.errors import CoframeError
 from coframe.storage.blobs.status import delete_status_files
@@ -150,4 +150,5 @@ def run_node(node_directory: Path, trust_disk: bool = False) -> None:
     worker_commands = list_worker_commands(directory, settings)
     with lock_node_directory(directory):
         claim_data_directory(directory, settings.node_index)
+        prepare_stored_state(directory)
         asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, worker_commands, trust_disk)))

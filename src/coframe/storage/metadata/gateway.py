@@ -14,6 +14,7 @@ from typing import Any, Self
 import aiohttp
 import msgspec
 
+from coframe.concurrency.name_lookups import HostResolver
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.metadata.store import MAX_STALL_S
 
@@ -61,7 +62,7 @@ class EtcdGateway:
 
     @classmethod
     def connect_tls(cls, url: str, ssl_context: ssl.SSLContext) -> Self:
-        return cls(url, aiohttp.TCPConnector(ssl=ssl_context))
+        return cls(url, aiohttp.TCPConnector(ssl=ssl_context, resolver=HostResolver()))
 
     @classmethod
     def connect_socket(cls, path: Path) -> Self:

@@ -1,0 +1,96 @@
+"""Damaged and surviving files that a node finds at its start."""
+
+import dataclasses
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from coframe.admin.pool_directory import create_pool
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.ownership import OWNER_FILE_NAME, ForeignDiskError, claim_data_directory
+from coframe.node.settings import NODE_SET_FILE_NAME, read_node_set, save_node_set, save_node_set_hashes
+from coframe.node.start_checks import prepare_stored_state
+from coframe.protocol.encoding import encode_message
+from coframe.protocol.errors import CoframeError
+from coframe.storage.metadata.sqlite import SqliteStore
+from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.node.cluster.test_damaged_metadata import make_unreadable
+from tests.node.cluster.test_foreign_disks import VOLUMES, delete_owner_files
+
+
+@pytest.fixture
+def directory(pool_path) -> NodeDirectory:
+    create_pool(pool_path, build_untrained_definition(), 1)
+    claim_data_directory(directory := NodeDirectory(pool_path / "node-0"), 0)
+    return directory
+
+
+def copy_as_restored(directory: NodeDirectory) -> NodeDirectory:
+    """Return a directory as ``pool restore`` leaves it."""
+    restored = NodeDirectory(shutil.copytree(directory.path, directory.path.with_name("restored-0")))
+    restored.initial_records_path.touch()
+    claim_data_directory(restored, 0)
+    return restored
+
+
+@pytest.mark.parametrize("volume", VOLUMES)
+@pytest.mark.parametrize("damage", [lambda path: path.write_bytes(bytes(100)), make_unreadable], ids=["zeros", "eio"])
+def test_a_damaged_owner_file_is_written_again(directory, volume, damage):
+    content = (path := directory.path / volume / OWNER_FILE_NAME).read_bytes()
+    damage(path)
+    claim_data_directory(directory, 0)
+    assert path.read_bytes() == content
+
+
+def test_a_damaged_owner_file_does_not_hide_a_foreign_disk(directory, pool_path):
+    definition = dataclasses.replace(build_untrained_definition(), genesis_weights=np.ones(16, np.int32))
+    create_pool(pool_path.with_name("foreign"), definition, 1)
+    shutil.rmtree(directory.blobs_directory)
+    (pool_path.with_name("foreign") / "node-0/data/blobs").rename(directory.blobs_directory)
+    (directory.blobs_directory / OWNER_FILE_NAME).write_bytes(bytes(100))
+    with pytest.raises(ForeignDiskError):
+        claim_data_directory(directory, 0)
+
+
+def test_a_restored_node_refuses_a_disk_without_an_owner(directory):
+    restored = copy_as_restored(directory)
+    restored.initial_records_path.unlink()
+    delete_owner_files(restored.path)
+    with pytest.raises(ForeignDiskError, match="pool restore"):
+        claim_data_directory(restored, 0)
+    shutil.rmtree(restored.data_directory)
+    claim_data_directory(restored, 0)
+
+
+def test_a_restored_node_refuses_the_node_set_of_a_surviving_machine(directory):
+    restored = copy_as_restored(directory)
+    save_node_set(directory.path, replace(read_node_set(directory.path), generation=3))
+    shutil.copytree(restored.path, directory.path, dirs_exist_ok=True)
+    with pytest.raises(CoframeError, match=r"nodes\.json is from before the restore"):
+        prepare_stored_state(directory)
+
+
+async def test_a_restored_node_ignores_the_write_ahead_log_of_a_surviving_machine(directory):
+    restored = copy_as_restored(directory)
+    survivor = SqliteStore(directory.database_path)
+    await survivor.transact({}, {"round": b"old"})
+    for suffix in ("-wal", "-revision"):
+        shutil.copy(f"{directory.database_path}{suffix}", restored.data_directory)
+    await survivor.close()
+    prepare_stored_state(restored)
+    store = SqliteStore(restored.database_path)
+    await store.check_database()
+    assert not await store.get_prefix("")
+    await store.close()
+
+
+def test_a_damaged_node_set_is_refused_but_not_an_interrupted_write(directory):
+    save_node_set(directory.path, node_set := replace(read_node_set(directory.path), generation=1))
+    prepare_stored_state(directory)
+    save_node_set_hashes(directory.path, encode_message(replace(node_set, generation=2)))
+    prepare_stored_state(directory)
+    (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(replace(node_set, generation=5)))
+    with pytest.raises(CoframeError, match="is damaged"):
+        prepare_stored_state(directory)
