@@ -1,6 +1,7 @@
 """Checks the records with which a node would found a cluster against what the other nodes hold."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -19,6 +20,7 @@ from coframe.node.state.rollback_check import check_rollback, find_newest_report
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.metadata.checksums import STAGE_KEY
 
+MINORITY_TIMEOUT_S = 10.0  # In addition to the time that the majority has taken.
 RECOVERY_REMEDY = (
     "Start every node with its current disk. If the others have a current log, delete data/etcd on this node. "
     "Otherwise restore a backup with `coframe pool restore`"
@@ -26,7 +28,7 @@ RECOVERY_REMEDY = (
 
 
 async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: StoredLog) -> dict[int, EvidenceReply]:
-    """Return the replies by node index, this node's own without a summary."""
+    """Return the replies by node index, this node's own without a summary. A slow minority's are left out."""
     request, own_index = EvidenceRequest(own_log.epoch, own_log.position), state.settings.node_index
 
     async def fetch_reply(index: int) -> EvidenceReply | None:
@@ -35,9 +37,21 @@ async def fetch_evidence(state: SupervisorState, statuses: Statuses, own_log: St
         node = state.node_set.nodes[index]
         return await call_supervisor(node, state.ssl_context, EVIDENCE_METHOD, EvidenceReply, request, REPLAY_TIMEOUT_S)
 
-    indices = [index for index, status in enumerate(statuses) if status is not None]
-    replies = await asyncio.gather(*map(fetch_reply, indices))
-    return {index: reply for index, reply in zip(indices, replies, strict=True) if reply is not None}
+    tasks = {index: asyncio.create_task(fetch_reply(index)) for index, item in enumerate(statuses) if item is not None}
+
+    def collect_replies() -> dict[int, EvidenceReply]:
+        return {index: reply for index, task in tasks.items() if task.done() and (reply := task.result()) is not None}
+
+    started_at, pending = time.monotonic(), set(tasks.values())
+    try:
+        while pending and len(collect_replies()) <= len(statuses) // 2:
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        if pending:
+            await asyncio.wait(pending, timeout=MINORITY_TIMEOUT_S + time.monotonic() - started_at)
+        return collect_replies()
+    finally:
+        for task in tasks.values():
+            task.cancel()
 
 
 def check_agreement(own: LogSummary, others: Sequence[LogSummary]) -> None:

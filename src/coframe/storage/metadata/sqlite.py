@@ -26,6 +26,7 @@ SCHEMA_VERSION = 1
 BUSY_TIMEOUT_S = 10.0
 WATCH_POLL_INTERVAL_S = 0.01
 RETAINED_REVISION_COUNT = 2000
+DATABASE_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError)  # SQLite's message can quote a damaged schema.
 
 _SCHEMA = f"""
 PRAGMA journal_mode = WAL;
@@ -70,7 +71,7 @@ class _Connection:
             )
             self._connection.execute("PRAGMA synchronous = FULL")
             (version,) = self._connection.execute("PRAGMA user_version").fetchone()
-        except sqlite3.Error as error:
+        except DATABASE_ERRORS as error:
             raise CoframeError(f"cannot open the metadata database {path}: {error}") from error
         if version != SCHEMA_VERSION:
             self._connection.close()
@@ -95,7 +96,7 @@ class _Connection:
     async def run_transaction(self, operation: Callable[[sqlite3.Connection], T]) -> T:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, self._run_operation, operation)
-        except (sqlite3.DatabaseError, OSError) as error:
+        except (*DATABASE_ERRORS, OSError) as error:
             raise UnavailableError(f"the metadata database failed: {error}") from error
 
     async def close(self) -> None:
@@ -154,7 +155,7 @@ class _WatchCursor:
             query = "SELECT * FROM changes WHERE revision > ? AND key >= ? AND key < ? ORDER BY revision, key"
             rows = connection.execute(query, (self._revision, *self._key_range))
             for _, changes in groupby(rows, lambda row: row[0]):
-                events.append((False, {key.decode(): value for _, key, value in changes}))
+                events.append((False, {key.decode(errors="surrogateescape"): value for _, key, value in changes}))
         self._revision = revision
         return events
 
@@ -175,7 +176,7 @@ class SqliteStore(MetadataStore):
                 if (result := connection.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
                     return str(result)
                 actual = _read_revision(connection)
-            except sqlite3.DatabaseError as error:
+            except DATABASE_ERRORS as error:
                 return str(error)
             return f"it has {actual} transactions, but {expected} had committed" if actual < expected else None
 
