@@ -20,7 +20,7 @@ from coframe.protocol.errors import CoframeError
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=5 * 365)
-CLOCK_SKEW_ALLOWANCE = timedelta(days=7)
+VALIDITY_START = datetime(1970, 1, 1, tzinfo=UTC)  # A machine whose clock was reset must still connect.
 
 
 @dataclass(frozen=True)
@@ -82,7 +82,7 @@ def _start_certificate(
         .subject_name(_build_name(common_name))
         .public_key(private_key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_before(VALIDITY_START)
         .not_valid_after(now + (AUTHORITY_LIFETIME if is_authority else CERTIFICATE_LIFETIME))
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), critical=True)
         .add_extension(key_usage, critical=True)

@@ -10,6 +10,13 @@ from coframe.node.node_directory import NodeDirectory
 
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
 RENEWAL_ADVICE = "run `coframe pool rotate-certificates`, and copy each node's keys/ to it"
+NOT_YET_VALID = "is not yet valid"  # Also in OpenSSL's message.
+
+
+def append_advice(problem: str) -> str:
+    if NOT_YET_VALID in problem:
+        return f"{problem}; set this machine's clock, which shows {datetime.now(UTC):%F %R} UTC"
+    return f"{problem}; {RENEWAL_ADVICE}"
 
 
 def describe_invalid_certificate(paths: Iterable[Path], period: timedelta = timedelta()) -> str | None:
@@ -23,7 +30,7 @@ def describe_invalid_certificate(paths: Iterable[Path], period: timedelta = time
         # During a rotation, the file of trusted authorities has the old and the new one.
         certificate = max(certificates, key=lambda item: item.not_valid_after_utc)
         if certificate.not_valid_before_utc > now:
-            return f"the certificate in {path} is not valid before {certificate.not_valid_before_utc:%F %R} UTC"
+            return f"the certificate in {path} {NOT_YET_VALID} until {certificate.not_valid_before_utc:%F %R} UTC"
         expiries.append((certificate.not_valid_after_utc, path))
     expiry, path = min(expiries)
     if expiry > now + period:
@@ -35,4 +42,4 @@ def describe_certificate_warning(directory: NodeDirectory) -> str | None:
     """Return what the operator must do about the node's certificates within ``EXPIRY_WARNING_PERIOD``, if anything."""
     paths = (directory.api_key_pair_path, directory.node_key_pair_path, directory.node_ca_path)
     problem = describe_invalid_certificate(paths, EXPIRY_WARNING_PERIOD)
-    return problem and f"{problem}; {RENEWAL_ADVICE}"
+    return problem and append_advice(problem)

@@ -2,12 +2,15 @@
 
 import dataclasses
 import shutil
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin import pki
 from coframe.admin.pool_directory import create_pool
+from coframe.node import certificates
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import OWNER_FILE_NAME, ForeignDiskError, claim_data_directory
 from coframe.node.settings import NODE_SET_FILE_NAME, read_node_set, save_node_set, save_node_set_hashes
@@ -94,3 +97,16 @@ def test_a_damaged_node_set_is_refused_but_not_an_interrupted_write(directory):
     (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(replace(node_set, generation=5)))
     with pytest.raises(CoframeError, match="is damaged"):
         prepare_stored_state(directory)
+
+
+def test_a_clock_that_was_reset_invalidates_no_new_certificate(directory, monkeypatch):
+    class ResetClock(datetime):
+        @classmethod
+        def now(cls, tz=None):
+            return datetime(1970, 1, 2, tzinfo=tz)
+
+    monkeypatch.setattr(certificates, "datetime", ResetClock)
+    assert certificates.describe_certificate_warning(directory) is None
+    monkeypatch.setattr(pki, "VALIDITY_START", datetime(2026, 1, 1, tzinfo=UTC))  # As in an earlier release.
+    directory.node_ca_path.write_bytes(pki.create_authority("old").encode_certificate())
+    assert "set this machine's clock, which shows 1970-01-02" in certificates.describe_certificate_warning(directory)

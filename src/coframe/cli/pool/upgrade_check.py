@@ -43,8 +43,9 @@ class OutdatedPrograms(Struct, frozen=True):
 async def find_outdated_programs(client: PoolClient) -> OutdatedPrograms:
     status = await client.request("GET", STATUS_PATH, PoolStatus)
     if status.format_version is None:
+        url = client.connection.node_urls[client.connection.node_index]
         raise CoframeError(
-            f"the node that answered cannot store format version {FORMAT_VERSION}{describe_mismatch(None)}"
+            f"the node that answered, {url}, cannot store format version {FORMAT_VERSION}{describe_mismatch(None)}"
         )
     nodes = {
         node.index: node.release

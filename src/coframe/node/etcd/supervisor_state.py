@@ -10,7 +10,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import Notifier
-from coframe.node.certificates import RENEWAL_ADVICE, describe_invalid_certificate
+from coframe.node.certificates import append_advice, describe_invalid_certificate
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.steps import ResizingStep
 from coframe.node.etcd.supervisor_api import fetch_replies, send_node_set
@@ -117,4 +117,4 @@ class SupervisorState:
         """Return why a certificate kept the last poll from reaching a node, if one did."""
         own_paths = (self.directory.node_key_pair_path, self.directory.node_ca_path)
         problem = describe_invalid_certificate(own_paths) or self._peer_certificate_problem
-        return problem and f"{problem}; {RENEWAL_ADVICE}; `--trust-disk` does not help"
+        return problem and f"{append_advice(problem)}; `--trust-disk` does not help"
