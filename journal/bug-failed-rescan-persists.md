@@ -1,6 +1,6 @@
 # A failed rescan stopped a site for good, or kept deleted logs
 
-**IDs:** site 3, site 14. **Found by:** a model testing the site.
+**IDs:** site 3, site 14, first-pass clients 13. **Found by:** a model testing the site.
 
 **How it showed.** After one rescan of mismatched logs, no delta, rescan or export followed. After all logs were deleted, deltas from them went on.
 

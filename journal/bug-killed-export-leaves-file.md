@@ -6,7 +6,7 @@
 
 **Cause.** Nothing removed those files, and only a round's end exported.
 
-**Fix.** The daemon removes them and exports its head at its start.
+**Fix.** The daemon removes them and exports its head at its start, unless the file is already equal.
 
 **Test.** `tests/site/test_local_faults.py::test_restart_removes_a_partial_export_and_exports_the_head`
 

@@ -17,6 +17,7 @@ from coframe.protocol.members import KeyCertificate, KeyChange, Member
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.protocol.rounds import Commitment, Receipt, Refusal
 from coframe.protocol.signatures import Signed
+from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import MockPool, Slot, wait_until
 
 CHUNK_BYTES = 1 << 16
@@ -65,6 +66,7 @@ class MockNode:
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/node-urls", self._refuse_endpoint),
+                web.get("/v1/time", self._get_time),
                 web.get("/v1/next-round", self._refuse_endpoint),
                 web.get("/v1/revisions", self._list_revisions),
                 web.post("/v1/rounds/{round}/commitment", self._pin_commitment),
@@ -158,6 +160,9 @@ class MockNode:
 
     async def _refuse_endpoint(self, _: web.Request) -> web.Response:
         return build_reply(Refusal(Reason.NOT_FOUND, "there is no endpoint"), 404)
+
+    async def _get_time(self, _: web.Request) -> web.Response:
+        return build_reply(get_unix_time_ms())
 
     async def _reply_null(self, _: web.Request) -> web.Response:
         return build_reply(None)

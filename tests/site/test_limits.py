@@ -2,7 +2,7 @@
 
 import json
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from coframe.site.state import read_history
 from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import wait_until
 from tests.site.test_agent import start_agent
+from tests.site.test_client import run_audited_round
 from tests.site.test_commands import run_command
 from tests.site.test_settings import HEADER
 
@@ -93,15 +94,20 @@ async def test_declining_site_sends_no_error_report(pool, nodes, site_directory)
     assert not any(node.error_reports for node in nodes)
 
 
-async def test_commitments_under_a_clock_that_was_ahead_count_for_one_day(pool, create_site, monkeypatch):
-    pool.open_round()
+@pytest.mark.parametrize("elapsed_ms", [0, 2 * DAY_MS])
+async def test_commitments_under_a_clock_that_was_ahead_count_for_one_day(pool, create_site, monkeypatch, elapsed_ms):
+    def set_clock_offset(offset_ms):
+        for module in ("client", "disclosure_policy"):
+            monkeypatch.setattr(f"coframe.site.{module}.get_unix_time_ms", lambda: get_unix_time_ms() + offset_ms)
+
     async with create_site(max_submissions_per_day=1) as site:
+        set_clock_offset(365 * DAY_MS)
+        await run_audited_round(pool, site)
+        set_clock_offset(elapsed_ms)
+        pool.open_round()
         current = await site.wait_for_round()
-        await site.store.update_state(commitment_times_ms=(get_unix_time_ms() + 365 * DAY_MS,))
-        with pytest.raises(DisclosureError, match="1 deltas in 24 hours"):
+        with nullcontext() if elapsed_ms else pytest.raises(DisclosureError, match="1 deltas in 24 hours"):
             await site.prepare_submission(current)
-        monkeypatch.setattr("coframe.site.disclosure_policy.get_unix_time_ms", lambda: get_unix_time_ms() + DAY_MS + 1)
-        assert (await site.prepare_submission(current)).commitment.message.round_number == 1
 
 
 @pytest.mark.xfail(

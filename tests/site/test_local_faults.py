@@ -4,8 +4,11 @@ import asyncio
 import fcntl
 import random
 import shutil
+import ssl
 from contextlib import closing
+from types import SimpleNamespace
 
+import aiohttp
 import h5py
 import numpy as np
 import pytest
@@ -306,3 +309,32 @@ async def test_trace_outside_the_audits_ranges_is_not_committed(pool, create_sit
     async with create_site() as site:
         entry = await run_declined_round(pool, site)
     assert (entry.error_code, pool.received_commitments) == ("trace_range", {})
+
+
+async def test_site_that_returns_after_a_skipped_round_exports_the_head(pool, site_directory):
+    path = site_directory / "model"
+    await run_audited_round(pool, site_directory, export_path=path)
+    pool.publish_revisions(2)
+    pool.open_round()
+    pool.end_round(is_published=False)
+    agent = start_agent(site_directory, export_path=path)
+    await wait_until(lambda: agent.done() or get_exported_revision(path) == 3, 30)
+    await stop_agent(agent)
+    assert get_exported_revision(path) == 3
+
+
+async def test_certificate_that_is_not_valid_yet_names_the_clock(site_directory, monkeypatch):
+    async def fail_handshake(*_, **__):
+        error = ssl.SSLCertVerificationError("certificate is not yet valid")
+        error.verify_code = 9
+        raise aiohttp.ClientConnectorCertificateError(SimpleNamespace(host="node", port=1, is_ssl=True), error)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(aiohttp.TCPConnector, "connect", fail_handshake)
+        agent = start_agent(site_directory)
+        await wait_until(
+            lambda: agent.done() or "this machine's clock" in "".join(read_status(site_directory, 1).notices), 30
+        )
+    await wait_until(lambda: agent.done() or not read_status(site_directory, 1).notices)
+    assert not agent.done()
+    await stop_agent(agent)

@@ -21,6 +21,7 @@ from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal
 from coframe.site.advice import ACCEPTED_CODE, INSUFFICIENT_VARIETY_CODE, get_advice, summarize_entry
+from coframe.site.attempt import CLOCK_ADVICE
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.client import Round, SiteClient
@@ -128,6 +129,7 @@ class SiteAgent:
         self._error_delay_s = MIN_ERROR_DELAY_S
         self._has_ended_round = False
         self._is_declining = False
+        self._has_clock_error: bool | None = None
 
     async def run(self) -> None:
         load_credentials(self._directory)
@@ -153,13 +155,17 @@ class SiteAgent:
         """Take part with one key. After a refusal, wait and return: the key may be rotated, reinstated or restored."""
         settings = self._settings
 
-        def record_full_pool(exchange: Exchange) -> None:
+        def record_delay_cause(exchange: Exchange) -> None:
+            has_clock_error = exchange.error is not None and exchange.error.endswith(CLOCK_ADVICE)
+            if (has_clock_error or exchange.status is not None) and has_clock_error != self._has_clock_error:
+                self._has_clock_error = has_clock_error
+                save_notice(self._directory, NoticeKind.CLOCK, exchange.error if has_clock_error else None)
             if isinstance(exchange.reply, Refusal) and exchange.reply.reason == Reason.STORAGE_FULL:
                 site.delay_cause = RefusalError(exchange.reply.reason, exchange.reply.message)
 
         client_options = build_client_options(settings.network, credentials.identity, retry_timeout_s=None)
         options = SiteOptions(
-            replace(client_options, observer=record_full_pool),
+            replace(client_options, observer=record_delay_cause),
             max_submissions_per_day=settings.max_submissions_per_day,
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
@@ -252,7 +258,7 @@ class SiteAgent:
             await self._wait_after_error(error)
 
     def _report_failure(self, kind: NoticeKind, event: str, error: Exception) -> None:
-        logger.error(event, cause=str(error))
+        logger.error("retrying after an error", cause=f"{event}: {error}")
         save_notice(
             self._directory, kind, f"{event.capitalize()}: {error}\n  What to do: {get_advice(LOCAL_ERROR_CODE)}"
         )
@@ -286,9 +292,13 @@ class SiteAgent:
 
     async def _process_revision(self, site: SiteClient, contributor: LogContributor) -> None:
         """Export the head and start its background jobs, unless that is done. Each goes on if the other fails."""
-        if site.chain.head is None or site.weights.digest != (head := site.get_head()).weights.digest:
+        if site.chain.head is None:
             return
+        head = site.get_head()
         needs_export = self._settings.export_path is not None and head.number != self._exported_revision
+        # A skipped round downloads no weights. Before a round has ended, the stored head may be obsolete.
+        if site.weights.digest != head.weights.digest and not (needs_export and self._has_ended_round):
+            return
         needs_jobs = self._has_ended_round and head.number != self._scored_revision
         with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported or scored"):
             if not (needs_export or needs_jobs):

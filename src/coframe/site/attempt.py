@@ -34,6 +34,8 @@ MAX_REPLY_BYTES = 64 << 20
 MAX_INLINE_BODY_BYTES = 16 << 10
 INITIAL_CHUNK_BYTES = 1 << 16
 SOCKET_BUFFER_BYTES = 8 << 20  # The kernels can accept this much of an upload to a node that is paused.
+CLOCK_ADVICE = "Check this machine's clock, by which the node's certificate is not valid now."
+_CERTIFICATE_TIME_ERROR_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
 _URL_CREDENTIALS_PATTERN = re.compile(r"://[^/\s]*@")  # aiohttp's errors quote the proxy URL with its password.
 
 
@@ -103,6 +105,8 @@ class Attempt:
             await self._run_exchange(request, exchange)
         except NETWORK_ERRORS as error:
             exchange.error = _URL_CREDENTIALS_PATTERN.sub("://", f"{type(error).__name__}: {error}")
+            if getattr(getattr(error, "certificate_error", None), "verify_code", 0) in _CERTIFICATE_TIME_ERROR_CODES:
+                exchange.error += f". {CLOCK_ADVICE}"
             if self._hook_error is not None:
                 raise self._hook_error from None
             raise UnavailableError(exchange.error) from error

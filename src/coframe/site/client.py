@@ -14,7 +14,7 @@ from coframe.audit.disclosure import DisclosureError
 from coframe.formats import get_round_format
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.blobs import BlobRef
-from coframe.protocol.encoding import Bytes, hash_bytes, hash_message
+from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, derive_trace_context
 from coframe.protocol.signatures import Signed
@@ -144,11 +144,7 @@ class SiteClient(PoolFollower):
         """Train, commit to the trace, and make the signed commitment durable. Nothing is sent."""
         record, config, credentials = current.record, current.config, self.pool.credentials
         contributor = contributor or self.contributor
-        now_ms, stored_times_ms = get_unix_time_ms(), self.store.state.commitment_times_ms
-        if (
-            max(stored_times_ms, default=0) > now_ms
-        ):  # The clock was ahead. These commitments count for one day from now.
-            await self.store.update_state(commitment_times_ms=tuple(min(item, now_ms) for item in stored_times_ms))
+        await self._correct_future_times()
         commitment_times_ms = self._check_commitment_limits(current)
         round_format = get_round_format(record.version)
         trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
@@ -156,6 +152,7 @@ class SiteClient(PoolFollower):
         if self.before_training is not None:
             await self.before_training(current)
         await self.restore_weights(record.base_weights)
+        clock_offset_ms = await self._measure_clock_offset()
         job = TrainingJob(
             record,
             config,
@@ -194,9 +191,31 @@ class SiteClient(PoolFollower):
             pending=PendingSubmission(current.signed_record, submission.commitment, None, submission.warning, count),
             last_committed_round=record.round_number,
             commitment_times_ms=(*commitment_times_ms, get_unix_time_ms()),
+            node_commitment_time_ms=UNSET
+            if clock_offset_ms is None
+            else min(max(0, get_unix_time_ms() + clock_offset_ms), MAX_INTEGER),
         )
         self.pool.connection.return_to_first_node()  # A node that was slow before the training may have recovered.
         return submission
+
+    async def _measure_clock_offset(self) -> int | None:
+        """Return by how much a node's clock is ahead of the site's, if the site has a daily limit."""
+        if self.options.max_submissions_per_day is None:
+            return None
+        try:
+            return await self.pool.request("GET", "/v1/time", int) - get_unix_time_ms()
+        except RefusalError as error:
+            if error.reason != Reason.NOT_FOUND:
+                raise
+            return None
+
+    async def _correct_future_times(self) -> None:
+        """Replace the times of a clock that was ahead. The pool's clock has no effect on any other time."""
+        state, now_ms = self.store.state, get_unix_time_ms()
+        if max(state.commitment_times_ms, default=0) > now_ms:
+            latest_ms = now_ms if state.node_commitment_time_ms is UNSET else min(now_ms, state.node_commitment_time_ms)
+            times_ms = tuple(latest_ms if time_ms > now_ms else time_ms for time_ms in state.commitment_times_ms)
+            await self.store.update_state(commitment_times_ms=times_ms)
 
     def _check_commitment_limits(self, current: Round) -> list[int]:
         """Raise ``DisclosureError`` unless the site may commit. Return the commitment times that count."""

@@ -9,6 +9,7 @@ from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 
 class NoticeKind(StrEnum):
+    CLOCK = "clock"
     KEY = "key"
     LOGS = "logs"
     EXPORT = "export"

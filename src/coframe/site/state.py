@@ -66,6 +66,8 @@ class SiteState(Message, frozen=True):
     commitment_times_ms: tuple[Count, ...] = ()  # Unix times of the commitments of the last 24 hours.
     pending: PendingSubmission | None = None
     version: Literal[1] = 1
+    # A node's Unix time at the newest commitment. It counts only in place of a time that is in the future.
+    node_commitment_time_ms: Count | UnsetType = UNSET
 
 
 class HistoryEntry(Message, frozen=True):
@@ -117,7 +119,7 @@ def _find_missing_key(path: Path, message: SiteState | History) -> str | None:
     if type(message) in (SiteState, History):  # It has no unknown key.
         return None
     stored_keys = msgspec.json.decode(path.read_bytes())
-    keys = (SiteState if isinstance(message, SiteState) else History).__struct_fields__
+    keys = msgspec.to_builtins(SiteState() if isinstance(message, SiteState) else History())
     return next((f"it lacks the key {key!r}" for key in keys if key not in stored_keys), None)
 
 
