@@ -65,6 +65,7 @@ class Dashboard:
         self._pages = Pages(self._index, runtime.identity.public_key, runtime.settings.node_index)
         self._page_lock = asyncio.Lock()  # However many browsers are open, a worker builds one page at a time.
         self._capacity = 0.0, True  # When the answer expires, and the answer.
+        self._has_room = True  # The last known value, so that a scrape that times out does not reset an alert.
         self.signed_routes = [
             Route("GET", "/v1/capacity", ANY_ROLE, self._has_capacity),
             Route("GET", STATUS_PATH, STATUS_READER_ROLES, self._get_status),
@@ -189,8 +190,9 @@ class Dashboard:
         with suppress(CoframeError, TimeoutError):
             async with asyncio.timeout(METADATA_TIMEOUT_S):
                 status = await read_status(self._context, self._control, [])
-                if health is not None and not await self._has_room_for_round(status):
-                    health = replace(health, has_capacity=False)
+                self._has_room = await self._has_room_for_round(status)
+        if health is not None and not self._has_room:
+            health = replace(health, has_capacity=False)
         settings = self._context.runtime.settings
         slow_nodes = (await fetch_routing(self._control, settings.node_index)).slow_nodes
         slowness = {str(index): index in slow_nodes for index in range(settings.node_count)}
