@@ -6,7 +6,7 @@
 
 **Cause.** The copy overwrote each `owner.json`, and a missing one was inferred from records that are the same before and after a restore.
 
-**Fix.** A restored directory has a `nodes.hashes` that allows no `nodes.json`, so the node exits and names the old file. A single node creates its database anew until the backup's records are imported. The marker `restored` makes the node refuse any data without an owner. A directory that `replace-node` writes later lacks that marker.
+**Fix.** A restored directory has a `nodes.hashes` that allows no `nodes.json`, so the node sets the old file aside. A single node creates its database anew until the backup's records are imported. The marker `restored` makes the node refuse any data without an owner. A directory that `replace-node` writes later lacks that marker.
 
 **Test.** `tests/node/cluster/test_start_state.py`: the three tests `test_a_restored_node_*`
 

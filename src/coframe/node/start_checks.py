@@ -16,9 +16,8 @@ from coframe.node.settings import (
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import check_distinct_ports, check_host
 from coframe.protocol.signatures import SigningKey
+from coframe.storage.files import fsync_directory
 from coframe.storage.metadata.sqlite import create_database, delete_database
-
-EMPTY_DIRECTORY_ADVICE = "install the restored node in an empty directory"
 
 
 def _check_addresses(directory: NodeDirectory, settings: NodeSettings) -> None:
@@ -47,16 +46,18 @@ def prepare_stored_state(directory: NodeDirectory) -> None:
     is_restored = directory.initial_records_path.exists()
     if not is_node_set_file_intact(directory.path):
         path = directory.path / NODE_SET_FILE_NAME
-        if is_restored:
-            raise CoframeError(f"{path} is from before the restore; {EMPTY_DIRECTORY_ADVICE}")
-        raise CoframeError(
-            f"{path} does not match {NODE_SET_HASHES_FILE_NAME}, so one of them is damaged; copy both from another "
-            "node, or from this node's directory in the pool directory"
-        )
+        if not is_restored:
+            raise CoframeError(
+                f"{path} does not match {NODE_SET_HASHES_FILE_NAME}, so one of them is damaged; copy both from another "
+                f"node, or delete {NODE_SET_HASHES_FILE_NAME} if you have replaced {NODE_SET_FILE_NAME} yourself"
+            )
+        # A surviving machine's file. The restored pool starts from the nodes in node.toml.
+        path.rename(path.with_name(f"{NODE_SET_FILE_NAME}.before-restore"))
+        fsync_directory(directory.path)
     if is_restored and len(read_node_set(directory.path).nodes) == 1:
         for path in (directory.etcd_state_directory, directory.etcd_previous_directory):
             if (path / WAL_PATH).exists():
-                raise CoframeError(f"{path} is from before the restore; {EMPTY_DIRECTORY_ADVICE}")
+                raise CoframeError(f"{path} is from before the restore; install the node in an empty directory")
         # No worker has used this database, and SQLite would apply a surviving machine's write-ahead log to it.
         delete_database(directory.database_path)
         create_database(directory.database_path)

@@ -67,12 +67,12 @@ def test_a_restored_node_refuses_a_disk_without_an_owner(directory):
     claim_data_directory(restored, 0)
 
 
-def test_a_restored_node_refuses_the_node_set_of_a_surviving_machine(directory):
+def test_a_restored_node_ignores_the_node_set_of_a_surviving_machine(directory):
     restored = copy_as_restored(directory)
     save_node_set(directory.path, replace(read_node_set(directory.path), generation=3))
     shutil.copytree(restored.path, directory.path, dirs_exist_ok=True)
-    with pytest.raises(CoframeError, match=r"nodes\.json is from before the restore"):
-        prepare_stored_state(directory)
+    prepare_stored_state(directory)
+    assert read_node_set(directory.path).generation == 0
 
 
 async def test_a_restored_node_ignores_the_write_ahead_log_of_a_surviving_machine(directory):

@@ -23,7 +23,8 @@ from coframe.storage.metadata.checksums import STAGE_KEY
 MINORITY_TIMEOUT_S = 10.0  # In addition to the time that the majority has taken.
 RECOVERY_REMEDY = (
     "Start every node with its current disk. If the others have a current log, delete data/etcd on this node. "
-    "Otherwise restore a backup with `coframe pool restore`"
+    "If the report is from before a restore, delete data/ on the node that holds it. Otherwise restore a "
+    "backup with `coframe pool restore`"
 )
 
 

@@ -6,11 +6,13 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
 from functools import partial
+from typing import NoReturn
 
 import structlog
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.agreement import check_agreement, check_evidence, fetch_evidence
 from coframe.node.etcd.checksum_rollout import can_all_nodes_read_checksums
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S
@@ -30,7 +32,13 @@ from coframe.node.etcd.guard import (
 from coframe.node.etcd.log_store import EpochFile, LogContent, LogStore, StoredLog, fetch_epoch
 from coframe.node.etcd.membership import plan_rejoin
 from coframe.node.etcd.process import EtcdProcess, EtcdVersionError, build_member_options, run_etcd
-from coframe.node.etcd.quorum import IDLE_POLL_INTERVAL_S, POLL_INTERVAL_S, probe_member, wait_for_quorum
+from coframe.node.etcd.quorum import (
+    IDLE_POLL_INTERVAL_S,
+    POLL_INTERVAL_S,
+    fetch_revision,
+    probe_member,
+    wait_for_quorum,
+)
 from coframe.node.etcd.rejoin import MemberChanges, fetch_cluster_id, fetch_voter_urls
 from coframe.node.etcd.scrubbing import Scrubber
 from coframe.node.etcd.step_down import step_down_when_blocking
@@ -249,6 +257,18 @@ class EtcdMember:
         log.info("etcd_cluster_founded", epoch=founding.epoch)
         return process
 
+    async def _verify_source(self, peer_index: int, gateway: EtcdGateway) -> None:
+        """The new member may get a copy of that node's database, and this node's log may have the last intact one."""
+
+        async def raise_on_lost_quorum() -> NoReturn:
+            while True:
+                await asyncio.sleep(IDLE_POLL_INTERVAL_S)
+                await fetch_revision(gateway)
+
+        verification = request_verification(self._state.node_set.nodes[peer_index], self._state.ssl_context)
+        if not await run_until_first(verification, raise_on_lost_quorum()):
+            raise UnavailableError(f"the database of node {peer_index} is damaged")
+
     async def _rejoin_cluster(self, stack: AsyncExitStack, statuses: Statuses) -> EtcdProcess:
         state, node_set, own_url = self._state, self._state.node_set, self._settings.address.etcd_peer_url
         state.member = MemberStatus("joining", state.member.run_id)
@@ -259,9 +279,7 @@ class EtcdMember:
         async with AsyncExitStack() as resources:
             await resources.enter_async_context(aclosing(gateway))
             await check_cluster_version(state, statuses)
-            # The new member may get a copy of the leader's database, and this node's log may have the last intact one.
-            if not await request_verification(node_set.nodes[peer_index], state.ssl_context):
-                raise UnavailableError(f"the database of node {peer_index} is damaged")
+            await self._verify_source(peer_index, gateway)
             report_round = await asyncio.to_thread(find_newest_report_round, self._directory)
             await stop_pool_on_rollback(store, self._settings.node_index, report_round, REJOIN_REMEDY)
             if not state.adopt_node_set(await fetch_node_set(store)):

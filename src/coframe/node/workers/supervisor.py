@@ -151,4 +151,5 @@ def run_node(node_directory: Path, trust_disk: bool = False) -> None:
     with lock_node_directory(directory):
         claim_data_directory(directory, settings.node_index)
         prepare_stored_state(directory)
+        settings = load_settings(directory.path)  # That may have set an old node set aside.
         asyncio.run(run_until_signal(lambda: supervise_node(directory, settings, worker_commands, trust_disk)))
