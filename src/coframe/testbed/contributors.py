@@ -1,10 +1,15 @@
 """What a simulated site computes: its data, its frame, and any forgery."""
 
 import shutil
+from dataclasses import replace
 from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
 
 from coframe.aggregation.assets import PoolAssets
 from coframe.alignment import generate_frame
+from coframe.audit.commitment import TrainedDelta
 from coframe.model.data import Episodes, EpisodeSource, Transitions, TransitionSource
 from coframe.protocol.encoding import derive_bytes
 from coframe.simulation.warehouse import TRANSITIONS_PER_EPISODE, generate_episodes
@@ -26,6 +31,13 @@ from coframe.testbed.workload import TRACE_FORGERIES, Behavior
 CANARY_FEATURE_COUNT = 16
 
 
+class AttackingContributor(Contributor):
+    """Submits a trace that exceeds the audit's ranges, which an honest site would decline."""
+
+    def train_delta(self, job: TrainingJob, start_weights: NDArray[np.int32]) -> TrainedDelta:
+        return replace(super().train_delta(job, start_weights), range_excess=None)
+
+
 class ForgingContributor(Contributor):
     def __init__(self, source: TransitionSource, profile: SiteProfile, thread_count: int) -> None:
         super().__init__(source, None, thread_count)
@@ -36,7 +48,7 @@ class ForgingContributor(Contributor):
         return self._forger.create_prover(directory, self.thread_count)
 
 
-class ProbeForgingContributor(Contributor):
+class ProbeForgingContributor(AttackingContributor):
     def __init__(self, source: TransitionSource, strength: float, thread_count: int) -> None:
         super().__init__(source, None, thread_count)
         self._strength = strength
@@ -47,7 +59,7 @@ class ProbeForgingContributor(Contributor):
         return contribution
 
 
-class SteeringContributor(Contributor):
+class SteeringContributor(AttackingContributor):
     def __init__(self, source: TransitionSource, strength: float, thread_count: int) -> None:
         super().__init__(source, None, thread_count)
         self._strength = strength
@@ -90,13 +102,13 @@ def create_contributor(profile: SiteProfile, episodes: Episodes, thread_count: i
         case Behavior.ROTATED_FRAME:
             return Contributor(source, generate_frame(seed), thread_count)
         case Behavior.SHEARED_FRAME:
-            return Contributor(source, generate_sheared_frame(seed, strength), thread_count)
+            return AttackingContributor(source, generate_sheared_frame(seed, strength), thread_count)
         case Behavior.POISONED_DATA:
-            return Contributor(PoisonedSource(source, strength), None, thread_count)
+            return AttackingContributor(PoisonedSource(source, strength), None, thread_count)
         case Behavior.CONSTANT_DATA:
-            return Contributor(PoisonedSource(source, strength, repeat_first_transition), None, thread_count)
+            return AttackingContributor(PoisonedSource(source, strength, repeat_first_transition), None, thread_count)
         case Behavior.SHUFFLED_ACTIONS:
-            return Contributor(PoisonedSource(source, strength, shuffle_actions), None, thread_count)
+            return AttackingContributor(PoisonedSource(source, strength, shuffle_actions), None, thread_count)
         case Behavior.STEERED_INPUTS:
             return SteeringContributor(source, strength, thread_count)
         case Behavior.FORGED_PROBES:
