@@ -245,3 +245,30 @@ async def test_retention_deletes_the_archived_submissions_of_a_lost_round(start_
     monkeypatch.setattr(pool, "list_lost_submissions", list_lost_submissions, raising=False)
     await pool.end_round()
     assert await pool.cluster.stores[0].archive.list_keys(1) == {f"v1/1/record/{report.digest}"}
+
+
+@pytest.mark.parametrize("corrupts_writes", [False, True])
+async def test_node_with_a_faulty_view_of_the_archive_destroys_no_object(
+    start_cluster, root, monkeypatch, corrupts_writes
+):
+    pool = await start_pool(start_cluster, root)
+    blob, archive = await pool.save_blob(SIZE, BlobKind.REVISION), pool.cluster.stores[0].archive
+    await pool.end_round()
+    pool.ended_round_number += 1
+    for node in (1, 2):
+        await pool.get_maintenance(node).run_pass()
+    assert list(pool.cluster.get_holdings(blob)) == [0]
+    write_blob = archive.write_blob
+
+    async def read_wrong_bytes(_):
+        return None
+
+    with monkeypatch.context() as patch:
+        patch.setattr(archive, "read_blob", read_wrong_bytes)
+        if corrupts_writes:
+            patch.setattr(archive, "write_blob", lambda blob, data: write_blob(blob, memoryview(bytes(len(data)))))
+        for _ in range(2):
+            await pool.get_maintenance(0).run_pass()
+    assert [path.read_bytes() for path in root.glob("v1/*/*/*")] == [pool.contents[blob]]
+    await pool.run_until_idle()
+    assert not pool.cluster.get_holdings(blob)

@@ -16,6 +16,10 @@ FAILURE_BACKOFF_FACTOR = 4
 TAKEOVER_DELAY_S = 30.0
 
 
+class _ReadBackError(UnavailableError):
+    pass
+
+
 class Archiver:
     def __init__(self, store: BlobStore, archive: Archive, throttle: Throttle) -> None:
         self._store = store
@@ -23,6 +27,7 @@ class Archiver:
         self._throttle = throttle
         self._failure: RefusalError | None = None
         self._retry_time = 0.0
+        self._has_failed_read = False
         self._progress: dict[int, tuple[int, float]] = {}  # By round: the unarchived count, and when it last changed.
 
     async def find_archived_blobs(self, round_number: int, blobs: Iterable[BlobRef]) -> set[BlobRef]:
@@ -76,11 +81,28 @@ class Archiver:
     async def is_object_intact(self, blob: BlobRef) -> bool:
         async with self._throttle.yield_to_traffic():
             data = await self._archive.read_blob(blob)
+        self._has_failed_read |= data is None
         return data is not None
 
     async def _upload_blob(self, blob: BlobRef) -> None:
+        """A bad read may be this node's own fault, and others may have evicted the blob, so its object stays."""
         async with self._throttle.yield_to_traffic():
-            await self._archive.write_blob(blob, await self._store.read_blob(blob))
-            if await self._archive.read_blob(blob) is None:
-                await self._archive.delete_blob(blob)  # Its key would suspend the blob's repair.
-                raise UnavailableError(f"the archive does not return the bytes written to {format_key(blob)}")
+            data = await self._store.read_blob(blob)
+            if self._has_failed_read:  # Before it overwrites an object, the node proves itself on a key of round 0.
+                trial = BlobRef(blob.kind, 0, blob.digest, blob.size)
+                try:
+                    await self._write_and_read_back(trial, data)
+                finally:
+                    await self._archive.delete_blob(trial)
+                self._has_failed_read = False
+            try:
+                await self._write_and_read_back(blob, data)
+            except _ReadBackError:
+                await run_disk_task(self._store.unreadable_blobs.add_blob, blob)  # Its key alone no longer counts.
+                raise
+
+    async def _write_and_read_back(self, blob: BlobRef, data: memoryview) -> None:
+        await self._archive.write_blob(blob, data)
+        if await self._archive.read_blob(blob) is None:
+            self._has_failed_read = True
+            raise _ReadBackError(f"the archive does not return the bytes written to {format_key(blob)}")

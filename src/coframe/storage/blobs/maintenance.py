@@ -448,6 +448,8 @@ class Maintenance:
                     if isinstance(error, CorruptBlobError):
                         inventory.holdings[blob].clear()
                     continue
+                if self._archiver is not None:  # The mark stays until the archive has an intact object.
+                    continue
             await run_disk_task(self._store.unreadable_blobs.remove_blob, blob)
             self._unreadable_blobs.discard(blob)
 
