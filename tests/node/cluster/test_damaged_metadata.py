@@ -297,3 +297,18 @@ async def test_a_stale_member_cannot_give_a_new_one_a_removed_id(pool_path):
         async with cluster.open_gateway(index) as gateway:
             own_id = (await gateway.call("maintenance/status", {}))["header"]["member_id"]
         assert own_id not in {member.member_id for member in members}
+
+
+async def test_members_that_differ_without_a_majority_stop(pool_path, monkeypatch):
+    monkeypatch.setenv("SCRUB_INTERVAL_S", "0.5")
+    async with MetadataCluster(pool_path, 3) as cluster:
+        await create_shared_record(cluster)
+        cluster.kill_node(2)
+        forge_value(cluster, 0)
+
+        async def has_no_quorum_for_damage() -> bool:
+            statuses = await cluster.fetch_member_statuses()
+            has_stopped = any("no majority shows" in cluster.get_log_path(index).read_text() for index in (0, 1))
+            return has_stopped and not any(status and status.has_quorum for status in statuses)
+
+        await wait_until(has_no_quorum_for_damage)
