@@ -72,6 +72,7 @@ SIGNED_ENDPOINTS = {
     ("POST", "/v1/restore/revisions"): SITE,
     ("PUT", "/v1/restore/weights/{number}"): SITE,
     ("POST", "/v1/restore/report"): SITE,
+    ("POST", "/v1/rollback"): SITE,
     ("GET", "/v1/admin/restore"): STATUS_READERS,
     ("POST", "/v1/admin/restore/roster"): ADMINISTRATOR,
     ("POST", "/v1/admin/restore/finish"): ADMINISTRATOR,

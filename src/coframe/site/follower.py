@@ -1,6 +1,7 @@
 """The read-only half of a site: it follows rounds and keeps the verified weights of the newest revision."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -13,6 +14,7 @@ from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof, is_record_ahead
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord
 from coframe.protocol.signatures import Signed
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
@@ -89,6 +91,7 @@ class PoolFollower:
         """
         while True:
             status = await self.pool.get_round(self._last_round, MAX_WAIT_MS)
+            await self._report_rollback(status.record)
             if status.record is not None and self._is_new_record(status.record):
                 break
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
@@ -112,6 +115,14 @@ class PoolFollower:
             await self.synchronize_weights(record.base_weights)
         self._last_round = record.round_number
         return Round(status.record, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
+
+    async def _report_rollback(self, current: Signed[RoundRecord] | None) -> None:
+        """Show the site's newest messages to a node that is behind them. The node decides whether it only lags."""
+        state = self.store.state
+        if state.record is not None and is_record_ahead(state.record.message, current.message if current else None):
+            with suppress(RefusalError):  # A node of an earlier release has no such endpoint.
+                if await self.pool.request("POST", ROLLBACK_PATH, bool, RollbackProof(state.record, state.head)):
+                    logger.error("the pool has gone back before this round", round=state.record.message.round_number)
 
     async def _update_checkpoint(self) -> None:
         try:

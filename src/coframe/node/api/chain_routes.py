@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
+from coframe.node.api import rollback_routes
 from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.http_buffers import send_buffer
@@ -111,6 +112,7 @@ async def _send_range(call: Call, data: memoryview, min_bytes_per_s: int) -> web
 
 
 ROUTES = [
+    *rollback_routes.ROUTES,
     Route("GET", "/v1/head", ANY_ROLE, get_head),
     Route("GET", "/v1/next-round", ANY_ROLE, get_next_round),
     Route("GET", "/v1/revisions", ANY_ROLE, list_revisions),

@@ -29,7 +29,7 @@ from coframe.node.runtime import open_metadata
 from coframe.node.settings import is_listed
 from coframe.node.state.initial_records import InitialRecords, import_records
 from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set, fetch_node_set, swap_node_set
-from coframe.node.state.rollback_check import check_rollback, find_newest_report_round
+from coframe.node.state.rollback_check import check_rollback, find_newest_report_round, follow_revocations
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.protocol.releases import RELEASE
@@ -219,6 +219,7 @@ class MetadataReplica:
                 self._follow_node_set(store),
                 Resizer(self._state, store, gateway).run(),
                 roll_out_checksums(self._state, store.backend),
+                follow_revocations(store),
             )
 
     async def _finish_first_start(self, store: MetadataStore) -> None:

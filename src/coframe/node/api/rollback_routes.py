@@ -1,0 +1,18 @@
+"""The endpoint through which a site stops a pool that has started from old disks. No node can tell that by itself."""
+
+from coframe.node.api.calls import SITE_ROLE, Call, Route
+from coframe.node.state.rollback_check import stop_pool_on_proof
+from coframe.protocol.members import Member
+from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
+from coframe.protocol.signatures import verify_message
+
+
+async def record_proof(call: Call, member: Member) -> bool:
+    """Return whether the pool has gone back."""
+    proof, runtime = await call.read_message(RollbackProof), call.context.runtime
+    record = verify_message(proof.record, runtime.identity.public_key)
+    head = verify_message(proof.head, runtime.identity.public_key) if proof.head else None
+    return await stop_pool_on_proof(runtime.metadata, member.name, record, head)
+
+
+ROUTES = [Route("POST", ROLLBACK_PATH, SITE_ROLE, record_proof)]
