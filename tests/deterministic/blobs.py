@@ -32,7 +32,12 @@ class SimulatedBlobStore:
         self._world = disks.world
         self._host = disks.world.nodes[node_index]
         health = SimpleNamespace(set_elected_nodes=lambda _: asyncio.sleep(0))
-        self.peers = SimpleNamespace(ping_majority=self._ping_majority, get_lagging_votes=frozenset, health=health)
+        self.peers = SimpleNamespace(
+            ping_majority=self._ping_majority,
+            get_lagging_votes=frozenset,
+            reaches_majority=lambda: len(self._world.list_connected_nodes(node_index)) >= self._world.majority,
+            health=health,
+        )
 
     async def put(self, blob: BlobRef, data: Bytes) -> None:
         verify_blob(blob, data)

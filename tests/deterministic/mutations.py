@@ -81,7 +81,7 @@ REVERTED_FIXES = {
             Edit(
                 RoundClock, "_observe_peers", {" if heartbeat.can_serve": "", "len(serving) >= peers.majority": "True"}
             ),
-            Edit(RoundClock, "_count_storage_outage", {"len(serving - unresolved) < majority": "False"}),
+            Edit(RoundClock, "_count_storage_outage", {" <= len(writing - failing)": ""}),
         ],
     ),
     "jump_after_restart": Mutation(

@@ -1,13 +1,15 @@
 """The round's time on one node of three, with a simulated monotonic clock."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import TICK_S
-from coframe.node.rounds import clock
+from coframe.node.rounds import clock, peers
 from coframe.node.rounds.clock import MAX_STORAGE_OUTAGE_S, RoundClock
 from coframe.node.rounds.peers import Heartbeat, NodeProgress
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
@@ -68,6 +70,12 @@ def test_storage_failures_stop_the_time_only_on_a_majority(node, failing_nodes, 
 @pytest.mark.parametrize(("has_api_worker", "expected_s"), [((True, False, False), 0), ((False, True, UNSET), 30)])
 def test_time_runs_only_while_a_majority_has_an_api_worker_or_an_earlier_release(node, has_api_worker, expected_s):
     node.available = {index: replace(HEALTHY, has_api_worker=value) for index, value in enumerate(has_api_worker)}
+    assert node.advance_time(30) == expected_s
+
+
+@pytest.mark.parametrize(("cut_nodes", "expected_s"), [({0}, 30), ({1, 2}, 0)])
+def test_time_stops_without_any_upload_if_no_majority_reaches_the_peer_ports(node, cut_nodes, expected_s):
+    node.available = {index: replace(HEALTHY, reaches_peer_ports=index not in cut_nodes) for index in range(3)}
     assert node.advance_time(30) == expected_s
 
 
@@ -136,3 +144,20 @@ def test_wrong_wall_clock_moves_an_opening_only_after_a_restart(
     restarted = round_view.RoundView(None, opened)
     assert compute_opening_delay_s(RoundPolicy(1), running.round_age_s) == 600
     assert compute_opening_delay_s(RoundPolicy(1), restarted.round_age_s) == restarted_delay_s
+
+
+async def test_node_that_missed_the_opening_takes_the_age_from_a_peer_and_not_from_its_wall_clock(node, monkeypatch):
+    monkeypatch.setattr(peers, "time", node)
+    monkeypatch.setattr(round_view, "get_unix_time_ms", lambda: 10**12 + 3_600_000)
+    settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
+    opened = SimpleNamespace(position=1, round_number=1, opened_at_ms=10**12)
+    paused = round_view.RoundView(None, SimpleNamespace(position=0, round_number=0))
+    node.now += 30
+    running = round_view.RoundView(None, paused.state)
+    running.adopt_state(opened)
+    node.now += 8
+    reply, has_polled = peers.Peers(settings, None, running, None, frozenset).build_heartbeat_reply(), asyncio.Event()
+    control = SimpleNamespace(call=lambda *_: asyncio.sleep(0, reply))
+    await run_until_first(peers.Peers(settings, control, paused, has_polled.set, frozenset).run(), has_polled.wait())
+    paused.adopt_state(opened)
+    assert paused.round_age_s == 8

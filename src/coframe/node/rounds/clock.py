@@ -98,7 +98,8 @@ class RoundClock:
                     timer.record_disturbance(self._time_s)
         is_serving = peers.node_index in available and not available[peers.node_index].is_stalled
         serving = {index for index, heartbeat in available.items() if heartbeat.can_serve}
-        self._is_running = is_serving and len(serving) >= peers.majority and not self._count_storage_outage(serving)
+        writing = {index for index in serving if available[index].reaches_peer_ports is not False}
+        self._is_running = is_serving and len(serving) >= peers.majority and not self._count_storage_outage(writing)
         for node_index, _ in peers.lost_at.items() - self._known_losses.items():
             timer.record_node_loss(node_index, self._time_s)
         self._known_losses = dict(peers.lost_at)
@@ -121,17 +122,19 @@ class RoundClock:
         if peers.has_overdue_heartbeat():
             timer.record_disturbance(self._time_s)
 
-    def _count_storage_outage(self, serving: Set[int]) -> bool:
+    def _count_storage_outage(self, writing: Set[int]) -> bool:
         """Return whether the next tick is an outage because no majority can store what sites send.
 
         One failing node is not enough while the others are a majority: sites have those, and one site could use it to
         hold the round open. A lost node cannot store either, but its loss also fails some requests on the others. So
-        beside lost nodes, a failure counts only until the next submission is stored.
+        beside lost nodes, a failure counts only until the next submission is stored. ``writing`` has the serving nodes
+        that reach a majority of the peer ports.
         """
         now, failed_at, majority = time.monotonic(), self._storage_failed_at, self._peers.majority
         recent = {index for index, at in failed_at.items() if now - at < STORAGE_FAILURE_LIFETIME_S}
         unresolved = {index for index, at in failed_at.items() if at > max(self._stored_at, now - SLOW_NODE_EXPIRY_S)}
-        if len(recent) < majority and not (recent & unresolved and len(serving - unresolved) < majority):
+        failing = unresolved if recent & unresolved else set()
+        if len(recent) < majority <= len(writing - failing):
             return False
         self._storage_outage_s += TICK_S
         if self._storage_outage_s > MAX_STORAGE_OUTAGE_S:

@@ -1,6 +1,7 @@
 """Heartbeats between the controllers. They only order and time the work: safety never rests on them."""
 
 import asyncio
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -60,6 +61,8 @@ class Heartbeat(Message, frozen=True):
     lagging_nodes: tuple[int, ...] = ()  # Its votes for ``select_slow_nodes``.
     progress: NodeProgress = NodeProgress()
     has_api_worker: bool | UnsetType = UNSET  # Without one, it serves no site and stores no piece for a peer.
+    reaches_peer_ports: bool | UnsetType = UNSET  # Of a majority. Otherwise it can store no submission.
+    max_round_age: tuple[Count, Count] | UnsetType = UNSET  # The newest round's number, and its age bound in ms.
 
     @property
     def can_serve(self) -> bool:
@@ -67,7 +70,7 @@ class Heartbeat(Message, frozen=True):
 
     def remove_optional_fields(self) -> "Heartbeat":
         progress = replace(self.progress, stall_ms=UNSET, upload_credit_ms=UNSET)
-        return replace(self, progress=progress, has_api_worker=UNSET)
+        return replace(self, progress=progress, has_api_worker=UNSET, reaches_peer_ports=UNSET, max_round_age=UNSET)
 
 
 def select_slow_nodes(available: Mapping[int, Heartbeat], majority: int) -> set[int]:
@@ -94,6 +97,7 @@ class Peers:
         notify: Callable[[], None],
         get_suspected_nodes: Callable[[], frozenset[int]],
         has_api_worker: Callable[[], bool] = lambda: True,
+        reaches_peer_ports: Callable[[], bool] = lambda: True,
     ) -> None:
         self.node_index = settings.node_index
         self.majority = settings.majority
@@ -108,6 +112,7 @@ class Peers:
         self._notify = notify
         self._get_suspected_nodes = get_suspected_nodes
         self._has_api_worker = has_api_worker
+        self._reaches_peer_ports = reaches_peer_ports
         self._lagging_until: dict[int, float] = {}
         self._replied_at: dict[int, float] = {}
         self._replies: dict[int, Heartbeat | None] = {
@@ -142,7 +147,14 @@ class Peers:
             tuple(sorted(lagging)),
             self.progress,
             self._has_api_worker(),
+            self._reaches_peer_ports(),
         )
+
+    def build_heartbeat_reply(self) -> Heartbeat:
+        heartbeat, age_s = self.build_heartbeat(), self._view.max_round_age_s
+        if math.isinf(age_s):
+            return heartbeat
+        return replace(heartbeat, max_round_age=(self._view.state.round_number, math.ceil(1000 * age_s)))
 
     def get_answering_nodes(self) -> dict[int, Heartbeat]:
         replies = self._replies | {self.node_index: self.build_heartbeat()}
@@ -236,11 +248,16 @@ class Peers:
 
     async def _poll_peer(self, node_index: int) -> None:
         while True:
+            sent_at = time.monotonic()
             try:
                 async with asyncio.timeout(HEARTBEAT_TIMEOUT_S):
                     reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat, HeartbeatRequest())
             except (UnavailableError, TimeoutError):
                 reply = None
+            if reply is not None and reply.max_round_age is not UNSET:
+                round_number, age_ms = reply.max_round_age
+                self._view.record_unseen_round(round_number, sent_at - age_ms / 1000)
+                reply = replace(reply, max_round_age=UNSET)  # It changes all the time, and wakes nobody.
             previous, was_available, now = self._replies[node_index], self._is_available(node_index), time.monotonic()
             self._replies[node_index], self._replied_at[node_index] = reply, now
             if was_available and not self._is_available(node_index) and record_loss(self.lost_at, node_index):

@@ -63,6 +63,7 @@ class CoreWorker:
             wakeups.notify,
             runtime.blobs.peers.get_lagging_votes,
             lambda: self._queues.has_api_worker(runtime.settings.node_index, time.monotonic()),
+            runtime.blobs.peers.reaches_majority,
         )
         self._follower = RoundFollower(runtime, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
@@ -119,7 +120,7 @@ class CoreWorker:
         await self._view.changes.wait_until(lambda: self._view.state.ended_round_number > round_number)
 
     async def _handle_heartbeat(self, request: web.Request) -> web.Response:
-        is_earlier_release, heartbeat = await request.read() == encode_message(None), self.peers.build_heartbeat()
+        is_earlier_release, heartbeat = await request.read() == encode_message(None), self.peers.build_heartbeat_reply()
         return build_reply(heartbeat.remove_optional_fields() if is_earlier_release else heartbeat)
 
     async def _handle_transfers(self, request: web.Request) -> web.Response:

@@ -152,10 +152,12 @@ class PeerGroup:
     def list_live_nodes(self) -> list[int]:
         return [index for index in range(self.node_count) if index == self.node_index or self._peers[index].is_live]
 
+    def reaches_majority(self) -> bool:
+        return len(self.list_live_nodes()) > self.fault_tolerance
+
     def get_lagging_votes(self) -> frozenset[int]:
         """Return the suspected nodes, and this one if it reaches no majority of the peer ports and so cannot write."""
-        is_cut_off = len(self.list_live_nodes()) <= self.fault_tolerance
-        return self.health.get_suspected_nodes().union([self.node_index] if is_cut_off else [])
+        return self.health.get_suspected_nodes().union([] if self.reaches_majority() else [self.node_index])
 
     def record_request(self, sender_index: int) -> None:
         if sender_index in self._peers:
