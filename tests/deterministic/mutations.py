@@ -86,7 +86,7 @@ REVERTED_FIXES = {
     ),
     "jump_after_restart": Mutation(
         "honest penalty",
-        28_000_059_880,
+        101_000_059_880,
         [Edit(RoundClock, "_observe_peers", {"self._joined_at < FAILOVER_S": "0 < 0"})],
     ),
 }
