@@ -8,7 +8,7 @@
 
 **Fix.** Every value ends with an XXH3 of its key and itself (`storage/metadata/checksums.py`). The checksum follows the value so that prefix comparisons still work. A process that reads a damaged value repeats the read on another node, and has its supervisor verify and replace the member. A rejoining node has the leader verify its database before it gives up its own voter. A comparison passes only on a majority of equal replies, and members that stay undecided stop.
 
-Earlier releases cannot read such values. So `checksum_stage` advances only once every node has answered `supervisor/release`, and until then every transaction expects its absence. Node 0 converts each old value with a write that compares it. Each member evaluates that on its own copy, so a damaged copy gets [another revision](bug-diverged-etcd-member.md) and not a valid checksum on all nodes. The last stage waits until a scan of every member finds nothing to convert: with only node 0's view, its own damage would have left the intact copies without a checksum.
+Earlier releases cannot read such values. So `checksum_stage` advances only once every node has answered `supervisor/release`, and until then every transaction expects its absence. Node 0 converts each old value that a majority of the members has, with a write that compares it. Each member evaluates that on its own copy, so a damaged copy gets [another revision](bug-diverged-etcd-member.md) and not a valid checksum on all nodes. A first version converted whatever each member had: a damaged copy and the intact ones then each got one write, and the revisions were equal again. The last stage waits until a scan of every member finds nothing to convert: with only node 0's view, its own damage would have left the intact copies without a checksum.
 
 Rejected: checksums under separate keys, which an old node would not update; and repairing a value in place, which hides that the member may have missed writes.
 

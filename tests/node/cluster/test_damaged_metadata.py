@@ -13,7 +13,7 @@ from coframe.node.etcd.agreement import check_agreement
 from coframe.node.etcd.log_store import EPOCH_FILE_NAME, EpochFile, LogStore
 from coframe.node.etcd.rejoin import fetch_cluster_id, list_members
 from coframe.node.etcd.supervisor_calls import LogSummary
-from coframe.node.etcd.write_ahead_log import DATABASE_PATH
+from coframe.node.etcd.write_ahead_log import DATABASE_PATH, read_log
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.state.ledger import READ_ONLY_KEY
 from coframe.node.state.rollback_check import RollbackError, find_newest_report_round, stop_pool_on_rollback
@@ -120,8 +120,14 @@ async def test_a_recovery_does_not_start_from_the_damaged_node(pool_path, damage
             cluster.kill_node(0)
             cluster.start_node(0)
             await cluster.wait_until_ready()
-        await create_shared_record(cluster)
-        kill_all_nodes(cluster)
+        while True:  # Only logs of one position can be compared, and an election may have lengthened one.
+            await create_shared_record(cluster)
+            kill_all_nodes(cluster)
+            paths = [cluster.get_node_directory(index).etcd_state_directory for index in range(3)]
+            if damage != "missed_write" or len({read_log(path).last_position for path in paths}) == 1:
+                break
+            cluster.start()
+            await cluster.wait_until_ready()
         if damage == "value":
             await damage_database(cluster, 0, VALUE)
         elif damage == "missed_write":
@@ -149,6 +155,7 @@ async def test_the_records_of_an_earlier_release_get_checksums_from_the_intact_c
                 return await fetch_stage(EtcdStore(gateway)) is ChecksumStage.REQUIRED
 
         await wait_until(has_checksums)
+        assert "differs from" in cluster.get_log_path(0).read_text()
         assert await read_everywhere(cluster, "key") == {VALUE}
         assert not any("differs from" in cluster.get_log_path(index).read_text() for index in (1, 2))
 

@@ -23,6 +23,7 @@ from coframe.storage.metadata.checksums import (
     advance_stage,
     fetch_stage,
     iterate_verified_pages,
+    lacks_checksum,
 )
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -64,12 +65,21 @@ async def check_upgrade_complete(directory: NodeDirectory, store: MetadataStore,
 async def _convert_replicas(replicas: Sequence[MetadataStore]) -> int:
     """Return how many records lacked a checksum.
 
-    It reads every replica: a write that compares a damaged copy converts only that copy.
+    Only a value that a majority of the replicas has gets one. A member with another then misses that write, and is
+    replaced. Converting its copy too would give it a valid checksum, and the same revision as the others.
     """
     count = 0
     for replica in replicas:
         async for page in iterate_verified_pages(replica):
-            count += await add_checksums(replica, page)
+            if pending := {key: stored for key, stored in page.items() if lacks_checksum(key, stored)}:
+                copies = await asyncio.gather(*(item.get_range(min(pending), max(pending) + "\0") for item in replicas))
+                agreed = {
+                    key: stored
+                    for key, stored in pending.items()
+                    if 2 * sum(copy.get(key) == stored for copy in copies) > len(replicas)
+                }
+                await add_checksums(replica, agreed)
+                count += len(pending)
     return count
 
 
@@ -99,7 +109,7 @@ async def advance_checksums(state: SupervisorState, backend: MetadataStore) -> b
 async def roll_out_checksums(state: SupervisorState, backend: MetadataStore) -> None:
     """Run until cancelled. The conversion needs all nodes, so node 0 does it for all."""
     while state.settings.node_index == 0:
-        with suppress(UnavailableError):
+        with suppress(UnavailableError, UnicodeError):  # The latter for a damaged key, which the scrubber finds.
             if await advance_checksums(state, backend):
                 break
         await asyncio.sleep(RETRY_INTERVAL_S)

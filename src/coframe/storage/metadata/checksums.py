@@ -98,8 +98,8 @@ async def advance_stage(backend: MetadataStore, stage: ChecksumStage, expected: 
     return await backend.commit_transaction(Transaction({**expected, STAGE_KEY: previous}, puts, (), ()))
 
 
-async def add_checksums(backend: MetadataStore, records: Mapping[str, bytes]) -> int:
-    """Convert those of the stored ``records`` that lack a checksum, and return their count.
+async def add_checksums(backend: MetadataStore, records: Mapping[str, bytes]) -> None:
+    """Convert those of the stored ``records`` that lack a checksum.
 
     Each etcd member compares its own copy. One whose copy differs then has another revision, and is replaced.
     """
@@ -110,7 +110,6 @@ async def add_checksums(backend: MetadataStore, records: Mapping[str, bytes]) ->
 
     keys = [key for key, stored in records.items() if lacks_checksum(key, stored)]
     await map_concurrently(convert_record, keys, CONVERSION_CONCURRENCY)
-    return len(keys)
 
 
 async def iterate_verified_pages(backend: MetadataStore) -> AsyncIterator[Records]:
