@@ -82,12 +82,9 @@ def test_lost_h264_message_without_stamps_or_a_pause_yields_no_corrupt_frame(tmp
     packets = encode_video(FRAMES, **H264_OPTIONS | options)
     write_video(tmp_path, packets[:lost_index] + packets[lost_index + 1 :])
     logs, keyframe_index = open_logs(tmp_path), 30 * (lost_index // 30 + 1)
-    with pytest.raises(LogError, match="no decodable frame"):
-        logs.read_frames(logs.episodes[0], keyframe_index - 2, keyframe_index - 1, (1, 2))
-    for start, stop, offset in ((0, lost_index, 0), (keyframe_index - 1, 69, 1)):
-        frames, _ = logs.read_frames(logs.episodes[0], start, stop, (1, 2))
-        expected = resize_frames(FRAMES[start + offset : stop + offset], 1, 2)
-        np.testing.assert_allclose(frames.astype(int), expected, atol=8)
+    for episode, expected in zip(logs.episodes, (FRAMES[:lost_index], FRAMES[keyframe_index:]), strict=True):
+        frames, _ = logs.read_frames(episode, 0, episode.frame_count, (1, 2))
+        np.testing.assert_allclose(frames.astype(int), resize_frames(expected, 1, 2), atol=8)
 
 
 def test_depth_image_is_refused(tmp_path):

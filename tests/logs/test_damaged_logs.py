@@ -85,9 +85,8 @@ def test_loss_that_the_log_times_hide_yields_no_corrupt_frame(tmp_path):
     log_times_ms = [100 * index - (100 if index > 25 else 50 if index == 25 else 0) for index in range(60)]
     expected_frames = write_lossy_video(tmp_path, "h264", {25}, log_times_ms)
     logs = open_logs(tmp_path)
-    with pytest.raises(LogError, match="no decodable frame"):
-        logs.read_frames(logs.episodes[0], 26, 30, (64, 64))
-    np.testing.assert_array_equal(logs.read_frames(logs.episodes[0], 39, 41, (64, 64))[0], expected_frames[40:42])
+    frames = [logs.read_frames(episode, 0, episode.frame_count, (64, 64))[0] for episode in logs.episodes]
+    np.testing.assert_array_equal(np.concatenate(frames), expected_frames[:25] + expected_frames[40:])
 
 
 @pytest.mark.parametrize("header", [CDR_HEADER, bytes(4)])

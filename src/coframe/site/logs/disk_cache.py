@@ -21,6 +21,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 T = TypeVar("T")
 
 KEY_SIZE = 16
+READER_VERSION = 2  # Increases whenever a reader returns other frames, actions or episodes for the same files.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 _SCHEMA = """
 PRAGMA auto_vacuum = FULL;
@@ -33,7 +34,7 @@ _logger = structlog.get_logger()
 
 def derive_key(*parts: object) -> bytes:
     """Hash values whose `repr` identifies them, and the release, because another one can read the files differently."""
-    return blake3(ascii((RELEASE, parts)).encode()).digest(KEY_SIZE)
+    return blake3(ascii((RELEASE, READER_VERSION, parts)).encode()).digest(KEY_SIZE)
 
 
 def describe_files(paths: Iterable[Path]) -> bytes:
@@ -78,14 +79,17 @@ class DiskCache:
             ]
         return []
 
-    def load_or_compute(self, key: bytes, version: bytes, compute: Callable[[], T]) -> T:
+    def load_or_compute(
+        self, key: bytes, version: bytes, compute: Callable[[], T], is_current: Callable[[T], bool] = lambda _: True
+    ) -> T:
         """Return the value that is stored under `key` with an equal `version`. Otherwise compute and store it."""
         with self._suppress_failures():
             rows = self._connect().execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchall()
             for (entry,) in rows:
                 if entry[:KEY_SIZE] == blake3(key + version + entry[KEY_SIZE:]).digest(KEY_SIZE):
                     value: T = pickle.loads(zlib.decompress(entry[KEY_SIZE:]))
-                    return value
+                    if is_current(value):
+                        return value
         value = compute()
         self._store_value(key, version, value)
         return value
@@ -141,9 +145,25 @@ class DiskCache:
 
 
 def load_or_read(
-    cache: DiskCache | None, path: Path, files: Iterable[Path], read: Callable[[], T], *arguments: object
+    cache: DiskCache | None,
+    path: Path,
+    files: Iterable[Path],
+    read: Callable[[], T],
+    *arguments: object,
+    list_linked_files: Callable[[T], Iterable[Path]] = lambda _: (),
 ) -> T:
-    """Call `read` for `path` and `arguments` again only if one of `files` has changed. An exception is not stored."""
+    """Call `read` for `path` and `arguments` again only if one of `files` or of the result's linked files changed.
+
+    An exception is not stored.
+    """
     if cache is None:
         return read()
-    return cache.load_or_compute(derive_key(path, path.absolute(), *arguments), describe_files(files), read)
+
+    def read_with_version() -> tuple[T, bytes]:
+        return (value := read()), describe_files(list_linked_files(value))
+
+    def is_current(entry: tuple[T, bytes]) -> bool:
+        return describe_files(list_linked_files(entry[0])) == entry[1]
+
+    key = derive_key(path, path.absolute(), *arguments)
+    return cache.load_or_compute(key, describe_files(files), read_with_version, is_current)[0]

@@ -5,11 +5,13 @@ import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import h5py
 import numpy as np
 
 from coframe.site.logs.disk_cache import describe_files
+from coframe.site.logs.hdf5_links import list_linked_files, open_file
 from coframe.site.logs.images import convert_to_rgb, decode_image
 from coframe.site.logs.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
 from coframe.site.logs.options import LogOptions
@@ -38,10 +40,13 @@ def _read_rows(dataset: h5py.Dataset, frames: range, offset: int = 0) -> Values:
     return np.asarray(rows.reshape(len(rows), -1)[indices - indices[0]])
 
 
+class _Location(NamedTuple):
+    group_name: str  # In the opened file. `Group.name` is the name in the file that an external link leads to.
+    linked_paths: tuple[Path, ...]
+
+
 @dataclass(frozen=True)
 class _Reader:
-    """An episode's location is the name of its group."""
-
     path: Path
     camera_keys: list[str]
     action_masks: ColumnMasks
@@ -49,19 +54,22 @@ class _Reader:
     frame_period_s: float | None
     action_offset: int  # 1 if row i holds the observation that follows action i.
     is_bottom_up: bool
+    swaps_red_blue: bool  # Of encoded images.
 
-    def read_vectors(self, location: str, frames: range) -> Vectors:
-        with attribute_errors(self.path), h5py.File(self.path, "r") as file:
-            group, offset = file[location], self.action_offset
+    def read_vectors(self, location: _Location, frames: range) -> Vectors:
+        with attribute_errors(self.path), open_file(self.path) as file:
+            group, offset = file[location.group_name], self.action_offset
             return Vectors(
                 np.array(frames) * (self.frame_period_s or 1.0),
                 join_columns(self.action_masks, len(frames), lambda key: _read_rows(group[key], frames, offset)),
                 join_columns(self.state_masks, len(frames), lambda key: _read_rows(group[key], frames)),
             )
 
-    def read_images(self, location: str, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler) -> None:
-        with attribute_errors(self.path), h5py.File(self.path, "r") as file:
-            images = file[location][self.camera_keys[camera_index]]
+    def read_images(
+        self, location: _Location, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler
+    ) -> None:
+        with attribute_errors(self.path), open_file(self.path) as file:
+            images = file[location.group_name][self.camera_keys[camera_index]]
             for frames in ranges:
                 for first in frames[::_FRAMES_PER_READ]:
                     for image in images[first : min(first + _FRAMES_PER_READ, frames.stop)]:
@@ -69,15 +77,18 @@ class _Reader:
                             is_channel_last = image.shape[-1] in _CHANNEL_COUNTS
                             frame = convert_to_rgb(image if is_channel_last else image.transpose(1, 2, 0))
                         else:  # ALOHA passes RGB arrays to OpenCV, which encodes them as if they were BGR.
-                            frame = decode_image(bytes(image))[..., ::-1]
+                            frame = decode_image(bytes(image))[..., :: -1 if self.swaps_red_blue else 1]
                         on_frame(frame[::-1] if self.is_bottom_up else frame)
 
-    def describe_version(self, location: str) -> object:
-        return describe_files([self.path])
+    def describe_version(self, location: _Location) -> object:
+        return describe_files([self.path, *location.linked_paths])
+
+    def list_keys(self) -> list[str]:
+        return [*self.camera_keys, *self.action_masks, *self.state_masks]
 
     def count_frames(self, group: h5py.Group) -> int:
         """Raises LogError if the arrays of the episode in `group` are inconsistent."""
-        if absent := [key for key in (*self.camera_keys, *self.action_masks, *self.state_masks) if key not in group]:
+        if absent := [key for key in self.list_keys() if group.get(key) is None]:
             raise LogError(f"{self.path}: {group.name} has no {absent[0]}")
         images, masks = group[self.camera_keys[0]], self.action_masks | self.state_masks
         for key in (*self.camera_keys[1:], *masks):
@@ -102,15 +113,15 @@ def _is_camera(item: object, allow_encoded: bool) -> bool:
     return allow_encoded and (item.dtype == np.uint8 if item.ndim == 2 else item.ndim == 1 and item.dtype.kind in "SO")
 
 
-def _list_numeric_keys(group: h5py.Group) -> list[str]:
+def _list_numeric_keys(group: h5py.Group, ancestors: tuple[h5py.Group, ...] = ()) -> list[str]:
+    """Unlike `visititems`, this follows soft and external links."""
     keys = []
-
-    def visit_item(key: str, item: object) -> None:
-        is_numeric = isinstance(item, h5py.Dataset) and item.ndim in (1, 2) and item.dtype.kind in "fi"
-        if is_numeric and not key.startswith("next_obs/"):
+    for key in sorted(group):
+        item = group.get(key)
+        if isinstance(item, h5py.Dataset) and item.ndim in (1, 2) and item.dtype.kind in "fi":
             keys.append(key)
-
-    group.visititems(visit_item)
+        elif isinstance(item, h5py.Group) and key != "next_obs" and item not in (*ancestors, group):
+            keys += [f"{key}/{name}" for name in _list_numeric_keys(item, (*ancestors, group))]
     return keys
 
 
@@ -143,18 +154,19 @@ def _limit_metadata_cache(file: h5py.File) -> None:
 
 def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
     [path] = paths
-    with attribute_errors(path), h5py.File(path, "r") as file:
+    with attribute_errors(path), open_file(path) as file:
         _limit_metadata_cache(file)
         format_name, image_key, groups = _find_groups(path, file)
         names = sorted(groups, key=build_sort_key)
-        first = next((groups[name] for name in names if image_key in groups[name]), None)
+        candidates = (group for group in map(groups.get, names) if isinstance(group, h5py.Group))
+        first = next((group for group in candidates if isinstance(group.get(image_key), h5py.Group)), None)
         if first is None:
             raise LogError(f"{path} has no group data/demo_N/obs, expected camera observations")
         cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]
         recording = Recording(path, format_name, cameras, choose_cameras(path, options, cameras, allow_any_camera))
 
         def iterate_episode_values(key: str) -> Iterator[Values]:
-            datasets = (groups[name].get(key, ()) for name in names)
+            datasets = (group.get(key, ()) for group in map(groups.get, names) if isinstance(group, h5py.Group))
             return (_read_rows(dataset, range(len(dataset))) for dataset in datasets if len(dataset))
 
         def select_vector(kind: VectorKind, keys: Sequence[str]) -> tuple[Columns, ColumnMasks]:
@@ -174,12 +186,22 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
             frame_period_s=frame_rate and 1 / frame_rate,
             action_offset=int(format_name == "libero"),
             is_bottom_up=attributes.get("macros_image_convention") in ("opengl", b"opengl"),
+            swaps_red_blue=options.swap_red_blue is not False,
         )
+        is_encoded = any(first[key].ndim < 4 for key in reader.camera_keys)
+        recording.uses_swap_red_blue = is_encoded
         for name in names:
+            group_name = "/" if format_name == "aloha" else f"/data/{name}"
             try:
-                group = groups[name]
-                frame_count = reader.count_frames(group)
-                recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, group.name))
+                with attribute_errors(f"{path}: {group_name}"):
+                    keys = [f"{group_name}/{key}" for key in reader.list_keys()]
+                    linked_paths, problem = list_linked_files(file, keys)
+                    recording.linked_paths |= linked_paths
+                    if problem:
+                        raise LogError(f"{path}: episode {name}: {problem}")
+                    frame_count = reader.count_frames(file[group_name])
+                location = _Location(group_name, tuple(sorted(linked_paths)))
+                recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, location))
             except LogError as error:
                 recording.unreadable.append(EpisodeProblem(name, str(error)))
     return recording

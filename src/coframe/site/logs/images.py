@@ -4,17 +4,17 @@ import io
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import Image
+from PIL import Image, ImageOps
 
 from coframe.site.logs.reader import Frame
 
 
 def decode_image(data: bytes) -> Frame:
-    """Decode a JPEG, PNG or WebP image."""
+    """Decode a JPEG, PNG or WebP image, upright by its EXIF orientation."""
     with Image.open(io.BytesIO(data), formats=("JPEG", "PNG", "WEBP")) as image:
         if image.mode.startswith("I"):  # Pillow would clip each value at 255.
             raise ValueError("the image has one 16-bit channel, as a depth map does, expected 8-bit color or gray")
-        return np.asarray(image.convert("RGB"))
+        return np.asarray(ImageOps.exif_transpose(image).convert("RGB"))
 
 
 def convert_to_rgb(pixels: NDArray[np.uint8]) -> Frame:

@@ -45,7 +45,13 @@ def _index_recording(
         read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
         is_any_camera = allow_any_camera and options.camera is None
         recording: Recording = load_or_read(
-            cache, found.paths[0], found.iterate_files(), index_files, read_options, is_any_camera
+            cache,
+            found.paths[0],
+            found.iterate_files(),
+            index_files,
+            read_options,
+            is_any_camera,
+            list_linked_files=lambda result: sorted(result.linked_paths),
         )
     except ChoiceError:
         raise
@@ -133,6 +139,7 @@ class _IndexBuilder:
         self._matched_patterns: set[str | int] = set()
         self._first_names: list[str] = []
         self._unselected_count = 0
+        self._uses_swap_red_blue = False
 
     def _is_selected(self, name: str) -> bool:
         patterns = {pattern for pattern in self._options.episodes if is_match(name, str(pattern))}
@@ -142,7 +149,10 @@ class _IndexBuilder:
     def add_recording(self, recording: Recording) -> None:
         findings = self.findings
         findings.missing += [message for name, message in recording.missing if self._is_selected(name)]
-        findings.unreadable += [message for name, message in recording.unreadable if self._is_selected(name)]
+        findings.unreadable += [
+            message for name, message in recording.unreadable if not name or self._is_selected(name)
+        ]
+        self._uses_swap_red_blue |= recording.uses_swap_red_blue
         findings.notes |= dict.fromkeys(recording.notes)
         findings.dropped_frames += recording.dropped_frames
         self._cameras |= dict.fromkeys(recording.available_cameras)
@@ -251,6 +261,8 @@ class _IndexBuilder:
             self.findings.add_note(
                 f"the logs have no command topic, so the action is the measured {reference.actions.keys[0]}"
             )
+        if self._options.swap_red_blue is not None and not self._uses_swap_red_blue:
+            self.findings.add_note("`swap_red_blue` has no effect, because each camera's format has a channel order")
         if self._unselected_count:
             self.findings.add_note(f"`episodes` leaves out {self._unselected_count:,} episodes")
 

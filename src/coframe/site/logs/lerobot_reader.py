@@ -1,6 +1,7 @@
 """Reads the rows and the video frames of a LeRobot episode."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import chain, islice
@@ -14,7 +15,7 @@ import pyarrow.parquet as parquet
 
 from coframe.site.logs.disk_cache import describe_files
 from coframe.site.logs.images import decode_image
-from coframe.site.logs.reader import FrameHandler, LogError, Values, Vectors, attribute_errors
+from coframe.site.logs.reader import Frame, FrameHandler, LogError, Values, Vectors, attribute_errors
 from coframe.site.logs.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
@@ -26,6 +27,9 @@ _INITIAL_SEEK_DISTANCE_S = 0.1
 class VideoLocation(NamedTuple):
     path: str
     start_s: float
+    stop_s: float | None = None
+    frame_ticks: Sequence[int] = ()  # The presentation time of each row's frame, once the episode is aligned.
+    tick_s: float = 0.0
 
 
 class Location(NamedTuple):
@@ -99,7 +103,13 @@ def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRow
                 f"expected {location.frame_count} as in the metadata"
             )
         if "frame_index" in table.column_names:
-            rows = rows[np.argsort(_convert_column(table, "frame_index")[rows, 0], kind="stable")]
+            frame_indices = _convert_column(table, "frame_index")[rows, 0]
+            if 1 < (distinct_count := len(np.unique(frame_indices))) < len(rows):
+                raise LogError(
+                    f"{path}: episode {location.episode_index} has {distinct_count} distinct values of frame_index, "
+                    f"expected {len(rows)}"
+                )
+            rows = rows[np.argsort(frame_indices, kind="stable")]
         keys = [*keys, "timestamp"] if "timestamp" in table.column_names else keys
         return EpisodeRows(rows.tolist(), {key: _convert_column(table, key)[rows] for key in keys})
 
@@ -120,13 +130,30 @@ def _seek_frames(container: av.container.InputContainer, time_s: float) -> Itera
         distance_s = max(_INITIAL_SEEK_DISTANCE_S, 2 * distance_s)
 
 
-def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float, on_frame: FrameHandler) -> None:
-    """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
+@contextmanager
+def open_video(path: Path) -> Iterator[av.container.InputContainer]:
     with (
         attribute_errors(path),
         path.open("rb") as file,
         av.open(file, "r", container_options=_NO_PROTOCOLS) as container,
     ):
+        yield container
+
+
+def _convert_frame(frame: av.VideoFrame) -> Frame:
+    """Return the pixels as a player shows them: rotated and mirrored by the display matrix."""
+    pixels = np.asarray(frame.to_ndarray(format="rgb24"), np.uint8)
+    if (side_data := frame.side_data.get("DISPLAYMATRIX")) is None:
+        return pixels
+    (x_to_x, x_to_y), (y_to_x, y_to_y) = np.frombuffer(bytes(side_data), np.int32).reshape(3, 3)[:2, :2].tolist()
+    if abs(x_to_y) > abs(x_to_x):
+        pixels, x_to_x, y_to_y = pixels.transpose(1, 0, 2), y_to_x, x_to_y
+    return pixels[:: -1 if y_to_y < 0 else 1, :: -1 if x_to_x < 0 else 1]
+
+
+def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float, on_frame: FrameHandler) -> None:
+    """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
+    with open_video(path) as container:
         container.streams.video[0].codec_context.thread_count = 1
         for times in time_ranges:
             index = 0
@@ -134,7 +161,7 @@ def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float,
                 if frame.is_corrupt:  # The decoder has concealed an error, which later frames inherit without the flag.
                     raise LogError(f"{path}: the video is damaged at {frame.time:.3f} s")
                 while index < len(times) and abs(frame.time - times[index]) <= tolerance_s:
-                    on_frame(np.asarray(frame.to_ndarray(format="rgb24"), np.uint8))
+                    on_frame(_convert_frame(frame))
                     index += 1
                 if index == len(times) or frame.time > times[index]:
                     break
@@ -183,9 +210,9 @@ class LeRobotReader:
     ) -> None:
         rows = read_rows(self.root, location, [])
         if (video := location.videos[camera_index]) is not None:
-            times = video.start_s + rows.get_times(self.fps)
+            times = np.array(video.frame_ticks) * video.tick_s
             time_ranges = [times[frames.start : frames.stop] for frames in ranges]
-            _decode_video(self.root / video.path, time_ranges, 0.49 / self.fps, on_frame)
+            _decode_video(self.root / video.path, time_ranges, video.tick_s / 2, on_frame)
             return
         path = self.root / location.data_path
         row_indices = [rows.row_indices[index] for frames in ranges for index in frames]

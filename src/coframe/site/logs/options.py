@@ -40,7 +40,7 @@ class LogOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     action_scale: dict[str, float] = {}  # A factor for each column name or glob pattern. The last match applies.
     state_scale: dict[str, float] = {}
     fps: Annotated[float, msgspec.Meta(ge=0.001, le=10_000)] | None = None  # For HDF5 files that store no frame rate.
-    swap_red_blue: bool | None = None  # ROS: for images whose format does not settle the channel order.
+    swap_red_blue: bool | None = None  # ROS and ALOHA: for images whose format does not settle the channel order.
     check_ranges: bool = True
     frame_size: tuple[_FrameSide, _FrameSide] | None = None  # `pool init`: the stem's height and width.
 

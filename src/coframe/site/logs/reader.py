@@ -57,7 +57,7 @@ class LogEpisode(NamedTuple):
 
 
 class EpisodeProblem(NamedTuple):
-    name: str
+    name: str  # Empty if the affected episodes are unknown.
     message: str
 
 
@@ -82,12 +82,14 @@ class Recording:
     actions: Columns = field(default_factory=Columns)
     states: Columns = field(default_factory=Columns)
     has_measured_action: bool = False  # No command was recorded, so the default action is a joint state.
+    uses_swap_red_blue: bool = False  # A camera's format does not settle the channel order.
     reader: EpisodeReader | None = None  # None if there is no episode.
     episodes: list[LogEpisode] = field(default_factory=list)
     missing: list[EpisodeProblem] = field(default_factory=list)
     unreadable: list[EpisodeProblem] = field(default_factory=list)
     dropped_frames: Counter[str] = field(default_factory=Counter)  # By cause.
     notes: list[str] = field(default_factory=list)
+    linked_paths: set[Path] = field(default_factory=set)  # Other files that the recording refers to.
 
 
 def describe_lfs_pointer(path: Path) -> str | None:

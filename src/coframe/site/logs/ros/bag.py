@@ -106,14 +106,20 @@ class Topic:
     def list_paths(self, first_time: int, last_time: int) -> list[Path]:
         return [self.files[int(index)][0] for index in np.unique(self._select_blocks(first_time, last_time)["file"])]
 
-    def iterate_messages(self, first_time: int, last_time: int) -> Iterator[Message]:
+    def iterate_messages(self, first_time: int, last_time: int, skip_unreadable: bool = False) -> Iterator[Message]:
         """Yield the messages from `first_time` to `last_time`, inclusive, in order of time. Blocks may overlap."""
         pending: list[Message] = []
         sequence_numbers = count()
         for block in self._select_blocks(first_time, last_time):
             while pending and pending[0].time < block["first_time"]:
                 yield heapq.heappop(pending)
-            for message in self.read_block(block, sequence_numbers):
+            try:
+                messages = self.read_block(block, sequence_numbers)
+            except LogError:
+                if not skip_unreadable:
+                    raise
+                continue
+            for message in messages:
                 if first_time <= message.time <= last_time:
                     heapq.heappush(pending, message)
         yield from sorted(pending)
@@ -132,12 +138,13 @@ class BagIndex(NamedTuple):
     topics: dict[str, Topic]
     times: dict[str, Times]  # Ascending.
     notes: list[str]
+    stored_times: dict[str, Times]  # In file order, for the topics whose log time falls somewhere.
 
 
 def index_bag(paths: Sequence[Path], is_needed: Callable[[Channel], bool]) -> BagIndex:
     """Index the files of one bag. `topics` and `times` cover the channels that satisfy `is_needed`."""
-    bag = BagIndex({}, {}, {}, [])
-    times, blocks = defaultdict(list), defaultdict(list)
+    bag = BagIndex({}, {}, {}, [], {})
+    times, blocks, counts = defaultdict(list), defaultdict(list), defaultdict(list)
     files: defaultdict[str, dict[int, tuple[Path, dict[int, Channel]]]] = defaultdict(dict)
     shared_channels: dict[Channel, Channel] = {}  # Every file repeats the message definitions.
     for file_index, path in enumerate(paths):
@@ -153,10 +160,23 @@ def index_bag(paths: Sequence[Path], is_needed: Callable[[Channel], bool]) -> Ba
                 times[channel.topic].append(np.frombuffer(index.times[channel_id], np.int64))
                 blocks[channel.topic].append(np.frombuffer(index.block_fields[channel_id], BLOCK_TYPE))
                 blocks[channel.topic][-1]["file"] = file_index
+                counts[channel.topic].append(np.frombuffer(index.block_counts[channel_id], np.int64))
     for name in files:
-        bag.times[name] = np.sort(np.concatenate(times.pop(name)))
+        stored_times = _join_channels(times.pop(name), blocks[name], counts.pop(name))
+        bag.times[name] = np.sort(stored_times)
+        if (np.diff(stored_times) < 0).any():
+            bag.stored_times[name] = stored_times
         bag.topics[name] = Topic(name, bag.channels[name].type_name, files[name], _merge_blocks(blocks.pop(name)))
     return bag
+
+
+def _join_channels(times: list[Times], blocks: list[Blocks], counts: list[Times]) -> Times:
+    """Return a topic's log times in file order. Within a block, the channels are merged by time."""
+    if len(times) == 1:
+        return times[0]
+    rows, row_counts, joined = np.concatenate(blocks), np.concatenate(counts), np.concatenate(times)
+    latest = np.concatenate([np.maximum.accumulate(part) for part in np.split(joined, np.cumsum(row_counts)[:-1])])
+    return joined[np.lexsort((latest, rows["start"].repeat(row_counts), rows["file"].repeat(row_counts)))]
 
 
 def _merge_blocks(parts: list[Blocks]) -> Blocks:

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import product
 from typing import Any
 
 import av
@@ -21,6 +22,8 @@ _ALIASES = {"8uc1": "mono8", "8uc3": "bgr8", "8uc4": "bgra8", "yuv422": "uyvy", 
 _INTERLEAVED_ENCODING = re.compile(r"(rgba?|bgra?|mono(?=8)|bayer_(?:rggb|bggr|gbrg|grbg))(8|16)")
 # image_transport's subscribers disagree on "compressed rgb8"; see journal/dependency-review.md.
 _UNSETTLED_ORDER = re.compile(r"compressed rgb|^8uc[34]")
+_ALIGNMENTS = (2, 4, 8, 16, 32, 64, 128)
+_MAX_UNSET_CHROMA = 16
 _YUV_FORMATS = {"uyvy": "uyvy422", "yuyv": "yuyv422", "nv12": "nv12", "nv21": "nv21"}
 
 
@@ -33,13 +36,42 @@ def _convert_bayer(mosaic: NDArray[np.uint8], pattern: str) -> Frame:
     return cells.repeat(2, axis=0).repeat(2, axis=1)
 
 
+def _split_rows(data: bytes, height: int, row_size: int, step: int) -> NDArray[np.uint8]:
+    """Return [height, row_size]. Drivers pad the rows, the height or both, and `step` can omit the rows' padding."""
+    pixels, step = np.frombuffer(data, np.uint8), max(step, row_size)
+    strides = {len(data) // height} if len(data) % height == 0 and len(data) >= height * row_size else set()
+    if len(data) > height * step and len(data) % step == 0:
+        # Only a usual alignment makes a padded height more likely than padded rows.
+        is_aligned = any(len(data) // step == height + -height % alignment for alignment in _ALIGNMENTS)
+        strides = strides | {step} if is_aligned or not strides else strides
+    for row_alignment, alignment in product(_ALIGNMENTS, repeat=2):
+        for stride in (step + -step % row_alignment, step + -step % (3 * row_alignment)) if not strides else ():
+            if len(data) == stride * (height + -height % alignment):
+                strides.add(stride)
+    if not strides:
+        raise ValueError(f"the image has {len(data)} bytes, expected height {height} times step {step}")
+    candidates = [pixels[: height * stride].reshape(height, stride)[:, :row_size] for stride in sorted(strides)]
+    if len(candidates) == 1:
+        return candidates[0]
+    # A wrong stride shears the image. Rows two apart have equal Bayer filters.
+    return min(candidates, key=lambda rows: int(np.abs(rows[2:].astype(np.int16) - rows[:-2]).sum()))
+
+
 def _convert_yuv(data: bytes, encoding: str, height: int, width: int, step: int) -> Frame:
     is_planar = encoding.startswith("nv")
     row_size = width if is_planar else 2 * width
-    rows = np.frombuffer(data, np.uint8).reshape(-1, step or row_size)[:, :row_size]
-    # Publishers disagree on whether `height` includes the rows of the chroma plane.
-    frame = av.VideoFrame(width, len(rows) * 2 // 3 if is_planar else height, _YUV_FORMATS[encoding])
-    for plane, plane_rows in zip(frame.planes, (rows[: frame.height], rows[frame.height :]), strict=False):
+    if is_planar:
+        if len(data) % (step := max(step, row_size)) or len(data) < height * step:
+            raise ValueError(f"the image has {len(data)} bytes, expected at least {height} whole rows of step {step}")
+        rows = np.frombuffer(data, np.uint8).reshape(-1, step)[:, :row_size]
+        # Publishers disagree on whether `height` includes the rows of the chroma plane. Each plane can be padded.
+        chroma_start = len(rows) * 2 // 3
+        height = min(height, chroma_start)
+        planes = [rows[:height], rows[chroma_start : chroma_start + (height + 1) // 2]]
+    else:
+        planes = [_split_rows(data, height, row_size, step)]
+    frame = av.VideoFrame(width, height, _YUV_FORMATS[encoding])
+    for plane, plane_rows in zip(frame.planes, planes, strict=True):
         plane.update(np.pad(plane_rows, ((0, 0), (0, plane.line_size - row_size))).tobytes())
     return np.asarray(frame.to_ndarray(format="rgb24"), np.uint8)
 
@@ -55,7 +87,7 @@ def convert_raw_image(fields: dict[str, Any]) -> Frame:
         )
     layout, sample_size = match[1], int(match[2]) // 8
     channel_count = len(layout) if layout.startswith(("rgb", "bgr")) else 1
-    rows = np.frombuffer(data, np.uint8).reshape(height, -1)[:, : width * channel_count * sample_size]
+    rows = _split_rows(data, height, width * channel_count * sample_size, step)
     pixels = rows.reshape(height, width, channel_count, sample_size)[..., 0 if fields.get("is_bigendian") else -1]
     if layout.startswith("bayer"):
         return _convert_bayer(pixels[..., 0], layout[-4:])
@@ -73,35 +105,71 @@ def convert_image(fields: dict[str, Any]) -> Frame:
     return frame
 
 
+def _convert_video_frame(frame: av.VideoFrame, description: str) -> Frame:
+    """ffmpeg_image_transport stores a Bayer or gray image as the luma plane, and leaves the chroma planes zero.
+
+    Its `description` is "codec;pixel format;encoded image's encoding;original encoding".
+    """
+    parts = description.split(";")
+    match = re.search(r"mono(?:8|16)|8uc1|bayer_([rgb]{4})", parts[2] if len(parts) > 2 else description)
+    pixels = np.asarray(frame.to_ndarray(format="rgb24"), np.uint8)
+    if match is None:
+        return pixels
+    planes = np.asarray(frame.to_ndarray(format="yuv444p"), np.uint8)
+    if planes[1:].mean() <= _MAX_UNSET_CHROMA:
+        luma = frame.planes[0]
+        is_8_bit = frame.format.components[0].bits == 8
+        gray = (
+            np.frombuffer(bytes(luma), np.uint8).reshape(-1, luma.line_size)[:, : frame.width]
+            if is_8_bit
+            else planes[0]
+        )
+    elif np.abs(planes[1:].astype(np.int16) - 128).max() <= 2:
+        gray = pixels[..., 1]
+    else:  # The publisher has converted the image to color.
+        return pixels
+    return _convert_bayer(gray, match[1]) if match[1] else convert_to_rgb(gray[..., None])
+
+
 @dataclass(frozen=True)
 class Camera:
     topic: Topic
     video: Video | None  # None if each message is a whole image.
     swaps_red_blue: bool
+    description: str  # The first message's format or encoding, in lowercase.
+
+    @property
+    def has_unsettled_order(self) -> bool:
+        return self.video is None and bool(_UNSETTLED_ORDER.search(self.description))
 
     @classmethod
     def from_topic(cls, topic: Topic, times: Times, swap_red_blue: bool | None) -> "Camera":
         message = next(topic.iterate_messages(int(times[0]), int(times[-1])))
         fields = get_fields(message.decode())
-        if codec := find_codec(fields):
-            return cls(topic, Video.from_topic(topic, times, codec), False)
         description = str(fields.get("format") or fields.get("encoding")).lower()
+        if codec := find_codec(fields):
+            return cls(topic, Video.from_topic(topic, times, codec), False, description)
         if swap_red_blue is None and "compressed rgb" in description:
             raise ChoiceError(
                 f"{message.path}: {topic.name} has the format {description!r}, in which some publishers store red and "
                 "blue swapped; compare `coframe data preview --swap-red-blue true` with false, and set `swap_red_blue`"
             )
-        return cls(topic, None, bool(swap_red_blue and _UNSETTLED_ORDER.search(description)))
+        return cls(topic, None, bool(swap_red_blue and _UNSETTLED_ORDER.search(description)), description)
 
     def read_frames(self, times: Times, on_frame: FrameHandler) -> None:
         """Call `on_frame` with the frame at each of the ascending `times`, which may repeat."""
         index = 0
-        for time, frame in self._convert_images(times) if self.video is None else self.video.iterate_frames(times):
+        for time, frame in (
+            self._convert_images(times) if self.video is None else self._convert_video(self.video, times)
+        ):
             while index < len(times) and times[index] == time:
                 on_frame(frame)
                 index += 1
         if index < len(times):
             raise ValueError(f"{self.topic.name} has no decodable frame at log time {times[index]} ns")
+
+    def _convert_video(self, video: Video, times: Times) -> Iterator[tuple[int, Frame]]:
+        return ((time, _convert_video_frame(frame, self.description)) for time, frame in video.iterate_frames(times))
 
     def _convert_images(self, times: Times) -> Iterator[tuple[int, Frame]]:
         selected_times = set(times.tolist())

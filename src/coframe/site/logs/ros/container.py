@@ -36,18 +36,20 @@ class Channel(NamedTuple):
 
 
 class ContainerIndex:
-    """The channels of one file, and the log times and blocks of each channel's messages."""
+    """The channels of one file, and the log times and blocks of each channel's messages, in file order."""
 
     def __init__(self) -> None:
         self.channels: dict[int, Channel] = {}
         self.times: defaultdict[int, array[int]] = defaultdict(lambda: array("q"))
         self.block_fields: defaultdict[int, array[int]] = defaultdict(lambda: array("q"))
+        self.block_counts: defaultdict[int, array[int]] = defaultdict(lambda: array("q"))  # Of messages.
         self.truncation: str | None = None  # Why the end of the file is not indexed.
 
     def add_block(self, start: int, stop: int, size: int, times_by_channel: Mapping[int, Sequence[int]]) -> None:
         for channel_id, times in times_by_channel.items():
             if times:
                 self.times[channel_id].extend(times)
+                self.block_counts[channel_id].append(len(times))
                 self.block_fields[channel_id].extend((min(times), max(times), 0, start, stop, size))
 
 

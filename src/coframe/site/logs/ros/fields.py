@@ -24,6 +24,7 @@ class NumericField(NamedTuple):
     label: str | int  # The index, for an element of a message that is only a list without names.
     path: _Path  # The fields and indices that lead to the value.
     name_parts: _Path  # Like `path`, with names instead of indices where the message gives them.
+    problem: str | None = None  # Why the value has no name. It matters only if the value is selected.
 
     def is_selected_by(self, field_path: str) -> bool:
         candidates = (".".join(self.path), ".".join(self.name_parts), str(self.label))
@@ -57,7 +58,12 @@ def _label_joint(name_parts: _Path, joint: str) -> str:
 def _visit_list(items: list[Any], path: _Path, name_parts: _Path, names: Sequence[str]) -> Iterator[NumericField]:
     field = path[-1] if path else ""
     if names and items and len(items) != len(names) and field in _JOINT_FIELDS:
-        raise ValueError(f"{'.'.join(path)} has {len(items)} values, expected one for each of {len(names)} names")
+        problem = f"{'.'.join(path)} has {len(items)} values, expected one for each of {len(names)} names"
+        # Any of the joints could be the one without a value, so an option that names a joint's value selects it.
+        for index, number in enumerate(_visit_list(items, path, name_parts, ())):
+            joint = names[min(index, len(names) - 1)]
+            yield NumericField(_label_joint(name_parts, joint), number.path, (*name_parts, joint), problem)
+        return
     for index, item in enumerate(items):
         item_path = (*path, str(index))
         if isinstance(item, str):

@@ -8,11 +8,10 @@ _PROFILES_WITH_CHROMA_FORMAT = frozenset((44, 83, 86, 100, 110, 118, 122, 128, 1
 _MAX_HEADER_SIZE = 1024  # Holds all scaling lists.
 
 
-class _BitReader:
+class BitReader:
     """Raises ValueError past the end."""
 
-    def __init__(self, unit: bytes) -> None:
-        payload = unit[1:_MAX_HEADER_SIZE].replace(b"\0\0\3", b"\0\0")
+    def __init__(self, payload: bytes) -> None:
         self._value, self._remaining_count = int.from_bytes(payload), 8 * len(payload)
 
     def read_bits(self, count: int) -> int:
@@ -26,7 +25,11 @@ class _BitReader:
         return (1 << zero_count) - 1 + self.read_bits(zero_count)
 
 
-def _skip_scaling_list(bits: _BitReader, size: int) -> None:
+def _open_unit(unit: bytes) -> BitReader:
+    return BitReader(unit[1:_MAX_HEADER_SIZE].replace(b"\0\0\3", b"\0\0"))
+
+
+def _skip_scaling_list(bits: BitReader, size: int) -> None:
     scale = 8
     for _ in range(size):
         code = bits.read_golomb()
@@ -34,7 +37,7 @@ def _skip_scaling_list(bits: _BitReader, size: int) -> None:
             return
 
 
-def _read_frame_number_width(bits: _BitReader) -> int:
+def _read_frame_number_width(bits: BitReader) -> int:
     """Return the bit count of `frame_num`, or 0 if the slice header has a field before it, or gaps are allowed."""
     profile, has_color_planes = bits.read_bits(24) >> 16, False
     bits.read_golomb()
@@ -69,9 +72,9 @@ class FrameNumbers:
         with suppress(ValueError):
             for unit in filter(None, packet.split(START_CODE)[1:]):
                 if (unit_type := unit[0] & 0x1F) == _SEQUENCE_PARAMETER_SET:
-                    self._width = _read_frame_number_width(_BitReader(unit))
+                    self._width = _read_frame_number_width(_open_unit(unit))
                 elif unit_type in (_SLICE, _IDR_SLICE) and self._width:
-                    bits, previous = _BitReader(unit), self._reference_number
+                    bits, previous = _open_unit(unit), self._reference_number
                     _ = bits.read_golomb(), bits.read_golomb(), bits.read_golomb()  # Position, type and parameters.
                     number = bits.read_bits(self._width)
                     if unit[0] >> 5:

@@ -84,13 +84,14 @@ class McapContainer:
 
     def _read_message_indexes(self, summary: Summary, index: ContainerIndex) -> bool:
         """Fill `index` without decompressing a chunk. Return whether the file's indexes cover all of its messages."""
-        for chunk in summary.chunk_indexes:
+        for chunk in sorted(summary.chunk_indexes, key=lambda chunk: chunk.chunk_start_offset):
             if not chunk.message_index_offsets:
                 return False
             stop, times = chunk.chunk_start_offset + chunk.chunk_length, {}
             for _, content in _split_records(self._read_bytes(stop, stop + chunk.message_index_length)):
                 channel_id, size = _MESSAGE_INDEX_PREFIX.unpack_from(content)
-                times[channel_id] = np.frombuffer(content, "<i8", size // 8, _MESSAGE_INDEX_PREFIX.size)[::2].tolist()
+                entries = np.frombuffer(content, "<i8", size // 8, _MESSAGE_INDEX_PREFIX.size).reshape(-1, 2)
+                times[channel_id] = entries[np.argsort(entries[:, 1]), 0].tolist()
             index.add_block(chunk.chunk_start_offset, stop, chunk.uncompressed_size, times)
         message_count = sum(map(len, index.times.values()))
         is_complete = summary.statistics is None or summary.statistics.message_count == message_count

@@ -21,6 +21,7 @@ from coframe.site.logs.options import LogOptions, split_names
 from coframe.site.logs.reader import (
     ChoiceError,
     Columns,
+    EpisodeProblem,
     FrameHandler,
     LogEpisode,
     LogError,
@@ -30,6 +31,7 @@ from coframe.site.logs.reader import (
 )
 from coframe.site.logs.ros.bag import BagIndex, get_format, index_bag
 from coframe.site.logs.ros.camera import Camera
+from coframe.site.logs.ros.clock import find_repeated_intervals, is_stored_unordered
 from coframe.site.logs.ros.container import Channel, Times, estimate_period
 from coframe.site.logs.ros.signals import Signal, choose_timeout, find_expired_frames, survey_topic
 from coframe.site.logs.ros.topics import is_camera, is_command, is_joint_state
@@ -130,6 +132,16 @@ class _EpisodeFinder:
             is_expired = find_expired_frames(message_times, self._times, timeout)
             self.drop_frames(is_expired, f"{source_name} has been silent for longer than `command_timeout_ms`")
 
+    def _remove_duplicates(self, camera: Camera) -> None:
+        """Unlike a dropped frame, a duplicate does not end the episode."""
+        if camera.video is not None and (duplicates := list(camera.video.scan.duplicate_times)):
+            name = camera.topic.name
+            self._bag.times[name] = self._bag.times[name][~np.isin(self._bag.times[name], duplicates)]
+            if name == self._recording.cameras[0]:
+                is_kept = ~np.isin(self._times, duplicates)
+                self._count_dropped(int((self._is_usable & ~is_kept).sum()), f"{name} repeats an earlier message")
+                self._times, self._is_usable = self._times[is_kept], self._is_usable[is_kept]
+
     def _pair_cameras(self) -> Times:
         """Return the times [camera, frame]. Each further camera contributes its nearest frame."""
         rows = [self._times]
@@ -141,6 +153,8 @@ class _EpisodeFinder:
         return np.stack(rows)
 
     def list_episode_times(self, cameras: Sequence[Camera]) -> list[Times]:
+        for camera in cameras:
+            self._remove_duplicates(camera)
         camera_times = self._pair_cameras()
         videos = {row: camera.video for row, camera in enumerate(cameras) if camera.video is not None}
         for row, video in videos.items():
@@ -179,6 +193,23 @@ def _choose_action_topics(recording: Recording, options: LogOptions, channels: S
     return choose_keys(recording.path, "action", options.action, topics)
 
 
+def _find_clock_steps(bag: BagIndex, cameras: Sequence[str], signals: Sequence[str]) -> list[tuple[int, int]]:
+    """Return the intervals of log time in which the messages of two stretches of the recording are mixed."""
+    if cameras[0] in bag.stored_times and is_stored_unordered(bag.stored_times[cameras[0]]):
+        return []
+    intervals = []
+    for name in bag.stored_times.keys() & {*cameras, *signals}:
+        for first_time, last_time in find_repeated_intervals(bag.topics[name], bag.stored_times[name], name in cameras):
+            stop_time = last_time
+            for times in (bag.times[signal] for signal in signals):
+                # A value from the wrong stretch would stay in force until the topic's next message.
+                start, stop = np.searchsorted(times, [first_time, last_time + 1])
+                if start < stop and choose_timeout(times) is None:
+                    stop_time = max(stop_time, int(times[stop]) - 1 if stop < len(times) else np.iinfo(np.int64).max)
+            intervals.append((first_time, stop_time))
+    return sorted(intervals)
+
+
 def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, allow_any_camera: bool) -> None:
     path, channels = recording.path, sorted(bag.channels.values())
     recording.available_cameras = [channel.topic for channel in channels if is_camera(channel)]
@@ -201,10 +232,18 @@ def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, al
     ]
     recording.reader, runs = _Reader(path, cameras, actions, states), finder.list_episode_times(cameras)
     file_stem = Path(path.stem).stem if path.suffix.lower() in (".zstd", ".zst", ".active") else path.stem
+    recording.uses_swap_red_blue = any(camera.has_unsettled_order for camera in cameras)
+    steps = _find_clock_steps(bag, recording.cameras, [*action_topics, *state_topics])
     for index, times in enumerate(runs):
         name = file_stem if len(runs) == 1 else f"{file_stem}:{index}"
+        if step_times := [first for first, last in steps if first <= times.max() and times.min() <= last]:
+            cause = f"the log time steps back to {step_times[0]} ns, so two stretches of messages have the same times"
+            recording.unreadable.append(EpisodeProblem(name, f"{path}: episode {name}: {cause}"))
+            continue
         recording.episodes.append(LogEpisode(name, str(path), times.shape[1], estimate_period(times[0]) / 1e9, times))
-    if not runs:
+    if steps and not runs:
+        recording.unreadable.append(EpisodeProblem(file_stem, f"{path}: the log time steps back to {steps[0][0]} ns"))
+    elif not runs:
         recording.notes.append(f"{path} has no episode, because {' or '.join(recording.dropped_frames)}")
 
 

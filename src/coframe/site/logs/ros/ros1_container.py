@@ -36,9 +36,9 @@ class Ros1Container:
                     index.channels[connection.id] = Channel(
                         connection.topic, connection.msgtype, "ros1", "ros1msg", connection.msgdef.data.encode()
                     )
-                    for entry in reader.indexes[connection.id]:
+                    for entry in sorted(reader.indexes[connection.id], key=lambda entry: entry.offset):
                         times_by_chunk[entry.chunk_pos][connection.id].append(entry.time)
-                for start, chunk in reader.chunks.items():
+                for start, chunk in sorted(reader.chunks.items()):
                     index.add_block(start, chunk.datapos + chunk.datasize, chunk.datasize, times_by_chunk[start])
         except ReaderError as error:
             raise ValueError(f"{error} If the recording was interrupted, `rosbag reindex` repairs it") from error

@@ -47,6 +47,8 @@ def _group_messages(
             fields = list_numeric_fields(first.decode())
         is_selected = [not field_paths or any(map(field.is_selected_by, field_paths)) for field in fields]
         fields = list(compress(fields, is_selected))
+        if problem := next((field.problem for field in fields if field.problem), None):
+            raise LogError(f"{first.path}: {first.channel.topic}: {problem}; select other fields with `{kind}_field`")
         _check_distinct_labels(first, fields, kind)
         yield _MessageGroup(fields, list(rows), np.array(list(rows.values()), np.float64).compress(is_selected, axis=1))
 
@@ -148,7 +150,7 @@ class Signal:
         messages = list(self.topic.iterate_messages(first_time, last_time))
         values, is_set = np.zeros((len(messages), len(indices))), np.zeros((len(messages), len(indices)), bool)
         for fields, rows, group_values in _group_messages(messages, self.kind, self.field_paths):
-            for (label, _, _), column in zip(fields, group_values.T, strict=True):
+            for (label, *_), column in zip(fields, group_values.T, strict=True):
                 if label in indices:
                     values[rows, indices[label]], is_set[rows, indices[label]] = column, True
                 elif not np.isnan(column).all():

@@ -1,30 +1,29 @@
 """A topic of video packets. A frame is valid only if no message was lost since its keyframe.
 
 FFmpeg's H.264 and VP9 decoders conceal a lost reference frame without an error or a flag, so the messages' own times
-must show the loss, or else H.264's frame numbers. journal/lost-video-messages.md compares the alternatives.
+must show the loss, or else the counters in the packets. journal/lost-video-messages.md compares the alternatives.
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
-from itertools import chain, count, islice
+from itertools import chain, islice
 from typing import Any, Self
 
 import av
-import numpy as np
 
-from coframe.site.logs.reader import Frame, LogError
+from coframe.site.logs.reader import LogError
 from coframe.site.logs.ros.bag import Topic
-from coframe.site.logs.ros.container import Times, estimate_period
+from coframe.site.logs.ros.container import Times
 from coframe.site.logs.ros.decoding import get_data, get_fields
-from coframe.site.logs.ros.h264 import START_CODE, FrameNumbers
+from coframe.site.logs.ros.h264 import START_CODE
+from coframe.site.logs.ros.video_scan import VideoScan, choose_stamp_field, scan_video
 
 _CODECS = {"264": "h264", "265": "hevc", "hevc": "hevc", "vp9": "vp9", "av1": "libdav1d"}
 _INITIAL_KEYFRAME_DISTANCE_NS = 500_000_000
 _MAX_PARAMETER_SEARCH_COUNT = 300
 _STAMP_SAMPLE_COUNT = 64
 _ORDER_CHECK_FRAME_COUNT = 8  # Decoded at the start of each episode, so that B-frames are refused while indexing.
-_LOSS_PERIODS = 1.5  # A longer interval between two stamps means that a message was lost.
-_CANDIDATE_PERIODS = 1.2  # Indexing reads the stamps only around longer intervals between log times.
 
 
 def find_codec(fields: dict[str, Any]) -> str | None:
@@ -41,14 +40,11 @@ def _extract_parameter_sets(codec: str, data: bytes) -> bytes:
     return b"".join(START_CODE + unit for unit in units if unit[0] >> 1 in (32, 33, 34))
 
 
-def _get_stamp(fields: dict[str, Any], stamp_field: str | None, log_time: int) -> int:
-    """Return the encoder's `pts`, the capture time in `header` or `timestamp`, or without a field the log time."""
-    if stamp_field is None:
-        return log_time
-    if isinstance(value := fields.get(stamp_field), int):
-        return value
-    parts = get_fields(get_fields(value).get("stamp", value))
-    return int(parts.get("sec", 0)) * 10**9 + int(parts.get("nanosec", parts.get("nsec", 0)))
+def _iterate_readable_messages(topic: Topic, times: Times) -> Iterator[tuple[int, dict[str, Any]]]:
+    """Each clip that needs one of the other messages reports it."""
+    for message in topic.iterate_messages(int(times[0]), int(times[-1]), skip_unreadable=True):
+        with suppress(LogError):
+            yield message.time, get_fields(message.decode())
 
 
 @dataclass(frozen=True)
@@ -56,50 +52,33 @@ class Video:
     topic: Topic
     codec: str
     parameter_sets: bytes  # Some encoders send them only before their first keyframe.
-    stamp_field: str | None
-    max_stamp_interval: float
+    scan: VideoScan
 
     @classmethod
     def from_topic(cls, topic: Topic, times: Times, codec: str) -> Self:
-        messages = (get_fields(message.decode()) for message in topic.iterate_messages(int(times[0]), int(times[-1])))
+        messages = (fields for _, fields in _iterate_readable_messages(topic, times))
         sample = list(islice(messages, _STAMP_SAMPLE_COUNT))
         searched = islice(chain(sample, messages), _MAX_PARAMETER_SEARCH_COUNT if codec in ("h264", "hevc") else 0)
         parameter_sets = next(filter(None, (_extract_parameter_sets(codec, get_data(item)) for item in searched)), b"")
-        for stamp_field in ("pts", "timestamp", "header"):
-            stamps = [_get_stamp(fields, stamp_field, 0) for fields in sample]
-            if stamps == sorted(stamps) and len(distinct_stamps := np.unique(stamps)) > len(stamps) / 2:
-                return cls(topic, codec, parameter_sets, stamp_field, _LOSS_PERIODS * estimate_period(distinct_stamps))
-        return cls(topic, codec, parameter_sets, None, _LOSS_PERIODS * estimate_period(np.unique(times)))
+        stamp_field = choose_stamp_field(sample)
+        scan = scan_video(_iterate_readable_messages(topic, times), times, codec, parameter_sets, stamp_field)
+        return cls(topic, codec, parameter_sets, scan)
 
     def list_damaged_intervals(self, times: Times) -> list[tuple[int, int]]:
         """Return the log times of the first message after each loss, and of the next keyframe or the end."""
         intervals: list[tuple[int, int]] = []
-        for time in self._find_losses(np.unique(times)):
+        for time in sorted(self.scan.loss_times):
             if not intervals or time > intervals[-1][1]:
                 keyframe = next(self._decode_frames(time, int(times[-1])), None)
                 intervals.append((time, int(times[-1]) + 1 if keyframe is None else keyframe.pts))
         return intervals
-
-    def _find_losses(self, times: Times) -> list[int]:
-        candidates = np.flatnonzero(np.diff(times) > _CANDIDATE_PERIODS * estimate_period(times))
-        pairs, blocks = np.stack([times[candidates], times[candidates + 1]], axis=1), self.topic.blocks
-        needed_times, stamps = np.unique(pairs), {}
-        starts = np.searchsorted(needed_times, blocks["first_time"])
-        for block in blocks[starts < np.searchsorted(needed_times, blocks["last_time"], side="right")]:
-            try:
-                for message in self.topic.read_block(block, count()):
-                    stamps[message.time] = _get_stamp(get_fields(message.decode()), self.stamp_field, message.time)
-            except LogError:
-                continue  # Each clip that needs the block reports it.
-        known_pairs = ((before, after) for before, after in pairs.tolist() if before in stamps and after in stamps)
-        return [after for before, after in known_pairs if stamps[after] - stamps[before] > self.max_stamp_interval]
 
     def find_first_decodable_time(self, first_time: int, last_time: int) -> int:
         """Return the time of the first frame that needs no earlier message, or `last_time` + 1."""
         times = [frame.pts for frame in islice(self._decode_frames(first_time, last_time), _ORDER_CHECK_FRAME_COUNT)]
         return times[0] if times else last_time + 1
 
-    def iterate_frames(self, times: Times) -> Iterator[tuple[int, Frame]]:
+    def iterate_frames(self, times: Times) -> Iterator[tuple[int, av.VideoFrame]]:
         """Yield the valid frames at the ascending `times`."""
         selected_times, has_keyframe = set(times.tolist()), False
         for start_time in self.topic.iterate_earlier_times(int(times[0]), _INITIAL_KEYFRAME_DISTANCE_NS):
@@ -107,7 +86,7 @@ class Video:
                 if not (has_keyframe := has_keyframe or frame.pts <= times[0]):
                     break
                 if frame.pts in selected_times:
-                    yield frame.pts, np.asarray(frame.to_ndarray(format="rgb24"), np.uint8)
+                    yield frame.pts, frame
             if has_keyframe:
                 return
 
@@ -125,16 +104,18 @@ class Video:
             except av.InvalidDataError:  # Normal before a keyframe.
                 return [None]
 
-        decoder, previous_stamp = self._create_decoder(), None
-        numbers = FrameNumbers(self.parameter_sets) if self.codec == "h264" and self.stamp_field is None else None
+        decoder, time, packets_at_time = self._create_decoder(), None, set[bytes]()
         for message in self.topic.iterate_messages(first_time, last_time):
-            fields = get_fields(message.decode())
-            stamp = _get_stamp(fields, self.stamp_field, message.time)
-            has_gap = numbers is not None and numbers.detect_gap(get_data(fields))
-            if has_gap or (previous_stamp is not None and stamp - previous_stamp > self.max_stamp_interval):
+            data = get_data(get_fields(message.decode()))
+            if message.time != time:
+                time, packets_at_time = message.time, set()
+            if time in self.scan.duplicate_times or data in packets_at_time:
+                continue
+            packets_at_time.add(data)
+            if time in self.scan.loss_times:
                 yield from [*decode_packet(None), None]  # Decoding None flushes the decoder, which ends its use.
                 decoder = self._create_decoder()
-            packet, previous_stamp = av.Packet(get_data(fields)), stamp
+            packet = av.Packet(data)
             packet.pts = message.time
             yield from decode_packet(packet)
         yield from decode_packet(None)

@@ -1,0 +1,56 @@
+"""The files that hold the datasets of an HDF5 file: through external links, virtual datasets and external storage."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import h5py
+
+
+def open_file(path: Path) -> h5py.File:
+    """Open without a lock, which would make a recorder's append fail."""
+    try:
+        return h5py.File(path, "r", locking=False)
+    except OSError as error:
+        if "locking flag" not in str(error):
+            raise
+        return h5py.File(path, "r")  # This process has the file open already, and HDF5 requires equal flags.
+
+
+def _resolve_path(owner: h5py.HLObject, name: str) -> Path:
+    """HDF5 also looks for the last part of an absolute name beside the file that has the reference."""
+    directory = Path(owner.file.filename).parent
+    candidates = directory / name, directory / Path(name).name
+    return next((path for path in candidates if path.exists()), candidates[0])
+
+
+def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None:
+    item = file
+    for part in filter(None, key.split("/")):
+        link = item.get(part, getlink=True)
+        if link is None:
+            return None  # The caller reports an absent key.
+        if isinstance(link, h5py.ExternalLink):
+            paths.add(_resolve_path(item, link.filename))
+        if (item := item.get(part)) is None:
+            return (
+                f"{part} links to {link.path} of {getattr(link, 'filename', 'the same file')}, which cannot be opened"
+            )
+        if not isinstance(link, h5py.HardLink):
+            paths.add(Path(item.file.filename))
+    paths.update(_resolve_path(item, name) for name, _, _ in item.external or ())
+    for source in item.virtual_sources() if item.is_virtual else ():
+        path = Path(item.file.filename) if source.file_name == "." else _resolve_path(item, source.file_name)
+        paths.add(path)
+        try:  # HDF5 would return the fill value for an absent source.
+            with open_file(path) as source_file:
+                source_file[source.dset_name]
+        except (OSError, KeyError):
+            return f"the virtual dataset {item.name} needs {source.dset_name} of {path}, which cannot be opened"
+    return None
+
+
+def list_linked_files(file: h5py.File, keys: Iterable[str]) -> tuple[set[Path], str | None]:
+    """Return the other files that the datasets at `keys` need, and a message if one of those cannot be opened."""
+    paths: set[Path] = set()
+    problems = [_add_linked_files(file, key, paths) for key in keys]
+    return paths - {Path(file.filename)}, next(filter(None, problems), None)

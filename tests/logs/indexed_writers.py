@@ -1,0 +1,150 @@
+"""Write recordings whose frames and actions both carry a frame id, and read them as a site does."""
+
+import json
+from functools import cache, partial
+from unittest.mock import patch
+
+import av
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as parquet
+
+from coframe.site.logs import LogError, LogOptions, open_logs
+from coframe.site.logs.clips import ClipReader
+from coframe.site.logs.steps import Step
+from tests.logs import bag_writers
+from tests.logs.test_damaged_logs import CODECS
+
+FRAME_SIZE, BIT_COUNT, FPS, CAMERA = (64, 96), 12, 30, "observation.images.top"
+FRAGMENTED = {"movflags": "frag_keyframe+empty_moov"}  # Without an edit list, B-frames delay the first frame.
+BAG_WRITERS = {
+    "mcap": partial(bag_writers.write_mcap, order_messages=list),
+    "sqlite": bag_writers.write_humble_sqlite,
+    "rosbag1": bag_writers.write_rosbag1,
+}
+
+
+def draw_frames(frame_ids):
+    """The vertical bars are the bits of the id."""
+    bars = 40 + 170 * (np.array(frame_ids, int)[:, None] >> np.arange(BIT_COUNT) & 1)
+    return np.tile(bars.repeat(8, axis=1)[:, None, :, None], (1, FRAME_SIZE[0], 1, 3)).astype(np.uint8)
+
+
+def decode_frame_ids(frames):
+    bits = frames.reshape(len(frames), FRAME_SIZE[0], BIT_COUNT, -1).mean(axis=(1, 3)) > 125
+    return (bits << np.arange(BIT_COUNT)).sum(axis=1)
+
+
+def write_video(path, frames, rate=FPS, options=None, lost_indices=(), **display):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with av.open(str(path), "w", options=options or {}) as container:
+        stream = container.add_stream("libx264", rate, {"g": "10", "preset": "veryfast", "threads": "1"})
+        stream.codec_context.height, stream.codec_context.width = frames.shape[1:3]
+        if display:
+            stream.set_display_rotation(display.pop("degrees"), **display)
+        for index, pixels in enumerate(frames):
+            frame = av.VideoFrame.from_ndarray(np.ascontiguousarray(pixels), "rgb24")
+            frame.pts = index
+            if index not in lost_indices:
+                container.mux(stream.encode(frame))
+        container.mux(stream.encode())
+
+
+def write_table(path, rows):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    parquet.write_table(pa.Table.from_pylist(rows), path)
+
+
+def list_rows(episode_index, frame_ids, times=None):
+    times = np.arange(len(frame_ids)) / FPS if times is None else times
+    return [
+        {"episode_index": episode_index, "frame_index": index, "timestamp": float(time), "action": [float(frame_id)]}
+        for index, (frame_id, time) in enumerate(zip(frame_ids, times, strict=True))
+    ]
+
+
+def write_info(root, version, **fields):
+    name = "{episode_index}" if version == "v2.1" else "{file_index}"
+    features = {"action": {"dtype": "float32", "shape": [1]}, CAMERA: {"dtype": "video", "shape": [*FRAME_SIZE, 3]}}
+    paths = {"data_path": f"data/0/{name}.parquet", "video_path": f"videos/{{video_key}}/{name}.mp4"}
+    info = {"codebase_version": version, "fps": FPS, "features": features | fields.pop("features", {})}
+    (root / "meta").mkdir(parents=True, exist_ok=True)
+    (root / "meta/info.json").write_text(json.dumps(info | paths | fields))
+
+
+def write_v2_episode(root, index, frame_ids, times=None, video_ids=None, **video_options):
+    write_info(root, "v2.1")
+    write_table(root / f"data/0/{index}.parquet", list_rows(index, frame_ids, times))
+    write_video(root / f"videos/{CAMERA}/{index}.mp4", draw_frames(video_ids or frame_ids), **video_options)
+    with (root / "meta/episodes.jsonl").open("a") as file:
+        file.write(json.dumps({"episode_index": index, "length": len(frame_ids)}) + "\n")
+
+
+def write_v3_file(root, file_index, episodes, changes=None, surplus_count=0, time_offset_s=0, **video_options):
+    """`episodes` maps an index to frame ids, and `changes` an index to the fields of its video's metadata."""
+    write_info(root, "v3.0")
+    rows, entries = [], []
+    for index, frame_ids in episodes.items():
+        video = {"chunk_index": 0, "file_index": file_index, "from_timestamp": len(rows) / FPS}
+        rows += list_rows(index, frame_ids, time_offset_s + np.arange(len(frame_ids)) / FPS)
+        video |= {"to_timestamp": len(rows) / FPS} | (changes or {}).get(index, {})
+        entry = {"episode_index": index, "length": len(frame_ids), "data/chunk_index": 0, "data/file_index": file_index}
+        entries.append(entry | {f"videos/{CAMERA}/{key}": value for key, value in video.items()})
+    write_table(root / f"data/0/{file_index}.parquet", rows)
+    write_table(root / f"meta/episodes/0/{file_index}.parquet", entries)
+    frames = draw_frames([row["action"][0] for row in rows] + [0] * surplus_count)
+    write_video(root / f"videos/{CAMERA}/{file_index}.mp4", frames, **video_options)
+
+
+def list_image_messages(frame_ids, times_ms):
+    messages = []
+    for frame_id, frame, time_ms in zip(frame_ids, draw_frames(frame_ids), times_ms, strict=True):
+        messages += [bag_writers.build_twist(time_ms, frame_id), *bag_writers.list_images([frame], start_ms=time_ms)]
+    return messages
+
+
+def write_unsorted_bag(directory, messages, container="mcap", name="run"):
+    directory.mkdir(exist_ok=True)
+    with patch.object(bag_writers, "_sort_messages", list):
+        return BAG_WRITERS[container](directory, messages, name)
+
+
+@cache
+def encode_stream(codec, frame_count):
+    """Return the packets of a stream with a keyframe in every 20, and the frames that they decode to."""
+    frames = draw_frames(range(frame_count))
+    texture = np.random.default_rng(0).integers(0, 60, (8, 64, 3), np.uint8).repeat(8, 0).repeat(8, 1)
+    frames = frames - 30 + np.stack([np.roll(texture, 3 * index, 1)[:, :96] for index in range(frame_count)])
+    packets = bag_writers.encode_video(frames, CODECS[codec][0], **CODECS[codec][1])
+    decoder = av.CodecContext.create(codec, "r")
+    decoded = (frame for packet in [*map(av.Packet, packets), None] for frame in decoder.decode(packet))
+    return packets, np.stack([frame.to_ndarray(format="rgb24") for frame in decoded])
+
+
+def list_video_messages(codec, packets, times_ms, deliveries, has_stamps=True):
+    """`deliveries` are the index and the delay in milliseconds of each video message."""
+    messages = [bag_writers.build_twist(time_ms, index) for index, time_ms in enumerate(times_ms)]
+    for index, delay_ms in deliveries:
+        seconds, nanoseconds = divmod(round(times_ms[index] * 10**6) * has_stamps, 10**9)
+        fields = {"format": codec.replace("libdav1d", "av1"), "data": packets[index]}
+        fields["header"] = {"stamp": {"sec": seconds, "nanosec": nanoseconds}}
+        messages.append((times_ms[index] + delay_ms, "/camera", bag_writers.COMPRESSED_IMAGE, fields))
+    return sorted(messages, key=lambda message: message[0])
+
+
+def read_frame_ids(path, expected_frames=None, **options):
+    """Return the ids of the frames that a site can train on. Asserts that each has its own action and its successor."""
+    try:
+        reader = ClipReader(open_logs(path, LogOptions(**options)), FRAME_SIZE, Step(1), 1)
+    except LogError:
+        return set()
+    read_ids = set()
+    for _, clip in reader.map_clips(reader.read_clip, range(reader.clip_count)):
+        frame_ids = decode_frame_ids(clip.frames[0])
+        starts, ends = frame_ids[clip.windows.T]
+        np.testing.assert_array_equal(ends, starts + 1)
+        np.testing.assert_allclose(clip.actions[clip.windows[:, 0], 0], starts, atol=0.49)
+        if expected_frames is not None:
+            np.testing.assert_array_equal(clip.frames[0], expected_frames[frame_ids])
+        read_ids.update(starts.tolist(), ends.tolist())
+    return read_ids

@@ -1,0 +1,136 @@
+"""Bags with clock steps, duplicate or lost video messages, and unusual layouts."""
+
+import av
+import numpy as np
+import pytest
+
+from coframe.site.logs import LogError, open_logs
+from coframe.site.logs.ros.av1 import OrderHints, has_sequence_header
+from coframe.site.logs.ros.camera import _convert_video_frame, convert_raw_image
+from tests.logs import bag_writers
+from tests.logs.indexed_writers import (
+    BAG_WRITERS,
+    encode_stream,
+    list_image_messages,
+    list_video_messages,
+    read_frame_ids,
+    write_unsorted_bag,
+)
+from tests.logs.reading import read_episodes
+from tests.logs.test_damaged_logs import CODECS, create_moving_frames
+
+FRAME_COUNT = 120
+TIMES_MS = (40 * np.arange(FRAME_COUNT)).tolist()
+ALL_IDS = set(range(FRAME_COUNT))
+
+
+def read_video_ids(directory, codec, deliveries, times_ms=TIMES_MS, has_stamps=True):
+    packets, frames = encode_stream(codec, FRAME_COUNT)
+    bag_writers.write_mcap(directory, list_video_messages(codec, packets, times_ms, deliveries, has_stamps))
+    return read_frame_ids(directory, frames)
+
+
+@pytest.mark.parametrize("container", BAG_WRITERS)
+@pytest.mark.parametrize("step_ms", [137, 200, 550, 1000, 2000])
+def test_episode_with_a_backward_clock_step_is_left_out_and_named(tmp_path, container, step_ms):
+    times_ms = [100 * index - step_ms * (index >= 20) + 60_000 * (index >= 40) for index in range(50)]
+    write_unsorted_bag(tmp_path, list_image_messages(range(50), times_ms), container)
+    assert read_frame_ids(tmp_path) == set(range(40, 50))
+    [problem] = open_logs(tmp_path).unreadable
+    assert "episode run:0: the log time steps back" in problem
+
+
+def test_clock_step_of_the_commands_alone_is_found(tmp_path):
+    messages = list_image_messages(range(40), range(0, 4000, 100))
+    messages[40::2] = [(time_ms - 730, *rest) for time_ms, *rest in messages[40::2]]
+    write_unsorted_bag(tmp_path, messages)
+    with pytest.raises(LogError, match="steps back"):
+        open_logs(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        [*range(9), 10, 9, *range(11, 40)],
+        [*range(20, 40), *range(20)],
+        [*range(5), *range(6, 30), 5, *range(30, 40)],
+        [*range(30), *range(25, 40)],
+    ],
+)
+def test_messages_that_are_only_written_late_or_twice_are_read(tmp_path, order):
+    write_unsorted_bag(tmp_path, list_image_messages(order, [100 * index for index in order]))
+    assert read_frame_ids(tmp_path) == set(range(40))
+
+
+@pytest.mark.parametrize("codec", CODECS)
+@pytest.mark.parametrize("has_stamps", [True, False])
+@pytest.mark.parametrize(("indices", "delay_ms"), [([25], 0.1), ([25], 90), (ALL_IDS, 0), (ALL_IDS, 0.1)])
+def test_duplicate_video_messages_are_skipped(tmp_path, codec, has_stamps, indices, delay_ms):
+    deliveries = [(index, 0) for index in ALL_IDS] + [(index, delay_ms) for index in indices]
+    assert read_video_ids(tmp_path, codec, deliveries, has_stamps=has_stamps) == ALL_IDS
+
+
+@pytest.mark.parametrize("codec", CODECS)
+@pytest.mark.parametrize("periods_ms", [(80, 40), (40, 80)])
+def test_loss_is_found_at_either_frame_rate(tmp_path, codec, periods_ms):
+    times_ms = np.cumsum(np.repeat(periods_ms, [70, 50])).tolist()
+    read_ids = read_video_ids(tmp_path, codec, [(index, 0) for index in ALL_IDS - {5, 105}], times_ms)
+    assert read_ids >= {*range(20, 60), *range(80, 100)}
+
+
+@pytest.mark.parametrize("codec", CODECS)
+def test_loss_of_every_second_message_is_not_taken_for_a_lower_rate(tmp_path, codec):
+    deliveries = [(index, 0) for index in ALL_IDS - set(range(61, FRAME_COUNT, 2))]
+    assert read_video_ids(tmp_path, codec, deliveries) - {60} == set(range(60))
+
+
+@pytest.mark.parametrize("codec", ["vp9", "libdav1d"])
+def test_loss_without_stamps_or_a_pause_yields_no_corrupt_frame(tmp_path, codec):
+    deliveries = [(index, -40 * (index > 45)) for index in ALL_IDS - {45}]
+    packets, frames = encode_stream(codec, FRAME_COUNT)
+    bag_writers.write_mcap(tmp_path, list_video_messages(codec, packets, TIMES_MS, deliveries, False))
+    logs = open_logs(tmp_path)
+    episodes = [logs.read_frames(episode, 0, episode.frame_count, frames.shape[1:3])[0] for episode in logs.episodes]
+    np.testing.assert_array_equal(np.concatenate(episodes), frames[np.r_[: 41 if codec == "vp9" else 45, 60:120]])
+
+
+@pytest.mark.parametrize("parameters", ["pred-struct=1:lp=1", "lp=1"])
+def test_av1_order_hints_show_a_gap_only_after_a_loss(parameters):
+    packets = bag_writers.encode_video(
+        create_moving_frames(140), "libsvtav1", **{"svtav1-params": parameters, "preset": "12"}
+    )
+    assert not any(map(OrderHints().detect_gap, packets))
+    for index in range(1, 139):
+        *_, has_gap = map(OrderHints().detect_gap, [*packets[:index], packets[index + 1]])
+        assert has_gap != has_sequence_header(packets[index + 1])
+
+
+@pytest.mark.parametrize(
+    ("encoding", "cell", "color"),
+    [("bayer_rggb8", [[200, 60], [60, 40]], [200, 60, 40]), ("mono8", [[120]], [120] * 3)],
+)
+def test_single_channel_video_is_read_from_its_luma_plane(tmp_path, encoding, cell, color):
+    planes = np.pad(np.tile(np.array(cell, np.uint8), (32, 32))[:32, :32], ((0, 16), (0, 0)))
+    frame = av.VideoFrame.from_ndarray(planes, "yuv420p")
+    assert (_convert_video_frame(frame, f"h264;yuv420p;{encoding};{encoding}") == color).all()
+    assert (_convert_video_frame(frame, f"h264;yuv420p;bgr8;{encoding}") == frame.to_ndarray(format="rgb24")).all()
+
+
+@pytest.mark.parametrize(
+    ("height", "width", "padded_height", "padded_width"),
+    [(600, 800, 608, 800), (1080, 1920, 1088, 1920), (600, 600, 600, 608), (308, 410, 320, 416)],
+)
+def test_padded_image_is_not_sheared(height, width, padded_height, padded_width):
+    pixels = np.tile(np.random.default_rng(0).integers(0, 256, (width, 3), np.uint8), (height, 1, 1))
+    data = np.pad(pixels, ((0, padded_height - height), (0, padded_width - width), (0, 0))).tobytes()
+    np.testing.assert_array_equal(convert_raw_image(bag_writers.build_raw_image(pixels, data=data)), pixels)
+    with pytest.raises(ValueError, match=f"expected height {height} times step"):
+        convert_raw_image(bag_writers.build_raw_image(pixels, data=pixels[1:].tobytes()))
+
+
+def test_short_array_matters_only_if_it_is_selected(tmp_path):
+    state = bag_writers.build_joint_state(0, {"elbow": 1, "gripper": 2}, velocity=[3.0])
+    bag_writers.write_mcap(tmp_path, [state, *bag_writers.list_images(create_moving_frames(2))])
+    assert read_episodes(tmp_path, action_field="position")[0][1] == {"elbow": [1, 1], "gripper": [2, 2]}
+    with pytest.raises(LogError, match=r"velocity has 1 values.*`action_field`"):
+        open_logs(tmp_path)

@@ -1,0 +1,121 @@
+"""Random combinations of faults. Every transition that a site can train on is true, and every intact episode is read.
+
+`read_frame_ids` asserts the first property. Each writer returns the ids that must be read.
+"""
+
+import numpy as np
+import pytest
+
+from tests.logs.indexed_writers import (
+    BAG_WRITERS,
+    FPS,
+    FRAGMENTED,
+    encode_stream,
+    list_image_messages,
+    list_video_messages,
+    read_frame_ids,
+    write_unsorted_bag,
+    write_v2_episode,
+    write_v3_file,
+)
+from tests.logs.test_damaged_logs import CODECS
+from tests.logs.test_hdf5_links import write_merged_file
+
+SEEDS = range(12)
+
+
+def choose_video_options(generator):
+    return {"rate": int(generator.choice([FPS, FPS, 25, 31, 60])), "options": generator.choice([{}, FRAGMENTED])}
+
+
+def write_lerobot_v2(root, generator):
+    intact_ids = set()
+    for index in range(4):
+        frame_ids = range(200 * index, 200 * index + generator.integers(20, 90))
+        offset = generator.choice([0, 1, generator.uniform(0, 1e4)])
+        times = (np.arange(len(frame_ids)) * generator.choice([1, generator.uniform(0.95, 1.05)]) + offset) / FPS
+        fault, options = generator.choice(["none", "none", "short", "surplus", "lost"]), choose_video_options(generator)
+        if fault == "short":
+            options["video_ids"] = frame_ids[generator.integers(1, 9) :]
+        elif fault == "surplus":  # With an offset too, the files would equal an intact episode whose start was cut.
+            times -= times[0]
+            options["video_ids"] = range(frame_ids.start, frame_ids.stop + generator.integers(5, 15))
+            options["rate"] = min(options["rate"], 31)
+        elif fault == "lost":
+            options |= {"video_ids": [*frame_ids, 0], "lost_indices": [generator.integers(2, 15)]}
+        else:
+            intact_ids.update(frame_ids)
+        write_v2_episode(root, index, frame_ids, times, **options)
+    return intact_ids
+
+
+def write_lerobot_v3(root, generator):
+    intact_ids = set()
+    for file_index in range(3):
+        indices = range(3 * file_index, 3 * file_index + 3)
+        episodes = {index: range(100 * index, 100 * index + generator.integers(20, 50)) for index in indices}
+        fault, shift_s = generator.choice(["none", "none", "null", "shift", "footer"]), generator.uniform(0.04, 0.6)
+        start_s = len(episodes[indices[0]]) / FPS + generator.choice([-1, 1]) * shift_s
+        shifted = {"from_timestamp": start_s, "to_timestamp": start_s + len(episodes[indices[1]]) / FPS}
+        changes = {indices[1]: {"null": {"file_index": None}, "shift": shifted}.get(fault, {})}
+        offset_s = generator.choice([0, 1 / FPS])
+        write_v3_file(root, file_index, episodes, changes, 0, offset_s, **choose_video_options(generator))
+        if fault == "footer":
+            (root / f"meta/episodes/0/{file_index}.parquet").write_bytes(b"PAR1")
+        elif fault == "none":
+            intact_ids.update(*episodes.values())
+    return intact_ids
+
+
+def write_hdf5(root, generator):
+    write_merged_file(root, generator.choice(["group", "dataset", "virtual"], 5))
+    is_absent = generator.random(5) < 0.3
+    for index in np.flatnonzero(is_absent):
+        (root / f"part_{index}").unlink()
+    return {100 * index + row for index in np.flatnonzero(~is_absent) for row in range(10)}
+
+
+def write_image_bags(root, generator):
+    intact_ids = set()
+    for index, container in enumerate(BAG_WRITERS):
+        frame_ids = np.arange(200 * index, 200 * index + 90)
+        times_ms = 100 * np.arange(90) + 60_000 * (np.arange(90) // 30) + generator.uniform(-10, 10, 90)
+        order = np.arange(90)
+        for start in (0, 30, 60):
+            position = start + generator.integers(10, 20)
+            if generator.random() < 0.4:
+                times_ms[position:] -= generator.uniform(130, 2500)
+            else:
+                order[position : position + 3] = generator.permutation(order[position : position + 3])
+                intact_ids.update(frame_ids[start : start + 30])
+        messages = list_image_messages(frame_ids[order], times_ms[order].tolist())
+        write_unsorted_bag(root / container, messages, container)
+    return intact_ids
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("write_logs", [write_lerobot_v2, write_lerobot_v3, write_hdf5, write_image_bags])
+def test_only_true_transitions_are_read(tmp_path, write_logs, seed):
+    intact_ids = write_logs(tmp_path, np.random.default_rng(seed))
+    assert read_frame_ids(tmp_path) >= intact_ids
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("codec", CODECS)
+def test_only_true_frames_of_a_video_topic_are_read(tmp_path, codec, seed):
+    generator, (packets, frames) = np.random.default_rng(seed), encode_stream(codec, 120)
+    change_index = generator.integers(10, 110)
+    periods_ms = np.repeat(generator.choice([30, 40, 60, 90], 2), [change_index, 120 - change_index])
+    is_lost = generator.random(120) < generator.choice([0, 0.01, 0.05])
+    deliveries = [(index, generator.uniform(0, 3)) for index in np.flatnonzero(~is_lost)]
+    copy_share = generator.choice([0, 0.05, 1])
+    deliveries += [
+        (index, delay_ms + generator.choice([0, 0.1, generator.uniform(0, 200)]))
+        for index, delay_ms in deliveries
+        if generator.random() < copy_share
+    ]
+    messages = list_video_messages(codec, packets, np.cumsum(periods_ms).tolist(), deliveries)
+    write_unsorted_bag(tmp_path, messages, generator.choice(list(BAG_WRITERS)))
+    is_intact = ~is_lost & (periods_ms == periods_ms.min())
+    is_intact[max(0, change_index - 9) : change_index + 9] &= periods_ms[0] == periods_ms[-1]
+    assert read_frame_ids(tmp_path, frames) >= set(np.flatnonzero(is_intact.reshape(-1, 20).all(axis=1).repeat(20)))

@@ -1,0 +1,74 @@
+"""HDF5 files that refer to other files, or that another process writes."""
+
+import subprocess
+import sys
+
+import h5py
+import numpy as np
+import pytest
+
+from coframe.site.logs import LogOptions, open_logs
+from coframe.site.logs.disk_cache import DiskCache
+from tests.logs import writers
+from tests.logs.indexed_writers import draw_frames, read_frame_ids
+
+
+def write_part(path, frame_ids):
+    with h5py.File(path, "w") as file:
+        file["data/demo_0/obs/top"], file["data/demo_0/actions"] = draw_frames(frame_ids), np.array(frame_ids, float)
+
+
+def write_merged_file(directory, link_kinds):
+    """Episode i has the 10 ids from 100 i, and is in the file part_i."""
+    with h5py.File(path := directory / "merged.hdf5", "w") as file:
+        for index, link_kind in enumerate(link_kinds):
+            write_part(directory / (name := f"part_{index}"), range(100 * index, 100 * index + 10))
+            if link_kind == "group":
+                file[f"data/demo_{index}"] = h5py.ExternalLink(name, "data/demo_0")
+                continue
+            for key, shape, dtype in (("obs/top", draw_frames(range(10)).shape, np.uint8), ("actions", (10,), float)):
+                if link_kind == "dataset":
+                    file[f"data/demo_{index}/{key}"] = h5py.ExternalLink(name, f"data/demo_0/{key}")
+                else:
+                    layout = h5py.VirtualLayout(shape, dtype)
+                    layout[:] = h5py.VirtualSource(name, f"data/demo_0/{key}", shape)
+                    file.create_virtual_dataset(f"data/demo_{index}/{key}", layout)
+    return path
+
+
+@pytest.mark.parametrize("link_kind", ["group", "dataset", "virtual"])
+def test_linked_episodes_are_read_from_their_own_files(tmp_path, link_kind):
+    def open_cached_logs():
+        return open_logs(path, index_cache=DiskCache(tmp_path / "site/cache/index.sqlite", 10**6))
+
+    path = write_merged_file(tmp_path, [link_kind] * 3)
+    assert read_frame_ids(path) == {*range(10), *range(100, 110), *range(200, 210)}
+    episode = open_cached_logs().episodes[1]
+    version = episode.source.reader.describe_version(episode.location)
+    (tmp_path / "part_1").rename(tmp_path / "moved")
+    assert episode.source.reader.describe_version(episode.location) != version
+    assert read_frame_ids(path) == {*range(10), *range(200, 210)}
+    [problem] = open_cached_logs().unreadable
+    assert "episode demo_1" in problem and "part_1" in problem
+    (tmp_path / "moved").rename(tmp_path / "part_1")
+    assert open_cached_logs().episode_count == 3
+
+
+def test_recorder_can_append_while_frames_are_read(tmp_path):
+    write_part(path := tmp_path / "demos.hdf5", range(2))
+    episode, statuses = open_logs(path).episodes[0], []
+    command = [sys.executable, "-c", "import h5py, sys; h5py.File(sys.argv[1], 'a').close()", path]
+    episode.source.reader.read_images(
+        episode.location, 0, [range(1)], lambda _: statuses.append(subprocess.call(command))
+    )
+    assert statuses == [0]
+
+
+def test_swap_red_blue_selects_the_order_of_aloha_jpeg(tmp_path):
+    writers.write_aloha(tmp_path, (2,), is_compressed=True)
+    all_logs = [open_logs(tmp_path, LogOptions(swap_red_blue=setting)) for setting in (None, True, False)]
+    default, swapped, standard = (logs.read_frames(logs.episodes[0], 0, 1, (1, 2))[0] for logs in all_logs)
+    np.testing.assert_array_equal([swapped, standard[..., ::-1]], [default, default])
+    assert not all_logs[2].findings.notes
+    writers.write_aloha(tmp_path, (2,))
+    assert "`swap_red_blue` has no effect" in next(iter(open_logs(tmp_path, all_logs[1].options).findings.notes))

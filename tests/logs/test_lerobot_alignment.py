@@ -1,0 +1,140 @@
+"""LeRobot data sets whose rows, videos and metadata disagree."""
+
+import av
+import numpy as np
+import pytest
+
+from coframe.site.logs import open_logs
+from tests.logs.indexed_writers import (
+    CAMERA,
+    FPS,
+    FRAGMENTED,
+    draw_frames,
+    read_frame_ids,
+    write_info,
+    write_v2_episode,
+    write_v3_file,
+    write_video,
+)
+from tests.logs.reading import inspect_logs
+
+IDS, INTACT_IDS = range(150), range(1000, 1020)
+TIMES = np.arange(150) / FPS
+FIRST_FILE, SECOND_FILE = {0: range(30), 1: range(100, 130)}, {2: range(200, 230), 3: range(300, 330)}
+
+
+def join_ids(episodes, indices):
+    return {frame_id for index in indices for frame_id in episodes[index]}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"times": TIMES + 1 / FPS},
+        {"times": TIMES + 1.7e9},
+        {"times": TIMES * 30 / 30.3},
+        {"options": FRAGMENTED},
+        {"rate": 31},
+        {"rate": 60},
+        {"times": TIMES + 1 / FPS, "rate": 29, "options": FRAGMENTED},
+        {"video_ids": range(170), "options": FRAGMENTED},
+        {"video_ids": [index // 2 if index % 2 == 0 else 999 for index in range(300)], "rate": 60},
+        {"video_ids": [999] * 10 + list(IDS), "times": TIMES + 10 / FPS},
+    ],
+)
+def test_each_row_gets_its_frame_despite_another_clock(tmp_path, options):
+    write_v2_episode(tmp_path, 0, IDS, **options)
+    assert read_frame_ids(tmp_path) == set(IDS)
+    assert bool(open_logs(tmp_path).findings.notes) == ("video_ids" in options)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"video_ids": range(1, 150)},
+        {"video_ids": range(170), "times": TIMES * 30 / 30.3},
+        {"video_ids": range(170), "rate": 31},
+        {"video_ids": range(170), "times": TIMES + 1 / FPS},
+        {"video_ids": range(151), "lost_indices": [100]},
+    ],
+)
+def test_episode_without_a_certain_alignment_is_left_out_whole(tmp_path, options):
+    write_v2_episode(tmp_path, 0, IDS, **options)
+    write_v2_episode(tmp_path, 1, INTACT_IDS)
+    assert read_frame_ids(tmp_path) == set(INTACT_IDS)
+    [problem] = open_logs(tmp_path).unreadable
+    assert "episode 0" in problem
+
+
+def test_copies_of_a_shared_video_are_left_out(tmp_path):
+    for index, frame_ids in enumerate([range(75), range(75, 150)]):
+        write_v2_episode(tmp_path, index, frame_ids, video_ids=IDS)
+    write_v2_episode(tmp_path, 2, INTACT_IDS)
+    assert read_frame_ids(tmp_path) == set(INTACT_IDS)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"rate": 60}, {"options": FRAGMENTED}, {"time_offset_s": 1 / FPS}, {"surplus_count": 9, "options": FRAGMENTED}],
+)
+def test_episodes_of_a_shared_video_get_their_frames_despite_another_clock(tmp_path, options):
+    write_v3_file(tmp_path, 0, FIRST_FILE, **options)
+    assert read_frame_ids(tmp_path) == join_ids(FIRST_FILE, [0, 1])
+
+
+def test_episodes_that_claim_the_same_frames_are_left_out(tmp_path):
+    write_v3_file(tmp_path, 0, {0: range(30)}, {0: {"file_index": 1}})
+    write_v3_file(tmp_path, 1, SECOND_FILE)
+    assert read_frame_ids(tmp_path) == set(SECOND_FILE[3])
+    report, _ = inspect_logs(tmp_path, "--check", "none")
+    assert len(report["unreadable"]) == 2 and "0.mp4 is not read" in report["notes"][0]
+
+
+def test_declared_episodes_without_metadata_are_missing(tmp_path):
+    write_v3_file(tmp_path, 0, FIRST_FILE)
+    write_info(tmp_path, "v3.0", total_episodes=5)
+    assert open_logs(tmp_path).missing_episode_count == 3
+
+
+@pytest.mark.parametrize(("length", "episode_count"), [(20, 2), (19, 1)])
+def test_repeated_metadata_line_adds_no_episode(tmp_path, length, episode_count):
+    for index in range(2):
+        write_v2_episode(tmp_path, index, INTACT_IDS)
+    with (tmp_path / "meta/episodes.jsonl").open("a") as file:
+        file.write(f'{{"episode_index": 1, "length": {length}}}\n')
+    assert open_logs(tmp_path).episode_count == episode_count
+
+
+@pytest.mark.parametrize(
+    ("fault", "indices"),
+    [("footer", [0, 1]), ("file_index", [0, 1, 2]), ("from_timestamp", [0, 1, 2]), ("harmless", [0, 1, 2, 3])],
+)
+def test_invalid_metadata_costs_only_its_episodes(tmp_path, fault, indices):
+    write_v3_file(tmp_path, 0, FIRST_FILE, {0: {"file_index": 0.0}})
+    write_v3_file(tmp_path, 1, SECOND_FILE, {3: {fault: None}} if fault in ("file_index", "from_timestamp") else {})
+    write_info(tmp_path, "v3.0", features={"task": {"dtype": "string", "shape": None}, "note": None})
+    (tmp_path / "meta/episodes/0/._0.parquet").write_bytes(bytes(99))
+    if fault == "footer":
+        (tmp_path / "meta/episodes/0/1.parquet").write_bytes(b"PAR1")
+    assert read_frame_ids(tmp_path) == join_ids(FIRST_FILE | SECOND_FILE, indices)
+    assert len(open_logs(tmp_path).unreadable) == (fault != "harmless")
+
+
+def test_truncated_metadata_line_is_named(tmp_path):
+    write_v2_episode(tmp_path, 0, INTACT_IDS)
+    with (tmp_path / "meta/episodes.jsonl").open("a") as file:
+        file.write('{"episode_index": 1, "len')
+    assert read_frame_ids(tmp_path) == set(INTACT_IDS)
+    assert "episodes.jsonl, line 2" in open_logs(tmp_path).unreadable[0]
+
+
+@pytest.mark.skipif(not hasattr(av.VideoStream, "set_display_rotation"), reason="this PyAV writes no display matrix")
+@pytest.mark.parametrize(("degrees", "hflip"), [(90, False), (180, False), (270, False), (0, True), (90, True)])
+def test_display_matrix_is_applied(tmp_path, degrees, hflip):
+    write_v2_episode(tmp_path, 0, range(2))
+    frames = draw_frames([5, 6])
+    frames[:, :16] = 128
+    stored = np.rot90(frames[:, :, ::-1] if hflip else frames, -degrees // 90, axes=(1, 2))
+    write_video(tmp_path / f"videos/{CAMERA}/0.mp4", stored, degrees=degrees, hflip=hflip)
+    logs = open_logs(tmp_path)
+    assert np.abs(logs.read_frames(logs.episodes[0], 0, 2, frames.shape[1:3])[0] - frames.astype(int)).mean() < 3
