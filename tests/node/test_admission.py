@@ -33,7 +33,7 @@ async def test_sender_counts_toward_the_backlog_after_it_has_passed_its_permit_o
     runtime = SimpleNamespace(
         settings=SimpleNamespace(node_index=0), blobs=SimpleNamespace(receive_upload=receive_upload)
     )
-    admission = Admission(runtime, None, SimpleNamespace(state=SimpleNamespace(round_number=1)), None)
+    admission = Admission(runtime, None, SimpleNamespace(state=SimpleNamespace(round_number=1), round_age_s=0), None)
     commitment = Commitment(1, ZERO_DIGEST, 0, "site", ZERO_DIGEST, 1, ZERO_DIGEST)
     admission._slots.get_slot_for_payload = AsyncMock(
         return_value=(None, Slot(SigningKey.generate().sign_message(commitment)))
@@ -226,7 +226,7 @@ async def test_late_and_silent_sites_get_their_own_reasons(tmp_path, node_count)
         with expect_refusal(Reason.LATE, r"arrived at .* UTC, [0-9.]+ s after round 1 opened.*deadline was 6 s"):
             await late.submit_payload(late_commitment, PAYLOAD)
         await pool.open_round()
-        with expect_refusal(Reason.LATE, "round 1 closed .* s after round 2 opened.*deadline was 6 s"):
+        with expect_refusal(Reason.LATE, "round 1 closed .* s after round 1 opened.*deadline was 6 s"):
             await late.submit_payload(late_commitment, PAYLOAD)
         assert (await late.get_outcome(1)).submission is None
 

@@ -14,7 +14,7 @@ from coframe.formats import get_round_format
 from coframe.node.api.bodies import InterruptedTransferError, RequestBody
 from coframe.node.api.refusal_log import RefusalLog
 from coframe.node.api.request_waits import count_node_wait, count_site_wait
-from coframe.node.api.slots import SlotTransitions, is_round_open
+from coframe.node.api.slots import SlotTransitions, UploadProgress, is_round_open
 from coframe.node.api.transfer_monitor import is_node_failure
 from coframe.node.rate_limits import RequestPacer
 from coframe.node.runtime import NodeRuntime
@@ -38,6 +38,10 @@ MAX_DISTINCT_ANSWER_COUNT = 4
 # A node that is cut off cannot record a body, so it sends the site elsewhere without waiting.
 MAX_CONTACT_AGE_S = 2 * FAILURE_TIMEOUT_S
 MAX_PERMIT_COUNT = 2 * (2 + EXCHANGE_COUNT)  # Twice what a round needs. A site's further permits come last.
+
+
+class _ClosedRoundError(InterruptedTransferError):
+    """The round closed during an upload."""
 
 
 @dataclass
@@ -145,6 +149,7 @@ class Admission:
                 message = f"offset {offset} plus {size or 0} bytes exceeds the committed payload size {payload.size}"
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, message)
             permit = self._take_reservation(commitment)
+            get_progress = partial(UploadProgress, self._view.round_age_s, asyncio.get_running_loop().time())
             try:
                 with count_node_wait(), self._get_site(participant).refund_after_failure(None) as count:
                     body.after_read = partial(self._check_upload, commitment, count)
@@ -154,7 +159,11 @@ class Admission:
                         )
                     reach_crash_point(CrashPoint.AFTER_PAYLOAD_STORED)
                     # The permit is held until the receipt, so a node whose metadata store stalls takes few payloads.
-                    state, slot = await self._slots.mark_saved(state, slot)
+                    state, slot = await self._slots.mark_saved(state, slot, get_progress(payload.size))
+            except _ClosedRoundError:
+                with count_node_wait():
+                    progress = get_progress(offset + body.received_size)
+                    state, slot = await self._slots.require_saved_slot(state, slot, progress)
             finally:
                 permit.release()
         return await self._build_status(state, slot)
@@ -291,8 +300,7 @@ class Admission:
     def _check_upload(self, commitment: Commitment, count: _ByteCount, byte_count: int) -> None:
         self._view.require_contact(MAX_CONTACT_AGE_S)
         if not is_round_open(self._view.state, commitment.round_number):
-            # Another stream may have saved the same payload, which the caller's retry will find.
-            raise InterruptedTransferError(f"round {commitment.round_number} closed during the upload")
+            raise _ClosedRoundError(f"round {commitment.round_number} closed during the upload")
         count.add_bytes(commitment.participant, byte_count, commitment.payload_size)
 
     def _check_answer(self, participant: str, request_number: int) -> None:

@@ -3,6 +3,10 @@
 Every step is idempotent, works on any node and is decided by a conditional write, never by this process's view.
 """
 
+import asyncio
+from typing import NamedTuple
+
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.formats.budget import compute_round_budget
@@ -15,10 +19,16 @@ from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import Reason, RefusalError
-from coframe.protocol.rounds import Commitment, derive_challenge_seed
+from coframe.protocol.rounds import Commitment, RoundRecord, derive_challenge_seed
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
+
+
+class UploadProgress(NamedTuple):
+    round_age_s: float  # When the request began.
+    started_at: float  # The same, on the event loop's clock.
+    received_size: int  # Including the request's offset.
 
 
 def is_round_open(state: RoundState, round_number: int) -> bool:
@@ -59,27 +69,42 @@ class SlotTransitions:
                 f"which {participant!r} pinned in round {round_number}; the limit is one a round",
             )
         if slot is None or not (slot.is_saved or is_round_open(state, round_number)):
-            raise await self._build_late_error(state, round_number)
+            raise await self._build_late_error(state, round_number, participant)
         return state, slot, False
 
     async def get_slot_for_payload(self, round_number: int, participant: str) -> tuple[RoundState, Slot]:
         """The slot is saved, or its round is open."""
         state, slot = await self._get_cached_slot(round_number, participant, progress=0)
         if not (slot.is_saved or is_round_open(state, round_number)):
-            raise await self._build_late_error(state, round_number)
+            raise await self._build_late_error(state, round_number, participant)
         return state, slot
 
-    async def mark_saved(self, state: RoundState, slot: Slot) -> tuple[RoundState, Slot]:
+    async def mark_saved(self, state: RoundState, slot: Slot, progress: UploadProgress) -> tuple[RoundState, Slot]:
         """The receipt must not precede this transaction, nor the transaction the payload's durable copies."""
         saved = replace(slot, node_index=self._node_index)
         if await self._ledger.swap_slot(slot, saved, state):
             reach_crash_point(CrashPoint.AFTER_SLOT_SAVED)
             self._cached_slots[slot.participant] = saved
             return state, saved
-        state, slot = await self.require_slot(state.round_number, slot.participant)
-        if not slot.is_saved:
-            raise await self._build_late_error(state, slot.commitment.message.round_number)
-        return state, slot
+        return await self.require_saved_slot(state, slot, progress)
+
+    async def require_saved_slot(
+        self, open_state: RoundState, slot: Slot, progress: UploadProgress
+    ) -> tuple[RoundState, Slot]:
+        """The round of ``open_state`` has closed during an upload, unless another stream has saved the payload."""
+        end_s = progress.round_age_s + asyncio.get_running_loop().time() - progress.started_at
+        state, current = await self._find_slot(open_state.round_number, slot.participant)
+        if current is not None and current.is_saved:
+            return state, current
+        if state.round_number == open_state.round_number and state.abort is not UNSET:
+            raise await self._build_late_error(state, state.round_number, slot.participant)
+        deadline = await self._describe_deadline(open_state.require_record())
+        raise RefusalError(
+            Reason.LATE,
+            f"round {open_state.round_number} closed during the upload, with {progress.received_size} of "
+            f"{slot.commitment.message.payload_size} bytes received: the request ran from {progress.round_age_s:.1f} s "
+            f"to {end_s:.1f} s after the round opened, and {deadline}",
+        )
 
     async def get_slot_for_answer(
         self, round_number: int, participant: str, exchange_index: int
@@ -123,7 +148,7 @@ class SlotTransitions:
             return state, slot
         if is_round_open(state, round_number):
             raise RefusalError(Reason.NOT_FOUND, f"{participant!r} has pinned no commitment in round {round_number}")
-        raise await self._build_late_error(state, round_number)
+        raise await self._build_late_error(state, round_number, participant)
 
     async def _get_cached_slot(self, round_number: int, participant: str, progress: int) -> tuple[RoundState, Slot]:
         """Like ``require_slot``, but the slot may be stale if it has ``progress``. A conditional write must follow."""
@@ -156,18 +181,32 @@ class SlotTransitions:
             return state, None
         return state, Slot(submission.commitment, 0, submission.answers, submission.verdict)
 
-    async def _build_late_error(self, state: RoundState, round_number: int) -> RefusalError:
-        arrival = f"{format_time(get_unix_time_ms() / 1000)}, {self._view.round_age_s:.1f} s"
-        newest_round, record = self._view.state.round_number, state.require_record()
+    async def _build_late_error(self, state: RoundState, round_number: int, participant: str) -> RefusalError:
+        arrival, newest = format_time(get_unix_time_ms() / 1000), self._view.state
+        if newest.round_number == round_number:
+            arrival += f", {self._view.round_age_s:.1f} s after round {round_number} opened"
+        else:
+            arrival += f", when round {newest.round_number} had already opened"
+        record = state.require_record()
         if round_number <= state.ended_round_number:
             report = (await self._records.get_ended_round(state, round_number)).report
             if (skip := report.skip) is not None and skip.reason in (Reason.ROUND_LOST, Reason.ROUND_ABORTED):
                 message = f"round {round_number} lists no delta of this site, because {skip.message}"
                 return RefusalError(Reason.LATE, message)
             record = report.record
+        # A retry must not replace the first refusal, which may describe the upload.
+        first = await self._ledger.get_earlier_attempt(newest, participant)
+        if first is not None and (first.round_number, first.refusal.reason) == (round_number, Reason.LATE):
+            return RefusalError(Reason.LATE, first.refusal.message)
         return RefusalError(
             Reason.LATE,
-            f"round {round_number} closed before the delta was saved: this request arrived at {arrival} after round "
-            f"{newest_round} opened, and the deadline was {record.deadline_ms / 1000:g} s after round {round_number} "
-            "opened",
+            f"round {round_number} closed before the delta was saved: a request arrived at {arrival}, and "
+            f"{await self._describe_deadline(record)}",
         )
+
+    async def _describe_deadline(self, record: RoundRecord) -> str:
+        extension_ms = compute_round_budget(await self._records.get_config(record.config)).extension_ms
+        extension = (
+            f", or up to {(record.deadline_ms + extension_ms) / 1000:g} s below the quorum" if extension_ms else ""
+        )
+        return f"the deadline was {record.deadline_ms / 1000:g} s{extension}"

@@ -1,7 +1,7 @@
 """Ends a sealed round: obtains its revision, and commits its report."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import structlog
 
@@ -12,15 +12,25 @@ from coframe.node.rounds.active_round import ActiveRound
 from coframe.node.rounds.director import ReductionDirector
 from coframe.node.rounds.ending import Combination, commit_report, end_aborted_round
 from coframe.node.rounds.stage_times import StageTimes
-from coframe.node.state.ledger import Ledger, RoundState
+from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
 from coframe.protocol.errors import Reason
-from coframe.protocol.rounds import Refusal, select_accepted
+from coframe.protocol.rounds import Refusal, RefusedAttempt, select_accepted
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
 REPORT_TIME_FRACTION = 1 / 3  # Of the publication's budget. Another node then still has time to publish.
 
 logger = structlog.get_logger()
+
+
+def _add_unsaved_slots(attempts: Sequence[RefusedAttempt], slots: Sequence[Slot]) -> list[RefusedAttempt]:
+    """A site whose upload was incomplete at the close may send no further request, which a node could refuse."""
+    listed, result = {(item.participant, item.round_number) for item in attempts}, list(attempts)
+    for commitment in (slot.commitment.message for slot in slots):
+        if (commitment.participant, number := commitment.round_number) not in listed:
+            message = f"round {number} closed before the committed payload of {commitment.payload_size} bytes was saved"
+            result.append(RefusedAttempt(commitment.participant, Refusal(Reason.LATE, message), number))
+    return sorted(result, key=lambda item: (item.participant, item.round_number))
 
 
 class Publisher:
@@ -40,6 +50,7 @@ class Publisher:
         attempts = start_task(self._ledger.list_attempts(record.round_number))
         submissions = await active.table.read_sealed_submissions()
         reach_crash_point(CrashPoint.AFTER_ROUND_SEALED)
+        unsaved_slots = [slot for slot in active.table.slots.values() if not slot.is_saved]
         verdicts = {submission.participant: submission.verdict for submission in submissions}
         rules, history = get_round_format(record.version).combining, active.accumulator.context.record.get_history()
         comparison = start_task(asyncio.to_thread(rules.review_deltas, active.config.gates, history, verdicts))
@@ -55,7 +66,15 @@ class Publisher:
         try:
             ended = await times.measure_stage(
                 "report_s",
-                commit_report(self._ledger, self._records, state, submissions, await attempts, combination, review),
+                commit_report(
+                    self._ledger,
+                    self._records,
+                    state,
+                    submissions,
+                    _add_unsaved_slots(await attempts, unsaved_slots),
+                    combination,
+                    review,
+                ),
             )
         finally:
             timer.cancel()

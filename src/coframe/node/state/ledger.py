@@ -257,6 +257,11 @@ class Ledger:
         key = f"{format_numbered_key(ATTEMPT_PREFIX, report_round)}/{attempt.participant}/{age}"
         return await self._metadata.transact(_build_state_conditions(state), {key: encode_message(attempt)})
 
+    async def get_earlier_attempt(self, state: RoundState, participant: str) -> RefusedAttempt | None:
+        """Return the site's attempt at a closed round that ``record_attempt`` would replace in ``state``."""
+        prefix = format_numbered_key(ATTEMPT_PREFIX, state.round_number + (state.phase != "open"))
+        return await self._get_message(f"{prefix}/{participant}/earlier", RefusedAttempt)
+
     async def list_attempts(self, report_round: int | None = None) -> list[RefusedAttempt]:
         """Return the attempts that wait for the report of ``report_round``, or with None for any report."""
         prefix = ATTEMPT_PREFIX if report_round is None else format_numbered_key(ATTEMPT_PREFIX, report_round)
