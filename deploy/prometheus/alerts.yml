@@ -63,6 +63,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} fails more than 5% of its requests."
+      # Probes and polls far outnumber the uploads, so CoframeServerErrors can miss a node that fails every upload.
+      - alert: CoframeUploadErrors
+        expr: >
+          sum by (instance, route) (rate(coframe_http_requests_total{route=~"/v1/rounds/.*/(payload|answers/.*)", status=~"5.."}[30m]))
+          > 0.5 * sum by (instance, route) (rate(coframe_http_requests_total[30m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fails most requests to {{ $labels.route }}."
 
   - name: coframe-pool
     rules:
