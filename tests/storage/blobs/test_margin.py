@@ -5,6 +5,7 @@ import itertools
 import random
 import shutil
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -324,3 +325,19 @@ async def test_losing_as_many_disks_as_the_margin_allows_loses_nothing(
     await pool.run_until_idle()
     assert (check_margin(), fault_count > 0) == (cluster.node_count // 2, True)
     await pool.check_reads(0)
+
+
+async def test_error_from_absent_nodes_ends_when_they_answer(start_cluster, monkeypatch):
+    pool = await create_pool(start_cluster, 3, 3)
+    for index in (1, 2):
+        await pool.cluster.stop_node(index)
+    await pool.cluster.wipe_node(0)
+    error = RefusalError(Reason.UNAVAILABLE, "1 of 3 nodes answered")
+    monkeypatch.setattr(pool.get_maintenance(0)._catalog, "list_round_blobs", AsyncMock(side_effect=error))
+    assert "nodes answered" in (await pool.get_maintenance(0).run_pass()).last_error
+    for index in (1, 2):
+        await pool.cluster.start_node(index)
+    monkeypatch.setattr(maintenance, "PASS_DURATION_S", 0)  # As if other rounds took all the time of each pass.
+    async with asyncio.timeout(30):
+        while (await pool.get_maintenance(0).run_pass()).last_error is not None:
+            await asyncio.sleep(0.05)

@@ -272,6 +272,7 @@ class Maintenance:
             self._has_incomplete_listing = not (await self._repairer.fetch_inventory(0)).is_complete
             if not self._has_incomplete_listing:
                 checks.retry_times.clear()
+                checks.clear_outdated_errors()
         if live_nodes - self._live_nodes:
             checks.retry_times.clear()
         self._live_nodes = live_nodes

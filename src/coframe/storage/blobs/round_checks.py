@@ -52,6 +52,12 @@ class RoundChecks:
             del self.pending[round_number]
             self.retry_times.pop(round_number, None)
 
+    def clear_outdated_errors(self) -> None:
+        """Every node answers again. A check that lacked some is repeated, and reports its error again if that lasts."""
+        for check in self.pending.values():
+            if not check.is_checked and not check.has_failed:
+                check.error = None
+
     def count_tolerated_losses(self) -> int | UnsetType:
         """Return the least among the missing blobs. While any round is unchecked, no failure is known to be safe."""
         counts = [check.tolerated_loss_count for check in self.pending.values() if check.missing_count]
