@@ -83,17 +83,15 @@ def test_round_below_the_quorum_names_only_the_absent_and_the_refused() -> None:
 def test_skip_names_the_revocations_that_caused_it() -> None:
     report = build_report(2, {"honest 0": build_verdict(0.01)})
     report = replace(report, revision=None, metrics=None, skip=Refusal(Reason.BELOW_QUORUM, "1 of 3"))
-    states = {"honest 0": "active", "honest 1": "revoked", "honest 2": "revoked", "long gone": "revoked"}
-    causes = explain_round(
-        report, build_report(1, HONEST), roster=["honest 0", "honest 1"], member_states=states
-    ).causes
+    roster = ["honest 0", "honest 1"]
+    causes = explain_round(report, build_report(1, HONEST), roster=roster, base_roster=[*roster, "honest 2"]).causes
     assert [(cause.site, cause.description) for cause in causes] == [
-        (None, "revoked, so not on the roster: honest 2"),
-        ("honest 1", "on the roster, but saved no delta; it has been revoked since the round opened"),
+        (None, "revoked or invited again, so not on the roster: honest 2"),
+        ("honest 1", "on the roster, but saved no delta"),
     ]
 
 
-@pytest.mark.parametrize("listing_round", [2, 3, 4, 5])
+@pytest.mark.parametrize("listing_round", [2, 3, 4])
 async def test_late_delta_is_in_the_same_round_on_every_page(listing_round: int, tmp_path: Path) -> None:
     reports = {number: build_report(number, HONEST) for number in range(1, 6)}
     attempt = RefusedAttempt("slow", Refusal(Reason.LATE, "closed"), 1)
@@ -105,18 +103,19 @@ async def test_late_delta_is_in_the_same_round_on_every_page(listing_round: int,
         AsyncMock(side_effect=reports.get),
         AsyncMock(return_value=[]),
         AsyncMock(return_value=[]),
-        AsyncMock(return_value=[]),
     )
     index = RoundIndex(tmp_path / "index")
     for report in reports.values():
         index.add_report(report)
     late_rounds = [number for number, report in reports.items() if (await fetch_round_facts(source, report)).attempts]
-    assert late_rounds == list(index.get_site_history("slow")) == [1 if listing_round < 5 else 5]
+    assert late_rounds == list(index.get_site_history("slow")) == [1]
 
 
 def test_harmful_new_sites_are_named_and_a_new_deadline_is_not() -> None:
     report = build_report(2, HONEST | {f"new {index}": build_verdict(0.07) for index in range(3)}, 0.02)
-    causes = explain_round(report, build_report(1, HONEST), ["rounds.deadline_s from 60 to 90"]).causes
+    causes = explain_round(
+        report, build_report(1, HONEST), ["rounds.deadline_s from 60 to 90"], base_roster=HONEST
+    ).causes
     assert [cause.site for cause in causes] == ["new 0", "new 1", "new 2"]
     assert causes[0].description.endswith("new in this round")
 

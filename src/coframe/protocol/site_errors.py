@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from coframe.protocol.error_reports import ErrorReport, HeldOutScore
 from coframe.protocol.gate_config import Q16_ONE
@@ -52,6 +53,12 @@ class SiteError(Struct, frozen=True):
     finding: Finding | None
     description: str
     remedy: str  # Empty without a finding.
+    is_outdated: bool = False  # The site has scored no recent revision.
+
+    @property
+    def is_held_out_unusual(self) -> bool:
+        """Whether the held-out ratio is high, whatever the training episodes say."""
+        return _exceeds_public_ratio(self.one_step_ratio, self.public_ratio, self.rotated_ratio is not None)
 
 
 class SiteErrorSummary(Struct, frozen=True):
@@ -103,8 +110,20 @@ def assess_reports(reports: Iterable[ErrorReport], revision: int) -> list[SiteEr
     return sorted(errors, key=lambda error: (error.finding is None, -error.one_step_ratio, error.site))
 
 
+def list_outdated_findings(reports: Iterable[ErrorReport], revision: int) -> list[SiteError]:
+    """Return the last findings of the sites that have stopped reporting. Nothing shows that those are fixed."""
+    outdated_reports = [report for report in reports if report.newest_revision < revision - MAX_REVISION_LAG]
+    errors = [assess_scores(report.site, report.scores) for report in outdated_reports]
+    return [
+        replace(error, description=f"{error.description}; the site has scored no revision since", is_outdated=True)
+        for error in errors
+        if error.finding
+    ]
+
+
 def summarize_site_errors(errors: Sequence[SiteError]) -> SiteErrorSummary:
-    ratios, findings = [error.one_step_ratio for error in errors], [error.finding for error in errors]
+    ratios = [error.one_step_ratio for error in errors if not error.is_outdated]
+    findings = [error.finding for error in errors]
     counts = {finding: findings.count(finding) for finding in FINDING_TEXTS}
     return SiteErrorSummary(
         len(ratios), counts, statistics.median(ratios) if ratios else None, max(ratios, default=None)

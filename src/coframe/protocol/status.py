@@ -57,6 +57,12 @@ class NodeHealth(Message, frozen=True):
     maintenance: MaintenanceStatus | None  # None until the maintenance worker has made its first pass.
 
     @property
+    def has_storage_error(self) -> bool:
+        """The other ``storage_problems`` are work in progress."""
+        status = self.maintenance
+        return status is not None and bool(not self.has_capacity or status.lost_count or status.last_error)
+
+    @property
     def storage_problems(self) -> list[str]:
         if (status := self.maintenance) is None:
             return ["not checked yet"]
@@ -73,6 +79,7 @@ class NodeStatus(Struct, frozen=True):
     health: NodeHealth | None
     is_slow: bool = False  # The other nodes leave it out until it keeps up again.
     release: str | None = None  # None if the node did not answer.
+    is_restarting: bool = False  # A restart of the workers explains that it is slow or down, or has a storage error.
 
     @property
     def is_available(self) -> bool:
@@ -84,6 +91,8 @@ class NodeStatus(Struct, frozen=True):
 
     @property
     def description(self) -> str:
+        if self.is_restarting:
+            return f"{self.state}, starting" if self.is_available else "restarting"
         return f"{self.state}, slow" if self.is_slow and self.is_available else self.state
 
 
@@ -192,3 +201,4 @@ class PoolStatus(Struct, frozen=True):
     format_version: int | None = None  # Of the next round.
     release_counts: dict[str, int] = {}  # Of the enrolled sites.
     site_errors: SiteErrorSummary = SiteErrorSummary()  # Of the head revision, as the sites report them.
+    progress_notices: list[str] = []  # Those of ``notices`` that report no fault.

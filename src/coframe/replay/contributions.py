@@ -7,12 +7,10 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from coframe.protocol.errors import Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.rounds import RefusedAttempt, RoundReport, Verdict
 
 DAMPED_WEIGHT = 0.25
-MAX_LATE_ROUND_COUNT = 3  # A request that is later than this counts in the round in which it arrived.
 
 Outcome = Literal["accepted", "damped", "unused", "refused", "uploading", "in audit"]
 
@@ -79,14 +77,9 @@ def list_contributions(report: RoundReport, effects: Mapping[str, float] | None 
     return sorted(items, key=lambda item: (item.reason or "", -(item.effect or 0), item.site))
 
 
-def assign_attempts(attempts: Iterable[RefusedAttempt], listing_round: int) -> list[tuple[int, Contribution]]:
-    """Return each attempt that round ``listing_round`` lists, with the number of the round that it missed."""
-
-    def get_missed_round(attempt: RefusedAttempt) -> int:
-        is_late = attempt.refusal.reason is Reason.LATE and listing_round - attempt.round_number <= MAX_LATE_ROUND_COUNT
-        return attempt.round_number if is_late else listing_round
-
-    return [(get_missed_round(item), convert_verdict(item.participant, Verdict(item.refusal))) for item in attempts]
+def assign_attempts(attempts: Iterable[RefusedAttempt]) -> list[tuple[int, Contribution]]:
+    """Return each attempt with the number of the round that it missed, whichever round's report lists it."""
+    return [(item.round_number, convert_verdict(item.participant, Verdict(item.refusal))) for item in attempts]
 
 
 def _estimate_effects(accepted: Sequence[Contribution]) -> dict[str, float]:

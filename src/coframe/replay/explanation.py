@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Literal
 
 from msgspec import UNSET, Struct
@@ -16,11 +16,12 @@ from coframe.protocol.site_errors import SiteError, assess_reports
 from coframe.protocol.status import RoundSummary
 from coframe.replay.contributions import Contribution
 from coframe.replay.contributions import list_contributions as list_contributions
-from coframe.replay.outliers import compute_outlier_threshold
-from coframe.replay.round_facts import RoundFacts
+from coframe.replay.outliers import MIN_REGRESSION_EXCESS, compute_outlier_threshold
+from coframe.replay.round_facts import MAX_LATE_ROUND_COUNT, RoundFacts
 
 PARTICIPATION_DROP = 2 / 3
 MAX_LISTED_NAMES = 10
+MIN_COALITION_SIZE = 2
 
 
 class Cause(Struct, frozen=True):
@@ -39,6 +40,7 @@ class Explanation(Struct, frozen=True):
     notes: list[str]  # Facts that are no cause.
     coalition: list[str]  # The sites whose deltas the spectral filter singles out as a group.
     site_errors: list[SiteError]  # Of the head after the round, as the sites report them.
+    unreported_sites: list[str]  # On the roster, and not in ``site_errors``.
 
     @property
     def causes_heading(self) -> str:
@@ -88,7 +90,8 @@ def summarize_round(report: RoundReport, contributions: Sequence[Contribution]) 
 def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None) -> Explanation:
     contributions = list_contributions(facts.report, effects)
     saved_sites = {item.site for item in contributions}
-    contributions += {item.site: item for item in facts.attempts if item.site not in saved_sites}.values()
+    attempts = {item.site: item for item in facts.attempts if item.site not in saved_sites}
+    contributions += [attempts[site] for site in sorted(attempts)]
     summary = summarize_round(facts.report, contributions)
     absent_sites = sorted(set(facts.roster) - {item.site for item in contributions})
     causes = []
@@ -97,8 +100,15 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     elif summary.skip_reason == Reason.BELOW_QUORUM:
         causes = _list_absence_causes(facts, absent_sites)
         causes += [Cause("refusal", item.site, None, item.describe_outcome()) for item in contributions if item.reason]
-    if coalition := facts.report.review.list_coalition() if facts.report.review else []:
+    notes = _list_notes(facts.report, summary)
+    coalition = facts.report.review.list_coalition() if facts.report.review else []
+    if len(coalition) < MIN_COALITION_SIZE:
+        coalition = []
+    elif _may_coalition_be_cause(facts.report, coalition, contributions):
         causes = [cause for cause in causes if cause.kind != "unknown"] + [_describe_coalition(coalition)]
+    else:
+        reason = "they raise the error less than the others" if facts.report.metrics else "nothing was combined"
+        notes.append(f"The deltas of {format_names(coalition)} share a direction of their own, but {reason}.")
     if summary.is_converted:
         description = (
             f"the upgrade converted revision {summary.base_revision} to a new model, which loses what it had learned "
@@ -108,7 +118,6 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
     # An outlier that the gates damped has almost no effect, but it is the site to look at.
     outliers = {cause.site for cause in causes if cause.kind == "site"}
     contributions.sort(key=lambda item: item.site not in outliers)
-    notes = _list_notes(facts.report, summary)
     head = facts.report.record.parent_revision if summary.revision is None else summary.revision
     site_errors = assess_reports(facts.error_reports, head)
     return Explanation(
@@ -120,6 +129,7 @@ def explain_round(facts: RoundFacts, effects: Mapping[str, float] | None = None)
         notes,
         coalition,
         site_errors,
+        sorted(set(facts.roster) - {error.site for error in site_errors}),
     )
 
 
@@ -129,24 +139,35 @@ def format_names(names: Collection[str]) -> str:
 
 
 def _list_absence_causes(facts: RoundFacts, absent_sites: Sequence[str]) -> list[Cause]:
-    causes, states = [], facts.member_states
+    """Use only stored records, so that no later change of a member changes the causes."""
+    causes, number = [], facts.report.record.round_number
     if len(facts.roster) < facts.report.record.quorum:
         description = f"the roster has {len(facts.roster)} sites; enroll or reinstate more, or lower the quorum"
         causes.append(Cause("participation", None, None, description))
-    previous_sites = {item.participant for item in facts.previous.submissions} if facts.previous else states.keys()
-    for state in ("revoked", "suspended"):
-        if names := [name for name in previous_sites if name not in facts.roster and states.get(name) == state]:
+    suspended = {
+        name
+        for name, standing in facts.report.standings.items()
+        if name not in facts.roster and standing.last_offense_round < number <= standing.suspended_until_round
+    }
+    removed = set(facts.base_roster or ()) - set(facts.roster) - suspended
+    for state, names in (("revoked or invited again", removed), ("suspended", suspended)):
+        if names:
             causes.append(Cause("participation", None, None, f"{state}, so not on the roster: {format_names(names)}"))
-    for site in absent_sites:
-        suffix = "; it has been revoked since the round opened" if states.get(site) == "revoked" else ""
-        causes.append(Cause("absence", site, None, f"on the roster, but saved no delta{suffix}"))
-    return causes
+    return causes + [Cause("absence", site, None, "on the roster, but saved no delta") for site in absent_sites]
+
+
+def _may_coalition_be_cause(report: RoundReport, sites: Sequence[str], contributions: Sequence[Contribution]) -> bool:
+    """Beside a harmful majority, the honest deltas form the group. They raise the error far less than the others."""
+    accepted = [item for item in contributions if item.reason is None]
+    group_median = _compute_median_increase(item for item in accepted if item.site in sites)
+    other_median = _compute_median_increase(item for item in accepted if item.site not in sites)
+    return report.metrics is not None and group_median > other_median - MIN_REGRESSION_EXCESS
 
 
 def _describe_coalition(sites: Sequence[str]) -> Cause:
     description = (
         f"these sites together shift the mean in a direction of their own: {', '.join(sites)}. Similar scenes or a "
-        "coalition can cause that. They lose weight if the updates overshoot, or with `gates.max_coalition_penalty`"
+        "coalition can cause that. They lose weight if the updates overshoot, or with gates.max_coalition_penalty"
     )
     return Cause("coalition", None, None, description)
 
@@ -156,9 +177,13 @@ def _list_change_causes(facts: RoundFacts, summary: RoundSummary, accepted: Sequ
     previous_sites = (
         {item.participant for item in select_accepted(facts.previous.submissions)} if facts.previous else sites
     )
-    causes = _list_site_causes(accepted, sites - previous_sites, summary.is_regression)
-    if summary.is_regression and not causes and sites - previous_sites:
-        description = f"sites joined since revision {summary.base_revision}: {format_names(sites - previous_sites)}"
+    new_sites = _select_new_sites(facts, sites)
+    causes = _list_site_causes(accepted, new_sites, summary.is_regression)
+    if summary.is_regression and not causes and (names := _select_worse_sites(accepted, new_sites)):
+        description = (
+            f"sites joined since revision {summary.base_revision}, and raise the error at the gate more than the "
+            f"others: {format_names(names)}"
+        )
         causes.append(Cause("participation", None, None, description))
     # The schedule and the quorum act only through the participation, which has a cause of its own.
     if changes := [change for change in facts.config_changes if change.startswith(("recipe.", "gates.", "model"))]:
@@ -168,9 +193,36 @@ def _list_change_causes(facts: RoundFacts, summary: RoundSummary, accepted: Sequ
         other_changes = [change for change in facts.config_changes if change not in changes]
         causes.append(Cause("participation", None, None, "; ".join([description, *other_changes])))
     if summary.is_regression and not causes:
-        description = "no known cause: no delta stands out, and the configuration and the sites did not change"
-        causes.append(Cause("unknown", None, None, description))
+        causes.append(Cause("unknown", None, None, _describe_unknown_cause(facts, accepted)))
     return causes
+
+
+def _compute_median_increase(items: Iterable[Contribution]) -> float:
+    return statistics.median([item.mean_increase for item in items] or [0])
+
+
+def _select_new_sites(facts: RoundFacts, sites: set[str]) -> set[str]:
+    """A site that missed the base revision's round, or was refused or suspended in it, is not new."""
+    if facts.previous is None or facts.base_roster is None:
+        return set()
+    return sites - set(facts.base_roster) - facts.previous.standings.keys()
+
+
+def _select_worse_sites(accepted: Sequence[Contribution], names: set[str]) -> list[str]:
+    """Return those of ``names`` whose delta raises the error more than the median delta of the other sites."""
+    threshold = _compute_median_increase(item for item in accepted if item.site not in names) + MIN_REGRESSION_EXCESS
+    return [item.site for item in accepted if item.site in names and item.mean_increase > threshold]
+
+
+def _describe_unknown_cause(facts: RoundFacts, accepted: Sequence[Contribution]) -> str:
+    median = _compute_median_increase(accepted)
+    description = f"no known cause: no delta stands out from the median of {median:+z.3f} error at the gate"
+    if facts.previous is not None and (
+        items := [item for item in list_contributions(facts.previous) if not item.reason]
+    ):
+        previous_median = _compute_median_increase(items)
+        description += f", which was {previous_median:+z.3f} in round {facts.previous.record.round_number}"
+    return f"{description}. None stands out if most deltas are harmful"
 
 
 def _list_site_causes(ranked: Sequence[Contribution], new_sites: set[str], is_regression: bool) -> list[Cause]:
@@ -196,6 +248,11 @@ def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
         notes.append(
             f"After {kind}: the round started from revision {record.base_revision}, not {record.parent_revision}."
         )
+    notes += [
+        f"During this round, {item.participant} was refused for round {item.round_number}: {item.refusal.reason.value}."
+        for item in report.refused_attempts or ()
+        if record.round_number - item.round_number > MAX_LATE_ROUND_COUNT
+    ]
     if is_best_released(record.get_history()):
         notes.append(
             f"{MAX_REVERT_COUNT} reverts gave no better result, so this round's result becomes the best revision. "

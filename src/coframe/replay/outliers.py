@@ -8,6 +8,7 @@ MIN_COMPARISON_COUNT = 3
 MIN_EXCESS = 0.03
 DEVIATION_COUNT = 8.0
 REGRESSION_FACTOR = 0.4  # A regression has a cause, so less evidence suffices.
+MIN_REGRESSION_EXCESS = 0.02  # Honest deltas have exceeded the median by 0.014.
 
 
 def compute_outlier_threshold(increases: Sequence[float], is_regression: bool) -> float:
@@ -19,4 +20,6 @@ def compute_outlier_threshold(increases: Sequence[float], is_regression: bool) -
         return math.inf
     median = statistics.median_low(increases)
     deviation = statistics.median(median - value for value in increases if value <= median)
-    return median + max(MIN_EXCESS, DEVIATION_COUNT * deviation) * (REGRESSION_FACTOR if is_regression else 1)
+    if is_regression:
+        return median + max(MIN_REGRESSION_EXCESS, REGRESSION_FACTOR * DEVIATION_COUNT * deviation)
+    return median + max(MIN_EXCESS, DEVIATION_COUNT * deviation)

@@ -1,6 +1,6 @@
 """Gathers what explains a round. ``pool explain`` and the dashboard differ only in their ``RecordSource``."""
 
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 from coframe.protocol.blobs import BlobRef
@@ -12,8 +12,9 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import list_changes
 from coframe.protocol.rounds import RefusedAttempt, Revision, RoundReport
 from coframe.protocol.signatures import Signed
-from coframe.protocol.status import MemberState, MemberStatus
-from coframe.replay.contributions import MAX_LATE_ROUND_COUNT, Contribution, assign_attempts
+from coframe.replay.contributions import Contribution, assign_attempts
+
+MAX_LATE_ROUND_COUNT = 3  # The following reports that are searched for a round's late requests.
 
 T = TypeVar("T", bound=Message)
 
@@ -27,7 +28,6 @@ class RecordSource(NamedTuple):
     read_revision: Callable[[int], Awaitable[Revision]]
     read_report: Callable[[int], Awaitable[RoundReport | None]]  # None if the round has not ended.
     list_pending_attempts: Callable[[], Awaitable[Sequence[RefusedAttempt]]]  # Those that no report lists yet.
-    list_members: Callable[[], Awaitable[Sequence[MemberStatus]]]
     list_error_reports: Callable[[], Awaitable[Sequence[Signed[ErrorReport]]]]
 
 
@@ -37,8 +37,14 @@ class RoundFacts(NamedTuple):
     config_changes: Sequence[str] = ()  # Since the base revision.
     roster: Collection[str] = ()
     attempts: Sequence[Contribution] = ()  # Refused before a receipt.
-    member_states: Mapping[str, MemberState] = {}  # The present ones. Only for a round below its quorum.
+    base_roster: Collection[str] | None = None  # Of the base revision's round, or of round 1. None if it is lost.
     error_reports: Sequence[ErrorReport] = ()  # The present ones, which cover only recent revisions.
+
+
+async def _read_roster(source: RecordSource, report: RoundReport | None) -> Collection[str] | None:
+    if report is None or (report.skip is not None and report.skip.reason is Reason.ROUND_LOST):
+        return None
+    return (await source.read_message(report.record.roster, Roster)).public_keys
 
 
 async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundFacts:
@@ -50,19 +56,19 @@ async def fetch_round_facts(source: RecordSource, report: RoundReport) -> RoundF
     except RefusalError as error:
         if error.reason != Reason.NOT_FOUND:  # A restore may have lost it.
             raise
-    attempts = assign_attempts(report.refused_attempts or (), number)
+    attempts = list(report.refused_attempts or ())
     for listing_round in range(number + 1, number + 1 + MAX_LATE_ROUND_COUNT):
         if (following := await source.read_report(listing_round)) is None:
-            attempts += assign_attempts(await source.list_pending_attempts(), listing_round)
+            attempts += await source.list_pending_attempts()
             break
-        attempts += assign_attempts(following.refused_attempts or (), listing_round)
-    is_below_quorum = report.skip is not None and report.skip.reason is Reason.BELOW_QUORUM
+        attempts += following.refused_attempts or ()
+    base_report = report if number == 1 else await source.read_report(max(1, base.round_number))
     return RoundFacts(
         report,
-        await source.read_report(base.round_number) if base.number else None,
+        base_report if base.number else None,
         list_changes(base_config, config),
         (await source.read_message(record.roster, Roster)).public_keys,
-        [item for round_number, item in attempts if round_number == number],
-        {member.name: member.state for member in await source.list_members()} if is_below_quorum else {},
+        [item for round_number, item in assign_attempts(attempts) if round_number == number],
+        await _read_roster(source, base_report),
         [signed.message for signed in await source.list_error_reports()],
     )

@@ -14,7 +14,7 @@ from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rounds import RefusedAttempt, RoundReport
 from coframe.protocol.signatures import Signed
 from coframe.protocol.site_errors import SiteError, summarize_site_errors
-from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.contributions import Contribution
 from coframe.replay.explanation import Explanation, explain_round, format_names
 from coframe.replay.round_facts import RecordSource, fetch_round_facts
@@ -55,9 +55,6 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
     async def list_pending_attempts() -> list[RefusedAttempt]:
         return (await client.request("GET", STATUS_PATH, PoolStatus)).pending_attempts
 
-    async def list_members() -> list[MemberStatus]:
-        return await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus])
-
     async def list_error_reports() -> list[Signed[ErrorReport]]:
         try:
             return await client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]])
@@ -73,7 +70,6 @@ async def _fetch_explanation(client: PoolClient, round_number: int, is_recompute
         partial(fetch_revision, client),
         read_report,
         list_pending_attempts,
-        list_members,
         list_error_reports,
     )
     facts = await fetch_round_facts(source, report)
@@ -142,6 +138,9 @@ def _print_explanation(explanation: Explanation) -> None:
         click.echo(f"  {rank}. {f'{cause.site}: ' if cause.site else ''}{cause.description}")
 
     _print_site_errors(explanation.site_errors)
+    if explanation.unreported_sites:
+        names = format_names(explanation.unreported_sites)
+        click.echo(f"The model's error is unknown at the sites without a report of this revision: {names}.")
     click.echo()
     accepted_rows = [
         (

@@ -8,7 +8,7 @@ from rich.filesize import decimal
 
 from coframe.cli.client import run_with_client
 from coframe.cli.output import format_counts, format_number, print_json, print_table, write_csv
-from coframe.protocol.status import MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.replay.explanation import format_names
 from coframe.storage.clock import format_time
 
@@ -37,6 +37,9 @@ def show_status(credentials: Path, as_json: bool) -> None:
         error = f"; 1-step error {format_number(ended.one_step_after)}" if ended.revision else ""
         refusals = format_counts(ended.refusals) or "none refused"
         click.echo(f"Round {ended.round} {outcome}: {ended.accepted_count} accepted, {refusals}{error}.")
+    enrolled_count = sum(count for state, count in status.site_counts.items() if state in ENROLLED_STATES)
+    if status.head_revision and (unreported_count := enrolled_count - status.site_errors.reporting_count) > 0:
+        click.echo(f"The model's error is unknown at {unreported_count} of {enrolled_count} sites: no recent report.")
     rows = []
     for node in status.nodes:
         row: list[object] = [node.index, node.url, node.description, node.release]

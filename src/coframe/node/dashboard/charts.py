@@ -31,10 +31,11 @@ class Chart(NamedTuple):
     y_ticks: list[Tick]
     bands: list[Band]
     last_values: dict[str, float]
+    caption: str = ""
 
 
 def build_chart(
-    title: str, series: Mapping[str, Iterable[tuple[int, float | None]]], includes_zero: bool = True
+    title: str, series: Mapping[str, Iterable[tuple[int, float | None]]], includes_zero: bool = True, caption: str = ""
 ) -> Chart:
     """``series`` has (round number, value) pairs. Missing values are left out."""
     points = {name: [(x, y) for x, y in pairs if y is not None] for name, pairs in series.items()}
@@ -68,7 +69,7 @@ def build_chart(
             left, right = max(LEFT, scale_x(start - 0.5)), min(RIGHT, scale_x(start + rounds_per_band - 0.5))
             label = ", ".join(f"{name} {items[x]:.4g}" for name, items in values.items() if x in items)
             bands.append(Band(left, round(right - left, 1), x, f"Round {x}: {label}"))
-    return Chart(title, lines, x_ticks, y_ticks, bands, {name: pairs[-1][1] for name, pairs in points.items()})
+    return Chart(title, lines, x_ticks, y_ticks, bands, {name: pairs[-1][1] for name, pairs in points.items()}, caption)
 
 
 def _choose_step(span: float) -> float:

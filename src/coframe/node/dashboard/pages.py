@@ -2,11 +2,15 @@
 
 import base64
 import hashlib
+import html
+import re
+import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, get_args
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
+from jinja2.filters import do_mark_safe
 
 from coframe.node.dashboard import charts
 from coframe.node.dashboard.charts import build_chart
@@ -15,7 +19,7 @@ from coframe.protocol.errors import Reason
 from coframe.protocol.members import Role
 from coframe.protocol.rounds import Refusal
 from coframe.protocol.site_errors import SiteError
-from coframe.protocol.status import LiveRound, MemberState, MemberStatus, PoolStatus, RoundSummary
+from coframe.protocol.status import ENROLLED_STATES, LiveRound, MemberState, MemberStatus, PoolStatus, RoundSummary
 from coframe.replay.contributions import Contribution
 from coframe.replay.explanation import Explanation
 from coframe.storage.clock import format_time
@@ -40,6 +44,10 @@ UNAVAILABLE_TEXTS = (
     "A pool needs a majority of its nodes. Start the stopped nodes, or open the dashboard on another node. "
     "This page reloads until the node is back.",
 )
+SAMPLE_CAPTION = (
+    "Each round measures on another sample of episodes, so a step of the line is no change of the model. "
+    "A round's error change compares it with its base on one sample."
+)
 
 
 class OpenRound(NamedTuple):
@@ -63,6 +71,16 @@ def _format_duration(seconds: float) -> str:
     return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.0f} h"
 
 
+def _format_commands(text: str) -> str:
+    """Escape ``text``, and show each command between backticks as code."""
+    return do_mark_safe(re.sub(r"`((?:coframe |pool |site |--)[^`]*)`", r"<code>\1</code>", html.escape(text)))
+
+
+def _normalize_name(name: str) -> str:
+    """Ignore the letter case, the Unicode composition and the amount of white space."""
+    return " ".join(unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold()).split())
+
+
 class Pages:
     """Each method returns one page. They block, so the caller runs them in a thread."""
 
@@ -77,7 +95,11 @@ class Pages:
             undefined=StrictUndefined,
         )
         self._templates.filters.update(
-            number=_format_number, counts=_format_counts, duration=_format_duration, time=format_time
+            number=_format_number,
+            counts=_format_counts,
+            duration=_format_duration,
+            time=format_time,
+            commands=_format_commands,
         )
         self._templates.globals.update(area=charts, pool_key=pool_key, node_index=node_index)
         style_hash = base64.b64encode(hashlib.sha256(self._render_template("style.css").encode()).digest()).decode()
@@ -91,6 +113,8 @@ class Pages:
         refusals: Counter[str] = Counter()
         for summary in summaries:
             refusals.update(summary.refusals)
+        if (live := status.round) is not None and all(summary.round != live.number for summary in summaries):
+            refusals.update(live.refusals)
         return self._render_template(
             "overview.html",
             status=status,
@@ -114,7 +138,7 @@ class Pages:
             _build_model_charts(summaries)[0],
             build_chart("Deltas", deltas),
             build_chart("Latent scale", scale),
-            build_chart("1-step error by actions", errors),
+            build_chart("1-step error by actions", errors, caption=SAMPLE_CAPTION),
         ]
         return self._render_template("rounds.html", summaries=summaries, charts=round_charts)
 
@@ -142,7 +166,7 @@ class Pages:
         sites = [
             (member, totals.get(member.name, SiteTotals()))
             for member in members
-            if member.role == Role.SITE and search.strip().casefold() in member.name.casefold()
+            if member.role == Role.SITE and _normalize_name(search) in _normalize_name(member.name)
         ]
         sites.sort(key=lambda site: (SITE_ORDERS[order](*site), site[0].name.casefold()))
         names = {member.name for member, _ in sites}
@@ -153,6 +177,7 @@ class Pages:
             search=search,
             order=order,
             errors=[error for error in errors if error.site in names],
+            unreported_sites=_list_unreported_sites((member for member, _ in sites), errors),
         )
 
     def render_site(self, member: MemberStatus, open_round: OpenRound, errors: Sequence[SiteError] = ()) -> str:
@@ -168,10 +193,22 @@ class Pages:
             build_chart("Weight in the average", {"weight": [(number, item.weight) for number, item in items]}),
             build_chart("Alignment", {"residual": [(number, item.residual) for number, item in items]}),
         ]
-        return self._render_template("site.html", member=member, history=history, charts=site_charts, errors=errors)
+        return self._render_template(
+            "site.html",
+            member=member,
+            history=history,
+            charts=site_charts,
+            errors=errors,
+            unreported_sites=_list_unreported_sites([member], errors),
+        )
 
     def _render_template(self, template_name: str, **values: object) -> str:
         return self._templates.get_template(template_name).render(values)
+
+
+def _list_unreported_sites(members: Iterable[MemberStatus], errors: Sequence[SiteError]) -> list[str]:
+    names = {member.name for member in members if member.role == Role.SITE and member.state in ENROLLED_STATES}
+    return sorted(names - {error.site for error in errors if not error.is_outdated})
 
 
 def _build_model_charts(summaries: Sequence[RoundSummary]) -> list[charts.Chart]:
@@ -189,7 +226,7 @@ def _build_model_charts(summaries: Sequence[RoundSummary]) -> list[charts.Chart]
         "largest accepted": [(item.round, item.max_residual) for item in summaries],
     }
     return [
-        build_chart("Validation error", errors, includes_zero=False),
+        build_chart("Validation error", errors, includes_zero=False, caption=SAMPLE_CAPTION),
         build_chart("Rotation (°)", rotations),
         build_chart("Alignment residual", residuals),
     ]

@@ -84,16 +84,18 @@ class RoundIndex:
                 # A saved delta replaces a refused attempt of the same site.
                 keys = [(round_number, item.site) for item in contributions]
                 connection.executemany("DELETE FROM contributions WHERE round = ? AND site = ?", keys)
-                attempts = assign_attempts(report.refused_attempts or (), round_number)
+                attempts = assign_attempts(report.refused_attempts or ())
                 _insert_rows(connection, [(round_number, item) for item in contributions] + attempts)
+                _update_late_rows(connection, [row for row in attempts if row[0] < round_number])
                 connection.execute("DELETE FROM rounds WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
                 connection.execute("DELETE FROM contributions WHERE round <= ?", (round_number - WINDOW_ROUNDS,))
 
     def add_attempts(self, attempts: Sequence[RefusedAttempt], listing_round: int) -> None:
         """Add those that missed an ended round. The index holds nothing about the open round ``listing_round``."""
-        rows = [row for row in assign_attempts(attempts, listing_round) if row[0] < listing_round]
+        rows = [row for row in assign_attempts(attempts) if row[0] < listing_round]
         with self._connect() as connection, connection:
             _insert_rows(connection, rows)
+            _update_late_rows(connection, rows)
 
     def list_summaries(self) -> list[RoundSummary]:
         """Each ``refusals`` includes the refused attempts, some of which only a later report lists."""
@@ -120,6 +122,12 @@ class RoundIndex:
             rows = sorted(connection.execute(query, (site,)))
         return {round_number: Contribution(site, *msgspec.msgpack.decode(data)) for round_number, data in rows}
 
+    def list_refusals(self, round_number: int) -> list[Contribution]:
+        query = "SELECT site, contribution FROM contributions WHERE round = ? AND reason IS NOT NULL"
+        with self._connect() as connection:
+            rows = connection.execute(query, (round_number,)).fetchall()
+        return [Contribution(site, *msgspec.msgpack.decode(data)) for site, data in rows]
+
     @contextmanager
     def _connect(self) -> Iterator[sqlite3.Connection]:
         try:
@@ -141,6 +149,13 @@ def _create_schema(connection: sqlite3.Connection) -> None:
             if error.sqlite_errorcode != sqlite3.SQLITE_BUSY or time.monotonic() >= deadline:
                 raise
         time.sleep(LOCK_RETRY_DELAY_S)
+
+
+def _update_late_rows(connection: sqlite3.Connection, items: Sequence[tuple[int, Contribution]]) -> None:
+    """A `late` that a following round lists has more detail than the one that the missed round's report derives."""
+    rows = [(msgspec.msgpack.encode(astuple(item)[1:]), number, item.site, item.reason) for number, item in items]
+    query = "UPDATE contributions SET contribution = ? WHERE round = ? AND site = ? AND reason = ? AND reason = 'late'"
+    connection.executemany(query, rows)
 
 
 def _insert_rows(connection: sqlite3.Connection, items: Sequence[tuple[int, Contribution]]) -> None:

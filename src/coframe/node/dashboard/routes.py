@@ -25,9 +25,9 @@ from coframe.node.dashboard.request_counters import RequestCounters
 from coframe.node.dashboard.round_index import INDEX_FILE_NAME, RoundIndex
 from coframe.node.dashboard.status import (
     describe_member,
-    read_live_contributions,
     read_members,
     read_nodes,
+    read_round_activity,
     read_site_errors,
     read_status,
 )
@@ -49,7 +49,6 @@ CAPACITY_CACHE_S = 5.0
 METADATA_TIMEOUT_S = 3.0
 CLIENT_CLOSED_STATUS = 499
 CHALLENGE = 'Basic realm="Coframe: any user name, and a token from coframe pool token as the password"'
-PENDING_ATTEMPTS = web.RequestKey("pending_attempts", list)  # Read once for each page.
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 logger = structlog.get_logger()
@@ -204,8 +203,7 @@ class Dashboard:
             self._context.view.require_contact()
             await self._context.view.refresh()
             await self._index_rounds(ROUNDS_INDEXED_PER_PAGE, 0)
-            request[PENDING_ATTEMPTS] = attempts = await self._context.ledger.list_attempts()
-            if attempts:
+            if attempts := await self._context.ledger.list_attempts():
                 listing_round = self._context.view.state.ended_round_number + 1
                 await asyncio.to_thread(self._index.add_attempts, attempts, listing_round)
             return self._build_page(await render(request))
@@ -229,10 +227,10 @@ class Dashboard:
         round_number = int(request.match_info["number"])
         context = self._context
         if round_number > context.view.state.ended_round_number:
-            status = await read_status(context, self._control, [])
+            activity = await read_round_activity(context)
+            status = await read_status(context, self._control, [], activity)
             if (live := status.round) is not None and live.number == round_number and live.phase != "ended":
-                contributions = await read_live_contributions(context, round_number, status.pending_attempts)
-                return await asyncio.to_thread(self._pages.render_live_round, live, contributions)
+                return await asyncio.to_thread(self._pages.render_live_round, live, activity.contributions)
         if (report := await self._read_report(round_number)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"round {round_number} has not opened")
         ledger = context.ledger
@@ -241,16 +239,19 @@ class Dashboard:
             ledger.get_revision,
             self._read_report,
             ledger.list_attempts,
-            partial(read_members, context),
             partial(read_error_reports, context),
         )
         facts = await fetch_round_facts(source, report)
+        # The index also has the refusals that reports after those of ``facts`` list.
+        facts = facts._replace(
+            attempts=[*await asyncio.to_thread(self._index.list_refusals, round_number), *facts.attempts]
+        )
         return await asyncio.to_thread(lambda: self._pages.render_round(explain_round(facts)))
 
     async def _render_sites(self, request: web.Request) -> str:
         search, order = request.query.get("search", ""), request.query.get("order", "")
-        members, errors = await read_members(self._context), await read_site_errors(self._context)
-        open_round = await self._read_open_round(request)
+        members = await read_members(self._context)
+        open_round, errors = await self._read_open_round(), await read_site_errors(self._context, members)
         return await asyncio.to_thread(self._pages.render_sites, members, open_round, search, order, errors)
 
     async def _render_site(self, request: web.Request) -> str:
@@ -258,12 +259,13 @@ class Dashboard:
         if (member := await self._context.ledger.get_member(name)) is None:
             raise RefusalError(Reason.NOT_FOUND, f"no member is named {name[:200]!r}")
         status = describe_member(member, await self._context.records.get_standings(state), state)
-        open_round, errors = await self._read_open_round(request, name), await read_site_errors(self._context, name)
+        open_round, errors = await self._read_open_round(name), await read_site_errors(self._context, [status])
         return await asyncio.to_thread(self._pages.render_site, status, open_round, errors)
 
-    async def _read_open_round(self, request: web.Request, site: str | None = None) -> OpenRound:
-        number, attempts = self._context.view.state.ended_round_number + 1, request[PENDING_ATTEMPTS]
-        return OpenRound(number, await read_live_contributions(self._context, number, attempts, site))
+    async def _read_open_round(self, site: str | None = None) -> OpenRound:
+        activity = await read_round_activity(self._context, site)
+        await self._index_rounds(1, 0)  # A round may have ended since the request arrived.
+        return OpenRound(activity.state.ended_round_number + 1, activity.contributions)
 
     async def _read_report(self, round_number: int) -> RoundReport | None:
         if not 1 <= round_number <= self._context.view.state.ended_round_number:

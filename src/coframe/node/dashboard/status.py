@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.durability import assess_durability, fetch_failure_limit
 from coframe.node.dashboard.health import fetch_health_and_release
+from coframe.node.dashboard.restarts import has_node_started_recently, is_pool_switching
 from coframe.node.rounds.opener import get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.ledger import RoundState
@@ -29,10 +31,17 @@ from coframe.protocol.releases import (
     get_release_order,
 )
 from coframe.protocol.rounds import RefusedAttempt, RoundRecord, RoundReport
-from coframe.protocol.site_errors import FINDING_TEXTS, SiteError, assess_reports, summarize_site_errors
+from coframe.protocol.site_errors import (
+    FINDING_TEXTS,
+    SiteError,
+    assess_reports,
+    list_outdated_findings,
+    summarize_site_errors,
+)
 from coframe.protocol.standings import is_suspended
 from coframe.protocol.status import (
     ENROLLED_STATES,
+    Durability,
     LiveRound,
     MemberState,
     MemberStatus,
@@ -42,6 +51,24 @@ from coframe.protocol.status import (
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
 from coframe.replay.explanation import format_names, summarize_round
 from coframe.storage.clock import format_time
+
+
+class RoundActivity(NamedTuple):
+    state: RoundState
+    attempts: list[RefusedAttempt]  # Those that no report lists yet.
+    contributions: list[Contribution]  # Of the round in progress, if there is one.
+
+
+async def read_round_activity(context: ApiContext, site: str | None = None) -> RoundActivity:
+    """The transaction that ends a round deletes its slots and attempts, so they are read again if a round has ended."""
+    state = await context.view.refresh()
+    while True:
+        attempts, contributions = await context.ledger.list_attempts(), []
+        if state.phase != "ended":
+            contributions = await read_live_contributions(context, state.round_number, attempts, site)
+        if (current := await context.view.refresh()).ended_round_number == state.ended_round_number:
+            return RoundActivity(state, attempts, contributions)
+        state = current
 
 
 async def read_members(context: ApiContext) -> list[MemberStatus]:
@@ -63,7 +90,8 @@ def describe_member(member: Member, standings: Mapping[str, Standing], state: Ro
 
 
 async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeStatus]:
-    settings = context.runtime.settings
+    context.view.require_contact()
+    settings, was_switching = context.runtime.settings, await is_pool_switching(context.runtime)
     nodes: list[NodeStatus] = []
     replies = await asyncio.gather(*(fetch_health_and_release(control, index) for index in range(settings.node_count)))
     slow_nodes = (await fetch_routing(control, settings.node_index)).slow_nodes
@@ -79,17 +107,42 @@ async def read_nodes(context: ApiContext, control: ControlClient) -> list[NodeSt
         else:
             is_follower = is_slow or any(node.state == "leader" for node in nodes)
             nodes.append(NodeStatus(index, url, "follower" if is_follower else "leader", health, is_slow, release))
-    return nodes
+    if was_switching or await is_pool_switching(context.runtime):
+        return [_mark_switching_node(node) for node in nodes]
+    return [
+        replace(node, is_restarting=True)
+        if node.is_slow and node.is_available and await has_node_started_recently(control, node.index)
+        else node
+        for node in nodes
+    ]
 
 
-async def read_status(context: ApiContext, control: ControlClient, nodes: list[NodeStatus]) -> PoolStatus:
+def _mark_switching_node(node: NodeStatus) -> NodeStatus:
+    """While the workers restart, each node's checks fail on the others. A lasting fault shows after the restart."""
+    health = node.health
+    if health is not None and health.maintenance is not None and health.has_storage_error:
+        health = replace(health, has_capacity=True, maintenance=replace(health.maintenance, last_error=None))
+    return replace(node, health=health, is_restarting=node.is_down or node.is_slow or health != node.health)
+
+
+def _describe_restart(durability: Durability, nodes: Sequence[NodeStatus]) -> Durability:
+    """Replace the advice for failed nodes if every node that is down is only restarting."""
+    down_nodes = [node for node in nodes if node.is_down]
+    if durability.lost_blob_count or not down_nodes or not all(node.is_restarting for node in down_nodes):
+        return durability
+    return Durability(0, 0, True, "No loss is known. The nodes are restarting for the change; stop none until then.")
+
+
+async def read_status(
+    context: ApiContext, control: ControlClient, nodes: list[NodeStatus], activity: RoundActivity | None = None
+) -> PoolStatus:
     """Raises ``UnavailableError`` if this node reaches no metadata quorum."""
     context.view.require_contact()
-    state, settings = await context.view.refresh(), await context.ledger.get_settings()
+    state, attempts, live_contributions = activity or await read_round_activity(context)
+    settings = await context.ledger.get_settings()
     config = await context.records.get_config(settings.config)
     policy, sites = config.rounds, [member for member in await read_members(context) if member.role == Role.SITE]
     report = await context.records.get_latest_report(state)
-    attempts = await context.ledger.list_attempts()
     ended_contributions = _list_ended_contributions(report, attempts) if report else []
     summary = summarize_round(report, ended_contributions) if report else None
     site_counts = Counter(member.state for member in sites)
@@ -97,16 +150,21 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     notices = _list_notices(settings, policy.quorum, site_counts["active"], nodes)
     if not (round_format := get_round_format(config.version)).is_trainable:
         notices.append(f"No new round opens: {round_format.describe_required_upgrade()}.")
+    progress_notices = [
+        f"Node {node.index} has not answered since the change of the nodes restarted its workers."
+        for node in nodes
+        if node.is_down and node.is_restarting
+    ]
     if is_paused:
-        notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
+        progress_notices.append(f"The pool is paused: no round opens after round {state.round_number}.")
     if (failure := await context.runtime.metadata.find_write_failure()) is not None:
         notices.append(f"The pool is stalled: {failure}.")
     if (reason := await context.ledger.get_read_only_reason()) is not None:
         notices.append(f"The pool is read-only: {reason}")
     announcement = await describe_pending_announcement(context) if nodes else None
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step or announcement) is not None:
-        notices.append(f"A change of the nodes is pending: {step}.")
-    site_errors = await read_site_errors(context)
+        progress_notices.append(f"A change of the nodes is pending: {step}.")
+    site_errors = await read_site_errors(context, sites)
     notices += _list_model_notices(site_errors)
     failure_limit = await fetch_failure_limit(context.runtime, nodes)
     if announcement is not None:  # The sites need one node that they know.
@@ -116,9 +174,7 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     spare_count = await blobs.count_spare_nodes(round_bytes, [node.index for node in nodes if node.is_available])
     live_round = None
     if state.record is not None:
-        contributions = ended_contributions
-        if state.phase != "ended":
-            contributions = await read_live_contributions(context, state.round_number, attempts)
+        contributions = ended_contributions if state.phase == "ended" else live_contributions
         live_round = await _read_live_round(context, control, state, state.record, contributions)
     return PoolStatus(
         pool=context.runtime.identity.public_key,
@@ -130,8 +186,11 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
         is_paused=is_paused,
         site_counts=dict(site_counts),
         nodes=nodes,
-        notices=notices,
-        durability=assess_durability(nodes, blobs.peers.generation, failure_limit, spare_count),
+        notices=notices + progress_notices,
+        progress_notices=progress_notices,
+        durability=_describe_restart(
+            assess_durability(nodes, blobs.peers.generation, failure_limit, spare_count), nodes
+        ),
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,
         format_version=config.version,
@@ -140,26 +199,36 @@ async def read_status(context: ApiContext, control: ControlClient, nodes: list[N
     )
 
 
-async def read_site_errors(context: ApiContext, site: str | None = None) -> list[SiteError]:
-    reports = [signed.message for signed in await read_error_reports(context, site)]
-    return assess_reports(reports, context.view.state.head.number)
+async def read_site_errors(context: ApiContext, members: Sequence[MemberStatus]) -> list[SiteError]:
+    """A site's last finding stays until it reports again or is revoked."""
+    names = {member.name for member in members if member.state != "revoked"}
+    signed_reports = await read_error_reports(context, members[0].name if len(members) == 1 else None)
+    reports = [signed.message for signed in signed_reports if signed.message.site in names]
+    head = context.view.state.head.number
+    return assess_reports(reports, head) + list_outdated_findings(reports, head)
 
 
 def _list_model_notices(site_errors: Sequence[SiteError]) -> list[str]:
+    sources = {False: "by the sites' own reports", True: "by the sites' last reports, which score earlier revisions"}
     return [
-        f"The model {text.summary} at {format_names(names)}, by the sites' own reports. Remedy: {text.remedy}."
+        f"The model {text.summary} at {format_names(names)}, {source}. Remedy: {text.remedy}."
         for finding, text in FINDING_TEXTS.items()
-        if (names := [error.site for error in site_errors if error.finding == finding])
+        for is_outdated, source in sources.items()
+        if (names := [item.site for item in site_errors if (item.finding, item.is_outdated) == (finding, is_outdated)])
     ]
 
 
 def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes: Sequence[NodeStatus]) -> list[str]:
-    notices = [f"Node {node.index} is not available: {node.state}." for node in nodes if node.is_down]
+    notices = [
+        f"Node {node.index} is not available: {node.state}."
+        for node in nodes
+        if node.is_down and not node.is_restarting
+    ]
     newest = max((node.release for node in nodes if node.release), key=get_release_order, default=None)
     for node in nodes:
         if node.release not in (None, newest):
             notices.append(f"Node {node.index} runs release {node.release}, and others run {newest}: upgrade it.")
-        if node.is_slow and node.is_available:
+        if node.is_slow and node.is_available and not node.is_restarting:
             notices.append(
                 f"Node {node.index} is slow, and gets no work until it keeps up. Check its disk, link and CPU."
             )
@@ -184,8 +253,7 @@ def _list_notices(settings: PoolSettings, quorum: int, active_count: int, nodes:
 def _list_ended_contributions(report: RoundReport, pending_attempts: Sequence[RefusedAttempt]) -> list[Contribution]:
     """Return one row for each site that the last ended round has heard from."""
     round_number = report.record.round_number
-    attempts = assign_attempts(report.refused_attempts or (), round_number)
-    attempts += assign_attempts(pending_attempts, round_number + 1)
+    attempts = assign_attempts([*(report.refused_attempts or ()), *pending_attempts])
     items = [item for number, item in attempts if number == round_number] + list_contributions(report)
     return list({item.site: item for item in items}.values())
 
@@ -233,7 +301,7 @@ async def read_live_contributions(
     else:
         slots = list(filter(None, [await context.ledger.get_slot(round_number, site)]))
         attempts = [attempt for attempt in attempts if attempt.participant == site]
-    rows = {item.site: item for number, item in assign_attempts(attempts, round_number) if number == round_number}
+    rows = {item.site: item for number, item in assign_attempts(attempts) if number == round_number}
     for slot in slots:
         if slot.verdict is not None:
             rows[slot.participant] = convert_verdict(slot.participant, slot.verdict)

@@ -1,0 +1,44 @@
+"""Tells a node that is restarting from one that is failing."""
+
+import asyncio
+import time
+
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
+from coframe.node.api.node_routes import fetch_node_set_status
+from coframe.node.control import ControlClient
+from coframe.node.runtime import NodeRuntime
+from coframe.node.state.node_set import fetch_node_set
+from coframe.protocol.encoding import Message
+from coframe.protocol.errors import CoframeError
+
+STARTUP_PATH = "/startup"
+STARTUP_DURATION_S = 2 * SLOW_NODE_EXPIRY_S  # The votes that a restart causes against a node have expired by then.
+
+_STARTED_AT = time.monotonic()  # Each worker is a new interpreter.
+
+
+class Startup(Message, frozen=True):
+    is_recent: bool
+
+
+def has_started_recently() -> bool:
+    return time.monotonic() - _STARTED_AT < STARTUP_DURATION_S
+
+
+async def has_node_started_recently(control: ControlClient, node_index: int) -> bool:
+    """False if the node's core worker does not answer. Releases before 0.4.0 lack the endpoint."""
+    try:
+        async with asyncio.timeout(2 * FAILURE_TIMEOUT_S):
+            return (await control.call(node_index, STARTUP_PATH, Startup)).is_recent
+    except (CoframeError, TimeoutError):
+        return False
+
+
+async def is_pool_switching(runtime: NodeRuntime) -> bool:
+    """Return whether a change of the nodes restarts all workers now. Each node does so at its own time."""
+    node_set = await fetch_node_set(runtime.metadata)
+    if node_set is None or not node_set.worker_generation:
+        return False
+    if node_set.worker_generation != runtime.blobs.peers.generation:
+        return True
+    return has_started_recently() and (await fetch_node_set_status(runtime)).pending_step is not None
