@@ -1,8 +1,15 @@
 import os
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
 
 import pytest
 import structlog
+
+from tests.fixed_secrets import secret_patches
+
+SKIP_REASONS_ALLOWED_IN_CI = ("this processor lacks the instruction set",)
 
 # Before NumPy loads: the thread pools of parallel test workers would spin against each other.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -11,6 +18,50 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """xdist keeps this order only with ``--no-loadscope-reorder``."""
     items.sort(key=lambda item: item.get_closest_marker("runs_first") is None)
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    fail_unexpected_skip(report := (yield))
+    return report
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_make_collect_report() -> Generator[None, pytest.CollectReport, pytest.CollectReport]:
+    fail_unexpected_skip(report := (yield))
+    return report
+
+
+def fail_unexpected_skip(report: pytest.TestReport | pytest.CollectReport) -> None:
+    """With ``CI`` set, a missing program, package, commit or data set is a failure."""
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
+        reason = report.longrepr[2].removeprefix("Skipped: ")
+        if reason not in SKIP_REASONS_ALLOWED_IN_CI:
+            report.outcome, report.longrepr = "failed", f"CI is set, so this skip is a failure: {reason}"
+
+
+@contextmanager
+def patch_all_processes(patches: dict[str, tuple[str, Any]]) -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(secret_patches.__file__).parent), prepend=os.pathsep)
+        patch.setenv(secret_patches.MODULES_VARIABLE, " ".join(patches), prepend=" ")
+        for module_name, (attribute_name, value) in patches.items():
+            patch.setattr(f"{module_name}.{attribute_name}", value)
+        yield
+
+
+@pytest.fixture(scope="module")
+def fixed_secrets() -> Iterator[None]:
+    """Give every run the same batches, deltas and validation samples."""
+    with patch_all_processes(secret_patches.SECRET_PATCHES):
+        yield
+
+
+@pytest.fixture(scope="module")
+def fixed_challenges(fixed_secrets: None) -> Iterator[None]:
+    """Also give every run the same traces, audit challenges and verdicts. An unpatched process cannot verify them."""
+    with patch_all_processes(secret_patches.CHALLENGE_PATCHES):
+        yield
 
 
 @pytest.fixture(autouse=True)

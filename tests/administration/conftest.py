@@ -1,4 +1,3 @@
-import os
 from collections.abc import Iterator
 
 import pytest
@@ -9,7 +8,7 @@ from tests.administration.browser import has_browser, open_browser
 
 @pytest.fixture(scope="module")
 def browser(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Chrome]:
-    if not has_browser() and not os.environ.get("CI"):
+    if not has_browser():
         pytest.skip("needs chromium and chromedriver on PATH")
     with open_browser(tmp_path_factory.mktemp("profile")) as browser:
         yield browser

@@ -2,8 +2,11 @@
 
 import os
 import secrets
+import sys
 from collections.abc import Callable
 from typing import Any
+
+from secret_patches import PatchingFinder
 
 
 def wrap_attribute(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
@@ -97,4 +100,5 @@ def upload_private_features() -> None:
     wrap_attribute(Contributor, "build_contribution", append_features)
 
 
+sys.meta_path.insert(0, PatchingFinder)  # This module hides the sitecustomize of tests/fixed_secrets.
 globals()[os.environ["COFRAME_TEST_DEFECT"]]()

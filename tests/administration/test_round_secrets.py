@@ -1,0 +1,24 @@
+"""The product draws its secrets at random, and the fixture ``fixed_challenges`` removes every random draw."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
+
+
+def collect_round_draws(directory: Path) -> list[object]:
+    with start_pool(directory, create_definition(local_steps=20, quorum=1)) as pool:
+        pool.add_site("site")
+        pool.run_command("configure", *OPEN_GATES)
+        report = pool.run_round()
+    (submission,) = report.submissions
+    commitment = submission.commitment.message
+    digests = [submission.answers[-1].digest, report.revision.weights.digest]
+    return [report.secret, commitment.trace_root, submission.verdict.measurements, *digests]
+
+
+def test_two_pools_share_their_draws_only_under_the_fixture(tmp_path: Path, request: pytest.FixtureRequest) -> None:
+    assert not set(collect_round_draws(tmp_path / "random-1")) & set(collect_round_draws(tmp_path / "random-2"))
+    request.getfixturevalue("fixed_challenges")
+    assert collect_round_draws(tmp_path / "fixed-1") == collect_round_draws(tmp_path / "fixed-2")
