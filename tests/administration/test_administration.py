@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from coframe.aggregation.assets import decode_assets
 from coframe.aggregation.validation import measure_held_out_ratios
 from coframe.cli.syntax.root import ROOT_GROUP
-from coframe.model.data import EpisodeSource
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.members import Roster
@@ -20,7 +19,6 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.signatures import SigningKey
 from coframe.simulation.public_data import generate_held_out_episodes
-from coframe.simulation.warehouse import generate_mixed_episodes
 from coframe.site.contributor import Contributor
 from coframe.site.credentials import Credentials, load_credentials
 from coframe.site.transport import PoolClient
@@ -33,6 +31,8 @@ from tests.administration.live_pool import (
     invoke_command,
     start_pool,
 )
+
+pytestmark = pytest.mark.usefixtures("fixed_challenges")
 
 
 @pytest.fixture
@@ -61,10 +61,8 @@ def test_explain_finds_harmful_sites_and_revert_recovers(tmp_path: Path) -> None
 
         names = [f"site {index}" for index in range(10)]
         harmful = names[1::3]
-        for index, name in enumerate(names):
-            # With 20 warehouses a site, honest deltas differ little, and no round secret hides a harmful one.
-            episodes = generate_mixed_episodes(stem, range(100 + 20 * index, 120 + 20 * index), 20)
-            pool.add_site(name, Contributor(EpisodeSource(episodes)))
+        for name in names:
+            pool.add_site(name)
         clean_error = measure_error(pool.run_round())
         pool.run_command("configure", *OPEN_GATES)
         for name in harmful:

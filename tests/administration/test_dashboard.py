@@ -17,7 +17,7 @@ from coframe.protocol.read_tokens import create_read_token
 from tests.administration.browser import assert_page_is_inert, list_texts, log_in, wait_for_text
 from tests.administration.live_pool import OPEN_GATES, LivePool, WrongRootContributor, create_definition, start_pool
 
-pytestmark = pytest.mark.xdist_group("dashboard")
+pytestmark = [pytest.mark.xdist_group("dashboard"), pytest.mark.usefixtures("fixed_challenges")]
 
 MARKUP_NAME = '"><img src=x onerror=alert(1)><script>document.title=1</script>'
 FORMULA_NAME = '=HYPERLINK("x"&A1,"[bold]{{7*7}}[/] :smile: ../?#&%41")'

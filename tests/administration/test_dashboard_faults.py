@@ -21,6 +21,8 @@ from coframe.testbed.gate_attacks import PoisonedSource
 from tests.administration.browser import list_texts, log_in, wait_for_text
 from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, start_pool
 
+pytestmark = pytest.mark.usefixtures("fixed_challenges")
+
 
 def open_page(pool: LivePool, browser: Chrome, path: str = "") -> None:
     url = pool.credentials.identity.node_urls[0]
@@ -95,10 +97,8 @@ def test_round_skipped_for_a_regression_names_the_poisoners(tmp_path: Path, brow
         assert pool.run_round().skip.reason is Reason.REGRESSION
         causes = assert_page_has_the_causes_of_explain(pool, browser, 1)
         assert {cause["site"] for cause in causes[:2]} == {"site 0", "site 1"}
-        assert causes[2]["kind"] == "configuration"
-        # The sketches depend on the round secret, so the spectral filter finds a group of two in only some rounds.
-        groups = [(cause["kind"], re.findall(r"site \d", cause["description"])) for cause in causes[3:]]
-        assert groups in ([], [("coalition", ["site 0", "site 1"])])
+        assert [cause["kind"] for cause in causes[2:]] == ["configuration", "coalition"]
+        assert re.findall(r"site \d", causes[3]["description"]) == ["site 0", "site 1"]
         open_page(pool, browser)
         assert list_texts(browser, "#rounds .bad")[0] == "skipped: regression"
         assert list_texts(browser, "#rounds .bad")[1].endswith("worse")

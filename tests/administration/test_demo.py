@@ -7,6 +7,8 @@ import pytest
 from coframe.protocol.errors import CoframeError
 from tests.administration.live_pool import invoke_command
 
+pytestmark = pytest.mark.usefixtures("fixed_challenges")
+
 
 def test_demo_refuses_the_forgers_and_beats_the_plain_average(tmp_path: Path) -> None:
     output = invoke_command("demo", "--sites", 6, "--rounds", 1, "--output-directory", tmp_path, "--json")

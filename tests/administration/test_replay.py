@@ -39,7 +39,7 @@ from tests.administration.live_pool import (
     start_pool,
 )
 
-pytestmark = pytest.mark.xdist_group("replay")
+pytestmark = [pytest.mark.xdist_group("replay"), pytest.mark.usefixtures("fixed_secrets")]
 
 
 @pytest.fixture(scope="module")

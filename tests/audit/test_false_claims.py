@@ -178,7 +178,8 @@ def test_the_verifier_refuses_a_proof_whose_claim_fits_a_false_matmul(monkeypatc
 def test_one_false_mixture_entry_is_found_only_by_the_input_check_of_its_unit() -> None:
     failed_checks = count_failed_checks(ShiftedMixtureEntry(name="forward2"), 16)
     assert set(failed_checks) == {"input"}
-    assert 2 < failed_checks.total() < 13  # 27 opened draws check 3 of 128 units each: 7.2 refusals on average.
+    # 27 opened draws check 3 of 128 units each: 7.2 refusals on average. These seeds give 4 without repeated checks.
+    assert 5 < failed_checks.total() < 13
 
 
 def test_a_variance_with_a_false_top_bit_is_refused() -> None:

@@ -4,18 +4,17 @@
 """
 
 import asyncio
-import socket
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
 
 import pytest
 
+from coframe.admin.ports import allocate_loopback_address
 from coframe.node.control import ControlClient, MissingEndpointError, serve_control
 from coframe.node.http_buffers import receive_buffer, send_buffer
 from coframe.node.settings import NodeSettings
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
-from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs import StorageOptions
 from tests.deterministic import control
@@ -146,9 +145,7 @@ class ControlPort(AsyncExitStack):
 async def port(request):
     async with ControlPort(request.param == "real") as port, AsyncExitStack() as stack:
         if request.param == "real":
-            with socket.create_server(("127.0.0.1", 0)) as reservation:
-                number = reservation.getsockname()[1]
-            address = NodeAddress("127.0.0.1", 1, 2, number, 3, 4)
+            address = allocate_loopback_address()
             runtime = SimpleNamespace(settings=NodeSettings(node_index=0, nodes=(address,), tls=False), peer_token="t")
             runtime.peer_client_ssl_context = runtime.peer_server_ssl_context = None
             await port.enter_async_context(serve_control(runtime, port.routes))

@@ -63,12 +63,15 @@ class StoredPool:
     async def run_replay(self, *arguments):
         return json.loads(await asyncio.to_thread(invoke_command, "replay", "--json", *arguments))["revision_hashes"]
 
-    async def upgrade(self):
+    async def upgrade_format(self):
         await self.site.pool.get_round(wait_ms=1)  # Reports the site's release.
         async with asyncio.timeout(60):
             while RELEASE not in await self.run_command("members"):
                 await asyncio.sleep(0.05)
         await self.run_command("upgrade")
+
+    async def upgrade(self):
+        await self.upgrade_format()
         await self.run_command("configure", *OPEN_GATES)  # The archive's site trains only 8 steps.
 
     async def open_round(self, round_number):
@@ -159,7 +162,7 @@ async def test_restore_across_an_upgrade(pool, is_upgrade_in_backup):
         if not is_upgrade_in_backup:
             with expect_refusal(Reason.CONFLICT, "run `coframe pool upgrade` again"):
                 await attempt_reconciliation(pool.administrator)
-            await pool.run_command("upgrade", "--force")  # The checkpoint has the gates.
+            await pool.upgrade_format()  # The checkpoint has the gates.
         await attempt_reconciliation(pool.administrator)
         head = await pool.publish_round(old_head.round_number + 1)
         assert (head.number, head.base_revision, head.version) == (old_head.number + 1, old_head.number, 3)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
@@ -79,12 +80,20 @@ class MockNode:
         )
         self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
         await self._runner.setup()
-        self._site = web.TCPSite(self._runner, "127.0.0.1", 0)
+        # Bound but not listening: the port stays reserved, and refuses connections while the node is stopped.
+        self._reservation = socket.socket()
+        self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        self._reservation.bind(("127.0.0.1", 0))
+        await self._start_listener()
+        self.url = f"http://127.0.0.1:{self._reservation.getsockname()[1]}"
+
+    async def _start_listener(self) -> None:
+        self._site = web.TCPSite(self._runner, *self._reservation.getsockname(), reuse_port=True)
         await self._site.start()
-        self.url = f"http://127.0.0.1:{self._runner.addresses[0][1]}"
 
     async def close(self) -> None:
         await self._runner.cleanup()
+        self._reservation.close()
 
     async def inject_fault(self, fault: str) -> None:
         """``fault`` is kill, reset, pause, cut_off or busy."""
@@ -103,8 +112,7 @@ class MockNode:
             if connection._waiter is not None and connection.transport is not None:
                 connection.transport.abort()
         await asyncio.sleep(duration_s)
-        self._site = web.TCPSite(self._runner, "127.0.0.1", int(self.url.rsplit(":", 1)[1]))
-        await self._site.start()
+        await self._start_listener()
 
     def count_downloads(self, digests: set[str]) -> int:
         return sum(target.startswith("/v1/blobs/") and target.split("/")[5] in digests for target in self.targets)

@@ -264,7 +264,9 @@ async def test_endless_retries_are_logged(nodes, credentials, monkeypatch):
         await node.inject_fault("kill")
     async with PoolClient(credentials, ClientOptions(retry_timeout_s=None)) as client:
         with capture_logs() as events, pytest.raises(TimeoutError):
-            await asyncio.wait_for(client.get_head(), 0.5)
+            request = asyncio.create_task(client.get_head())
+            await wait_until(lambda: bool(events))
+            await asyncio.wait_for(request, 0.5)
     assert [event["event"] for event in events] == ["no node is available; retrying"]
 
 

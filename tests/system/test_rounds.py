@@ -2,9 +2,13 @@
 
 from pathlib import Path
 
+import pytest
+
 from coframe.testbed.checker import read_final_state
 from coframe.testbed.workload import FORGING_BEHAVIORS, Behavior, Group
 from tests.system.workloads import build_workload, run_workload
+
+pytestmark = pytest.mark.usefixtures("fixed_challenges")
 
 
 def test_rotated_sites_improve_the_model(tmp_path: Path) -> None:
@@ -12,7 +16,8 @@ def test_rotated_sites_improve_the_model(tmp_path: Path) -> None:
     workload = build_workload(4, 3, groups, burst=False, node_count=1, local_steps=500)
     summary = run_workload(workload, tmp_path)
     assert [item.accepted_count for item in summary.rounds] == [4, 4, 4]
-    assert summary.rounds[-1].held_out_ratio < summary.genesis_held_out_ratio - 0.02
+    gains = [summary.genesis_held_out_ratio - item.held_out_ratio for item in summary.rounds]
+    assert all(gain > minimum for gain, minimum in zip(gains, (0.006, 0.015, 0.025), strict=True)), gains
 
 
 def test_forgers_are_refused_with_a_reason(tmp_path: Path) -> None:

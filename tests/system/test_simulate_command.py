@@ -15,6 +15,7 @@ import psutil
 import pytest
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.ports import allocate_loopback_address
 from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.testbed.local_pool import create_workload_pool
 from coframe.testbed.workload import load_workload
@@ -121,8 +122,7 @@ async def test_shards_drive_an_existing_pool_twice(tmp_path: Path) -> None:
     create_workload_pool(load_workload(workload_path), pool_directory, lambda _: None)
     async with LocalCluster(pool_directory):
         for revision in (1, 2):
-            with socket.create_server(("127.0.0.1", 0)) as probe:
-                barrier = f"127.0.0.1:{probe.getsockname()[1]}"
+            barrier = f"127.0.0.1:{allocate_loopback_address().api_port}"
             options = ("--credentials", pool_directory / "admin", "--barrier", barrier, "--shard-count", 2, "--json")
             commands = [
                 ("simulate", workload_path, "-o", tmp_path / f"{revision}-{index}", "--shard-index", index, *options)

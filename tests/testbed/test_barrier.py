@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
+from coframe.admin.ports import allocate_loopback_address
 from coframe.protocol.errors import CoframeError
 from coframe.testbed import barrier, site_worker
 from coframe.testbed.barrier import BarrierClient, BarrierServer
@@ -32,7 +33,7 @@ async def test_worker_ignores_the_runner_of_an_earlier_run(monkeypatch):
     monkeypatch.setattr(site_worker, "derive_barrier_token", lambda *_: TOKEN)
     monkeypatch.setattr(site_worker.SiteWorker, "run_rounds", record_first_round)
     workload = SimpleNamespace(run=SimpleNamespace(participant_count=SITE_COUNT))
-    async with create_server(1, SITE_COUNT).serve("127.0.0.1", 0) as port:
+    async with create_server(1, SITE_COUNT).serve("127.0.0.1", allocate_loopback_address().api_port) as port:
         spec = WorkerSpec("worker", workload, [], "", "", f"http://127.0.0.1:{port}", 1, 0)
         task = asyncio.create_task(site_worker.run_worker(spec))
         await asyncio.wait([task], timeout=0.5)

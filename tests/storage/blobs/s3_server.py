@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import socket
 import subprocess
 import time
 import urllib.request
@@ -10,6 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+
+from coframe.admin.ports import allocate_loopback_address
 
 BUCKET = "archive"
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
@@ -21,8 +22,7 @@ class S3Server:
             pytest.skip("minio is not on PATH")
         self._directory = directory
         (directory / "data" / BUCKET).mkdir(parents=True)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self._address = f"127.0.0.1:{probe.getsockname()[1]}"
+        self._address = f"127.0.0.1:{allocate_loopback_address().api_port}"
         self.url = f"s3://{BUCKET}/pool"
         self.options = {
             "endpoint": f"http://{self._address}",

@@ -1,0 +1,22 @@
+# Tests that were eased after they failed
+
+IDs: cluster 32 to 38, model 35 to 41. A model that made none of these changes read each commit, and judged it.
+
+| IDs | Test | Verdict | Evidence and action |
+|---|---|---|---|
+| cluster 32, model 35 | The dashboard's two poisoners | Lost; restored | `999c445` let it pass with no coalition named. It has the assertions of `78f4c98` again, with [fixed secrets](bug-nondeterministic-tests.md), which were not searched for. Three runs gave identical verdicts. The filter still misses two of five under some secrets. |
+| cluster 33, model 36 | The `momentum` scenario | Not lost | `c4a5318`, `755e21d` and `04a2126` change only how the scenario provokes regressions, and the bound of its loop. Eight reverts of up to four rounds do not fit in 24. It still requires exactly 8 reverts, and `check_history` checks every round. Read, not run. |
+| cluster 34, model 40 | The rolling upgrade | Not lost | Since `1be23b4` each restart still happens while rounds run, and every round must accept all three sites. The timeout of 240 s is below the deadline of 300 s, so a round that waits for a blocked site still fails. One site keeps the default limits and data size. |
+| cluster 35, model 39 | The simulator's checker | Not lost | The rule before `b51c4c9` was wrong: the audit's bounds let `chosen_columns` pass with up to 2.6%, `covariance_jump` with 0.18% and `copied_steps` with 0.003%. Any other forger that passes is a violation. `test_forgers_are_refused_with_a_reason` requires the refusal of all of them, now with fixed challenges. |
+| model 39 | The false mixture entry | Too loose; tightened | Its seeds are fixed. Without the repeated input checks it gave 4 refusals of 16, and passed. It now needs 6, and was seen to fail without them. |
+| cluster 36, model 37 | Rotated sites improve the model | Lost in part; tightened | `066a940` allowed three rounds for a gain of 0.02, when version 2 changed the measured ratio. Two rounds still gain less: the gains are 0.0073, 0.0171 and 0.0271. The test now requires 0.006, 0.015 and 0.025, one for each round. A gain of 0.02 in two rounds is not restored, and nothing promises it. |
+| cluster 37 | `full-preset-uploads` | The original was wrong | The promise is one pass of the scrubber. 3 GB at 20 MB/s and the pause of 60 s take 210 s, and the workload allowed 180 s. In round 1 no older round can be corrupted, but `test_other_faults_during_audits_lose_no_delta` does that in round 6, with the small preset. Read, not run. |
+| model 38 | `pool explain` names harmful sites | Lost; restored | `862b56b` kept the assertion, but gave each site 20 warehouses, which is easier. It has one warehouse a site again, with fixed secrets. Under about one secret in eight the product misses a site ([explain.md](explain.md#a-flaky-test)). |
+| model 40 | The forgers of format version 1 | Lost; not restored | They need the version 1 prover, which is gone. `tests/release/version1/test_verifier.py` corrupts stored submissions instead. |
+| cluster 38, model 41 | Conditional skips | Lost; fixed | Only the browser's absence failed in CI. See below. |
+
+## Skips
+
+With `CI` set, `tests/conftest.py` turns every skip into a failure, also that of a whole module. The one exception is an instruction set that the
+processor lacks. `.ci/run` sets `CI`, installs the browser and the S3 server, and fetches the history of a shallow clone.
+`tests/deployment/test_skips.py` tests it. The cost: CI needs the real sample logs and the download of the pretrained encoder.
