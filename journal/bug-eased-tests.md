@@ -20,3 +20,13 @@ IDs: cluster 32 to 38, model 35 to 41. A model that made none of these changes r
 With `CI` set, `tests/conftest.py` turns every skip into a failure, also that of a whole module. The one exception is an instruction set that the
 processor lacks. `.ci/run` sets `CI`, installs the browser and the S3 server, and fetches the history of a shallow clone.
 `tests/deployment/test_skips.py` tests it. The cost: CI needs the real sample logs and the download of the pretrained encoder.
+
+## Tests that changed for 0.4.0
+
+The changed lines of existing tests were read in the same way. Three had lost something:
+
+- `test_restore_across_an_upgrade` had come to repeat the upgrade with `--force`, which the error message does not advise. It uses the plain command again.
+- Two tests of lost video messages now require the episode to be split, which left the error for an undecodable frame untested. `tests/logs/test_undecodable_frames.py` tests it.
+- The test of commitments under a fast clock allowed two days for a limit of one. It now checks ten minutes before and after one day.
+
+The simulator's mutations have new first seeds. Those only shorten the search: each mutation must still be found, and the same schedule must pass without it.

@@ -94,7 +94,7 @@ async def test_declining_site_sends_no_error_report(pool, nodes, site_directory)
     assert not any(node.error_reports for node in nodes)
 
 
-@pytest.mark.parametrize("elapsed_ms", [0, 2 * DAY_MS])
+@pytest.mark.parametrize("elapsed_ms", [0, DAY_MS - 600_000, DAY_MS + 600_000])
 async def test_commitments_under_a_clock_that_was_ahead_count_for_one_day(pool, create_site, monkeypatch, elapsed_ms):
     def set_clock_offset(offset_ms):
         for module in ("client", "disclosure_policy"):
@@ -106,7 +106,7 @@ async def test_commitments_under_a_clock_that_was_ahead_count_for_one_day(pool, 
         set_clock_offset(elapsed_ms)
         pool.open_round()
         current = await site.wait_for_round()
-        with nullcontext() if elapsed_ms else pytest.raises(DisclosureError, match="1 deltas in 24 hours"):
+        with nullcontext() if elapsed_ms > DAY_MS else pytest.raises(DisclosureError, match="1 deltas in 24 hours"):
             await site.prepare_submission(current)
 
 
