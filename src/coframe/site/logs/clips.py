@@ -80,6 +80,8 @@ class ClipReader:
         self.clip_count, self.window_count = int(self._clip_offsets[-1]), int(window_counts.sum())
         self.failures: dict[int, str] = {}  # By clip index, from the latest attempt.
         self.dropped_window_count = 0  # Of the clips read so far: windows for which the recorder lost a frame.
+        if not logs.episode_count:
+            raise LogError(f"{logs.path} has no episode to train on: each is held out, unreadable or left out")
         if self.clip_count == 0:
             frame_counts = logs.episodes.frame_counts
             stride = step.compute_strides(logs.episodes.frame_periods_s)[frame_counts.argmax()]

@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,12 +13,20 @@ from coframe.site.logs.reader import Frame, LogError
 
 EpisodeKeys = NDArray[np.uint64]
 
-_HASHED_ROW_COUNT = 16  # A growing recording keeps its first rows.
+_HASHED_ROW_COUNT = 16
+_PREFIX_ROW_COUNTS = (64, 256, 1024)  # A growing recording keeps its first rows.
+_MIN_DISTINCT_ROW_COUNT = 48
 _EPISODES_PER_BATCH = 256  # Bounds the memory of the pending reads.
 
 
 def _derive_key(domain: str, *parts: bytes) -> int:
     return int.from_bytes(derive_bytes(domain, *parts, length=8), "little")
+
+
+def combine_keys(domain: str, keys: EpisodeKeys, other: EpisodeKeys | bytes) -> EpisodeKeys:
+    others = [other] * len(keys) if isinstance(other, bytes) else (key.tobytes() for key in other)
+    combined = (_derive_key(domain, key.tobytes(), part) for key, part in zip(keys, others, strict=True))
+    return np.fromiter(combined, np.uint64, len(keys))
 
 
 def compute_version_keys(episodes: EpisodeTable) -> EpisodeKeys:
@@ -29,17 +38,36 @@ def compute_version_keys(episodes: EpisodeTable) -> EpisodeKeys:
     return np.fromiter(keys, np.uint64, len(episodes))
 
 
-def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> int | LogError:
-    reader, frames = episode.source.reader, range(min(episode.frame_count, _HASHED_ROW_COUNT))
+class ContentKeys(NamedTuple):
+    prefix: int  # Of the actions up to where they have varied, and of the first and the last of those frames.
+    actions: int  # Of those actions alone.
+    start: int  # Of the first frame and 16 actions, which distinct episodes can share. Release 0.3.0 stored this.
+    has_varied_start: bool
+
+
+CONTENT_KEYS_TYPE = np.dtype([(name, np.uint64) for name in ContentKeys._fields])
+
+
+def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> ContentKeys | LogError:
+    reader, frames = episode.source.reader, range(episode.frame_count)
     images: list[Frame] = []
     if not frames:
-        return episode_id
+        return ContentKeys(episode_id, episode_id, episode_id, False)
     try:
-        actions = reader.read_vectors(episode.location, frames).actions
+        actions = first_actions = reader.read_vectors(episode.location, frames[:_HASHED_ROW_COUNT]).actions
         reader.read_images(episode.location, 0, [frames[:1]], images.append)
     except LogError as error:
         return error
-    return _derive_key("episode content", actions.tobytes(), *(image.tobytes() for image in images))
+    start_key = _derive_key("episode content", first_actions.tobytes(), *(image.tobytes() for image in images))
+    with suppress(LogError):  # Damage further on costs only its clips.
+        for row_count in _PREFIX_ROW_COUNTS:
+            actions = reader.read_vectors(episode.location, frames[:row_count]).actions
+            if row_count >= len(frames) or len(np.unique(actions, axis=0)) >= _MIN_DISTINCT_ROW_COUNT:
+                break
+        reader.read_images(episode.location, 0, [frames[len(actions) - 1 : len(actions)]], images.append)
+    prefix_key = _derive_key("episode prefix", actions.tobytes(), *(image.tobytes() for image in images))
+    has_varied_start = len(np.unique(first_actions, axis=0)) == len(first_actions)
+    return ContentKeys(prefix_key, _derive_key("episode actions", actions.tobytes()), start_key, has_varied_start)
 
 
 def _compute_ending_key(episode: IndexedEpisode, content_key: int) -> int:
@@ -57,9 +85,9 @@ def compute_ending_keys(episodes: EpisodeTable, content_keys: EpisodeKeys) -> Ep
     return np.fromiter(map(_compute_ending_key, episodes, content_keys.tolist()), np.uint64, len(episodes))
 
 
-def compute_content_keys(episodes: EpisodeTable, thread_count: int) -> tuple[EpisodeKeys, dict[int, str]]:
-    """Hash each episode's first frame and first actions. Also return why an episode has no key, by its index."""
-    keys, problems = episodes.ids.copy(), {}
+def compute_content_keys(episodes: EpisodeTable, thread_count: int) -> tuple[NDArray[np.void], dict[int, str]]:
+    """Return each episode's `ContentKeys`. Also return why an episode has none, by its index."""
+    keys, problems = np.zeros(len(episodes), CONTENT_KEYS_TYPE), {}
     with ThreadPoolExecutor(thread_count) as executor:
         for start in range(0, len(episodes), _EPISODES_PER_BATCH):
             batch = episodes[start : start + _EPISODES_PER_BATCH]

@@ -10,28 +10,39 @@ from coframe.model.stem import Stem
 from coframe.protocol.encoding import hash_bytes
 from coframe.site.logs.clips import ClipFeatures, ClipReader
 from coframe.site.logs.disk_cache import KEY_SIZE, DiskCache, derive_key
+from coframe.site.logs.episode_table import EpisodeTable
 
 _CLIP_KEY = struct.Struct("<QQ")  # The episode's id, and the clip's first frame.
 
 
 class FeatureReader:
-    def __init__(self, reader: ClipReader, stem: Stem, cache: DiskCache | None) -> None:
-        self.reader, self._stem, self._cache = reader, stem, cache
+    def __init__(
+        self,
+        reader: ClipReader,
+        stem: Stem,
+        cache: DiskCache | None,
+        check_episode: Callable[[EpisodeTable], None] = lambda _: None,
+    ) -> None:
+        """`check_episode` raises LogError if the files no longer hold the one episode that it is given."""
+        self.reader, self._stem, self._cache, self._check_episode = reader, stem, cache, check_episode
         logs, stem_hashes = reader.logs, [hash_bytes(tensor.tobytes()) for tensor in stem.to_tensors().values()]
         inputs = logs.options, logs.selected_cameras, logs.actions.names, logs.states.names
         self._key_prefix = derive_key(stem_hashes, inputs, reader.step, reader.transition_count)
 
     def read_features(self, clip_index: int, on_frame: Callable[[], object] | None = None) -> ClipFeatures:
         def compute_features() -> ClipFeatures:
-            return ClipFeatures.from_clip(self.reader.read_clip(clip_index, on_frame), self._stem)
+            clip = self.reader.read_clip(clip_index, on_frame)
+            self._check_episode(episodes[episode_index : episode_index + 1])  # The files can change during the read.
+            return ClipFeatures.from_clip(clip, self._stem)
 
+        episodes, (episode_index, start) = self.reader.logs.episodes, self.reader.locate_clip(clip_index)
         if self._cache is None:
             return compute_features()
-        episodes, (episode_index, start) = self.reader.logs.episodes, self.reader.locate_clip(clip_index)
         episode = episodes[episode_index]
         key = self._key_prefix + _CLIP_KEY.pack(int(episodes.ids[episode_index]), start)
         files = episode.source.reader.describe_version(episode.location)
         version = derive_key(files, episode.frame_count, episode.frame_period_s, episode.source[1:])
+        self._check_episode(episodes[episode_index : episode_index + 1])
         return self._cache.load_or_compute(key, version, compute_features)
 
     def list_cached_clips(self) -> NDArray[np.int64]:

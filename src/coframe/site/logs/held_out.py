@@ -9,13 +9,21 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from coframe.protocol.errors import IntegrityError
-from coframe.site.logs.episode_keys import EpisodeKeys, compute_content_keys, compute_ending_keys, compute_version_keys
+from coframe.site.logs.episode_keys import (
+    CONTENT_KEYS_TYPE,
+    EpisodeKeys,
+    combine_keys,
+    compute_content_keys,
+    compute_ending_keys,
+    compute_version_keys,
+)
 from coframe.site.logs.episode_table import EpisodeTable
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 MIN_EPISODE_COUNT = 8
 MIN_HELD_OUT_COUNT = 2
 EPISODES_PER_HELD_OUT = 10
+_KEY_VERSION = 2
 _MINIMUM_MARGIN = 1.1  # Some of the indexed transitions prove to be unreadable or repeated.
 
 
@@ -23,6 +31,21 @@ class Assignment(NamedTuple):
     is_held_out: NDArray[np.bool_]
     # Why an episode is on neither side, by its index. An unreadable one may be a copy of a held-out one, in progress.
     problems: dict[int, str]
+    version_keys: EpisodeKeys  # Of the files as they were when the sides were looked up.
+
+
+def _assign_bag_parts(
+    episodes: EpisodeTable,
+    is_unrecognized: NDArray[np.bool_],
+    has_side: NDArray[np.bool_],
+    is_new: NDArray[np.bool_],
+    is_held_out: NDArray[np.bool_],
+) -> None:
+    """Release 0.3.0 split some bags at other frames. An unrecognized part can belong to any episode of its bag."""
+    paths = np.array([episode.path if ":" in episode.name else "" for episode in episodes])
+    is_part = is_unrecognized & (paths != "")
+    is_held_out |= is_part & np.isin(paths, paths[is_held_out])
+    is_new &= ~(is_part & np.isin(paths, paths[has_side]))
 
 
 class HeldOutSplit:
@@ -33,43 +56,76 @@ class HeldOutSplit:
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
     def assign_episodes(
-        self, episodes: EpisodeTable, transition_counts: NDArray[np.int64], is_eligible: NDArray[np.bool_]
+        self,
+        episodes: EpisodeTable,
+        transition_counts: NDArray[np.int64],
+        is_eligible: NDArray[np.bool_],
+        reading_key: bytes = b"",
     ) -> Assignment:
-        """Durably assign the new episodes, of which only eligible ones can be held out."""
+        """Durably assign the new episodes, of which only eligible ones can be held out.
+
+        `reading_key` identifies the options and the reader, on which the keys of an episode's content depend.
+        """
         with self._path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)  # The daemon and an operator's command may both find new episodes.
-            training_keys, held_out_keys = self._load_keys()
+            training_keys, held_out_keys, is_legacy = self._load_keys()
+            stored_keys, ids = np.concatenate([training_keys, held_out_keys]), episodes.ids
             is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
 
-            def look_up_sides(keys: EpisodeKeys) -> None:
-                is_training = np.isin(keys, training_keys)  # A reused name can be on both sides.
-                is_held_out[is_new & ~is_training & np.isin(keys, held_out_keys)] = True
+            def assign_sides(is_training: NDArray[np.bool_] | bool, is_kept_out: NDArray[np.bool_]) -> None:
+                is_held_out[is_new & is_kept_out] = True
                 is_new[is_training | is_held_out] = False
 
+            def look_up_sides(keys: EpisodeKeys, is_valid: NDArray[np.bool_] | bool = True) -> None:
+                is_training = is_valid & np.isin(keys, training_keys)  # A reused name can be on both sides.
+                assign_sides(is_training, is_valid & ~is_training & np.isin(keys, held_out_keys))
+
             look_up_sides(version_keys := compute_version_keys(episodes))
-            if not is_new.any():
-                return Assignment(is_held_out, {})
-            content_keys, new_indices = version_keys.copy(), np.flatnonzero(is_new)
-            content_keys[is_new], new_problems = compute_content_keys(episodes[is_new], self._thread_count)
-            problems = {int(new_indices[index]): problem for index, problem in new_problems.items()}
-            is_readable = ~np.isin(np.arange(len(episodes)), list(problems))
-            is_new &= is_readable
-            transition_counts, is_eligible = transition_counts * is_readable, is_eligible & is_readable
+            read_version_keys = combine_keys("version as read", version_keys, reading_key)
+            is_unread = is_new | ~np.isin(read_version_keys, stored_keys)
+            if not is_unread.any():
+                return Assignment(is_held_out, {}, version_keys)
+            content, unread_indices = np.zeros(len(episodes), CONTENT_KEYS_TYPE), np.flatnonzero(is_unread)
+            content[is_unread], failures = compute_content_keys(episodes[is_unread], self._thread_count)
+            is_read = is_unread & ~np.isin(np.arange(len(episodes)), unread_indices[list(failures)])
+            causes = ((int(unread_indices[index]), cause) for index, cause in failures.items())
+            problems, is_assigned = {index: cause for index, cause in causes if is_new[index]}, is_read | ~is_new
+            is_new &= is_read
+            content_keys = np.where(is_read, content["prefix"], version_keys)
             ending_keys = content_keys.copy()
-            ending_keys[is_new] = compute_ending_keys(episodes[is_new], content_keys[is_new])
+            ending_keys[is_read] = compute_ending_keys(episodes[is_read], content_keys[is_read])
             look_up_sides(content_keys)
+            look_up_sides(content["start"], is_legacy | (content["has_varied_start"] > 0))
             # Scripted episodes share their actions, so an ending never assigns an episode to the training side.
-            is_held_out |= is_new & np.isin(ending_keys, np.setdiff1d(held_out_keys, training_keys))
-            is_new &= ~is_held_out
-            look_up_sides(episodes.ids)  # Other log options can change the content's key.
-            self._hold_out_new(episodes.ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
-            keys = np.stack([version_keys, content_keys, ending_keys, episodes.ids], axis=1)
+            assign_sides(False, np.isin(ending_keys, np.setdiff1d(held_out_keys, training_keys)))
+            # Under its old name, an episode is also recognized after it has grown, or was cut or encoded again.
+            parts = content["start"], content["actions"], ending_keys
+            named_keys = [combine_keys("named content", ids, keys) for keys in parts]
+            for keys in named_keys:
+                look_up_sides(keys)
+            # The name alone decides only if its content was last read in another way, or if it is held out.
+            read_ids, is_unrecognized = combine_keys("id as read", ids, reading_key), is_new.copy()
+            is_read_anew, is_training_id = ~np.isin(read_ids, stored_keys), np.isin(ids, training_keys)
+            assign_sides(is_read_anew & is_training_id, np.isin(ids, held_out_keys) & (is_read_anew | ~is_training_id))
+            if is_legacy:
+                _assign_bag_parts(episodes, is_unrecognized, is_assigned & ~is_new, is_new, is_held_out)
+            assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
+            transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
+            self._hold_out_new(ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
+            keys = np.stack([version_keys, read_version_keys, content_keys, ending_keys, *named_keys, ids, read_ids], 1)
             sides = {
-                "training": np.union1d(training_keys, keys[~is_held_out & is_readable]),
-                "held_out": np.union1d(held_out_keys, keys[is_held_out]),
+                "training": np.union1d(training_keys, keys[is_read & ~is_held_out]),
+                "held_out": np.union1d(held_out_keys, keys[is_read & is_held_out]),
+                "key_version": np.array([_KEY_VERSION]),
             }
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
-            return Assignment(is_held_out, problems)
+            return Assignment(is_held_out, problems, version_keys)
+
+    def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
+        """Whether the files of the one `episode` now hold an episode of that side."""
+        content, problems = compute_content_keys(episode, 1)
+        training_keys, held_out_keys, _ = self._load_keys()
+        return not problems and content["prefix"][0] in (held_out_keys if is_held_out else training_keys)
 
     def _hold_out_new(
         self,
@@ -94,12 +150,13 @@ class HeldOutSplit:
             chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
         is_held_out[is_new & np.isin(groups, groups[chosen])] = True
 
-    def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys]:
+    def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys, bool]:
+        """Return the keys of each side, and whether release 0.3.0 stored them."""
         if not self._path.exists():
-            return np.empty(0, np.uint64), np.empty(0, np.uint64)
+            return np.empty(0, np.uint64), np.empty(0, np.uint64), False
         try:
             sides = safetensors.numpy.load(self._path.read_bytes())
-            return sides["training"], sides["held_out"]
+            return sides["training"], sides["held_out"], "key_version" not in sides
         except (safetensors.SafetensorError, KeyError) as error:
             raise IntegrityError(
                 f"{self._path} is unreadable: {error}; delete it to choose the held-out episodes again"

@@ -2,7 +2,7 @@
 
 import importlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -17,13 +17,14 @@ from coframe.site.logs.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, Fou
 from coframe.site.logs.disk_cache import DiskCache, load_or_read
 from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.site.logs.logs import Logs, is_match
-from coframe.site.logs.naming import format_names, split_words
+from coframe.site.logs.naming import format_names, is_same_camera, split_words
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import ChoiceError, LogError, Recording
 from coframe.site.logs.workers import Workers
 
 _LISTED_EPISODE_COUNT = 20
 _FRAME_RATE_TOLERANCE = 1.1
+_BAG_FORMATS = ("mcap", "rosbag2_sqlite", "rosbag1")
 _EPISODE_WORDS = frozenset(("demo", "ep", "episode", "trial"))
 
 
@@ -53,8 +54,6 @@ def _index_recording(
             is_any_camera,
             list_linked_files=lambda result: sorted(result.linked_paths),
         )
-    except ChoiceError:
-        raise
     except LogError as error:
         return error
     return recording
@@ -121,6 +120,19 @@ class _Group:
         return str(self.example.path) + (f" (and {self.recording_count - 1} more)" if self.recording_count > 1 else "")
 
 
+def _get_format_family(recording: Recording) -> str:
+    """The formats of one family give a camera or an action the same key."""
+    return "bag" if recording.format in _BAG_FORMATS else recording.format.partition("_v")[0]
+
+
+def _has_several_cameras(recording: Recording) -> bool:
+    return sum("depth" not in split_words(camera) for camera in recording.available_cameras) > 1
+
+
+def _have_equal_keys(first: Sequence[str], second: Sequence[str]) -> bool:
+    return [key.lstrip("/") for key in first] == [key.lstrip("/") for key in second]
+
+
 def _describe_inputs(recording: Recording) -> str:
     actions, states = recording.actions, recording.states
     return (
@@ -164,6 +176,7 @@ class _IndexBuilder:
             key = (
                 recording.format,
                 recording.cameras,
+                _has_several_cameras(recording),
                 recording.actions.keys,
                 recording.actions.names,
                 recording.states.names,
@@ -179,11 +192,21 @@ class _IndexBuilder:
 
     def _is_compatible(self, recording: Recording, reference: Recording) -> bool:
         """Whether `recording` has the inputs of `reference`. Keys that the options do not name must be equal."""
-        has_same_format = recording.format.partition("_v")[0] == reference.format.partition("_v")[0]
-        has_other_camera = self._options.camera is None and recording.cameras != reference.cameras
-        has_other_action = self._options.action is None and recording.actions.keys != reference.actions.keys
-        if has_same_format and (has_other_camera or has_other_action):
+        if recording.has_measured_action and not reference.has_measured_action:
             return False
+        has_other_camera = self._options.camera is None and not _have_equal_keys(recording.cameras, reference.cameras)
+        has_other_action = self._options.action is None and not _have_equal_keys(
+            recording.actions.keys, reference.actions.keys
+        )
+        if _get_format_family(recording) == _get_format_family(reference):
+            if has_other_camera or has_other_action:
+                return False
+        elif (
+            has_other_camera
+            and _has_several_cameras(recording)
+            and not is_same_camera(recording.cameras[0], reference.cameras[0])
+        ):
+            return False  # Its first camera is an arbitrary one.
         return all(
             set(actual.names) >= set(expected.names) and actual.positional_names == expected.positional_names
             for actual, expected in ((recording.actions, reference.actions), (recording.states, reference.states))
@@ -227,9 +250,11 @@ class _IndexBuilder:
         self._check_selection()
         reference, findings, rows, formats = self._choose_reference(), self.findings, bytearray(), set()
         self._check_column_options(reference)
+        has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
         for group in self._groups.values():
             example, recordings = group.example, group.describe_recordings()
             if not self._is_compatible(example, reference):
+                has_camera_choice |= example.cameras != reference.cameras
                 actual, expected = _describe_inputs(example), _describe_inputs(reference)
                 if example.has_measured_action and not reference.has_measured_action:
                     frame_count = int(np.frombuffer(group.rows, ROW_TYPE)["frame_count"].sum())
@@ -249,7 +274,14 @@ class _IndexBuilder:
         self._add_summary_notes(reference, episodes)
         inputs = reference.available_cameras, reference.cameras, reference.actions, reference.states
         return Logs(
-            self._path, self._options, ", ".join(sorted(formats)), list(self._cameras), *inputs, episodes, findings
+            self._path,
+            self._options,
+            ", ".join(sorted(formats)),
+            list(self._cameras),
+            *inputs,
+            episodes,
+            findings,
+            has_camera_choice,
         )
 
     def _add_summary_notes(self, reference: Recording, episodes: EpisodeTable) -> None:
@@ -286,9 +318,14 @@ def open_logs(
     builder = _IndexBuilder(path, options)
     found = find_recordings(path, builder.findings, set(), index_cache)
     found = _join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache)
+    choice_errors, recording_count = [], 0
     for result in workers.map_items(partial(_index_recording, options, allow_any_camera, index_cache), found):
         if isinstance(result, LogError):
             builder.findings.unreadable.append(str(result))
+            choice_errors += [result] if isinstance(result, ChoiceError) else []
         else:
             builder.add_recording(result)
+            recording_count += bool(result.episodes)
+    if choice_errors and len(choice_errors) >= recording_count:  # A few ambiguous recordings do not cost the others.
+        raise choice_errors[0]
     return replace(builder.build_logs(), index_cache=index_cache)

@@ -93,6 +93,7 @@ class Logs:
     states: Columns
     episodes: EpisodeTable
     findings: Findings
+    has_camera_choice: bool = False  # Some recording has, or is left out for, another camera than it is read with.
     index_cache: DiskCache | None = None  # For indexing the same path with other options.
 
     @property

@@ -9,15 +9,17 @@ import numpy as np
 
 from coframe.model.inputs import InputColumn, InputSpecification
 from coframe.model.stem import Stem
+from coframe.site.logs.episode_units import find_unit_mismatches
 from coframe.site.logs.index import open_logs
 from coframe.site.logs.logs import Logs
-from coframe.site.logs.naming import VectorKind, choose_cameras, format_names, get_last_part, split_words
+from coframe.site.logs.naming import VectorKind, choose_cameras, format_names, is_same_camera, split_words
 from coframe.site.logs.ranges import describe_flipped_signs, describe_range_mismatch
 from coframe.site.logs.reader import Columns, LogError, Values
 from coframe.site.logs.steps import Step
 
 _SAMPLED_SEGMENT_COUNT = 64
 _FRAMES_PER_SEGMENT = 64
+_MAX_LISTED_EPISODE_COUNT = 20
 _WORD_SYNONYMS = {"pos": "", "position": "", "vel": "velocity"}
 
 
@@ -41,6 +43,11 @@ def _find_counterpart(name: str, candidates: Sequence[str], normalize: Callable[
     if name in candidates:
         return name
     matches = [candidate for candidate in candidates if normalize(candidate) == normalize(name)]
+    return matches[0] if len(matches) == 1 else None
+
+
+def _find_camera(name: str, candidates: Sequence[str]) -> str | None:
+    matches = [name] if name in candidates else [camera for camera in candidates if is_same_camera(camera, name)]
     return matches[0] if len(matches) == 1 else None
 
 
@@ -70,21 +77,22 @@ class _Matcher:
         """Index the logs again if the pool's cameras or state keys select other data than the options do."""
         logs, options = self.logs, self.logs.options
         candidates = logs.selected_cameras if options.camera else logs.cameras
-        cameras = tuple(filter(None, (_find_counterpart(name, candidates, get_last_part) for name in inputs.cameras)))
-        if len(set(cameras)) < len(inputs.cameras):
+        cameras = tuple(filter(None, (_find_camera(name, candidates) for name in inputs.cameras)))
+        is_matched = len(set(cameras)) == len(inputs.cameras)
+        if not is_matched:
             cameras = logs.selected_cameras
+        elif cameras != logs.selected_cameras or (options.camera is None and logs.has_camera_choice):
+            options = msgspec.structs.replace(options, camera=cameras)
+        if cameras != inputs.cameras:
             self.adjustments.append(
                 f"camera {format_names(cameras)} is read as the pool's {format_names(inputs.cameras)}"
             )
-        elif len(candidates) > 1 and (options.camera is None or cameras != logs.selected_cameras):
-            options = msgspec.structs.replace(options, camera=cameras)
         if inputs.state_keys and not options.state:
             options = msgspec.structs.replace(options, state=inputs.state_keys)
-        if (cameras, options.state) == (logs.selected_cameras, logs.options.state):
-            self.logs = replace(logs, options=options)
+        if options == logs.options:
             return
         try:
-            self.logs = open_logs(logs.path, options, index_cache=logs.index_cache)
+            self.logs = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
 
@@ -179,6 +187,22 @@ class _Matcher:
             elif mismatch:
                 self.adjustments.append(f"`check_ranges` is false, but {mismatch}")
 
+    def exclude_other_units(self, inputs: InputSpecification) -> None:
+        """Leave out the episodes whose unit differs from the pool's. If most do, the options are wrong."""
+        logs, problems = self.logs, find_unit_mismatches(self.logs, inputs)
+        if not problems or (len(problems) == logs.episode_count and self.mismatches):
+            return
+        summary = f"{len(problems):,} of {logs.episode_count:,} episodes have another unit than the others"
+        if self.mismatches or 2 * len(problems) > logs.episode_count:
+            self.mismatches.append(
+                f"{summary}, and no scale converts both; select one kind with `data` or `episodes`. "
+                f"{next(iter(problems.values()))}. If the values are right, set `check_ranges` to false"
+            )
+            return
+        self.adjustments.append(f"{summary}, and are left out unless `check_ranges` is false")
+        self.adjustments += list(problems.values())[:_MAX_LISTED_EPISODE_COUNT]
+        self.logs = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
+
 
 def exclude_unfit_episodes(logs: Logs, step: Step) -> tuple[Logs, list[str]]:
     """Return the episodes whose frame rate fits `step`, and a message for each cause that leaves episodes out."""
@@ -213,6 +237,8 @@ def match_logs(logs: Logs, stem: Stem) -> MatchedLogs:
         matcher.logs = replace(matcher.logs, actions=actions, states=states)
         if not matcher.mismatches:
             matcher.check_ranges(inputs)
+            if logs.options.check_ranges:
+                matcher.exclude_other_units(inputs)
     matcher.check_cameras()
     step = matcher.choose_step()
     if matcher.mismatches:

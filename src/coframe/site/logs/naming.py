@@ -12,6 +12,25 @@ from coframe.site.logs.reader import ChoiceError, Columns, LogError
 VectorKind = Literal["action", "state"]
 
 _MAX_LISTED_NAMES = 40
+_GENERIC_CAMERA_WORDS = frozenset(
+    (
+        "obs",
+        "observation",
+        "observations",
+        "cam",
+        "camera",
+        "image",
+        "images",
+        "raw",
+        "rect",
+        "color",
+        "rgb",
+        "compressed",
+        "ffmpeg",
+        "foxglove",
+        "video",
+    )
+)
 
 
 def format_names(names: Iterable[str]) -> str:
@@ -30,8 +49,14 @@ def split_words(name: str) -> list[str]:
     return re.findall(r"[^\W\d_]+|\d+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name).lower())
 
 
-def get_last_part(key: str) -> str:
-    return re.split(r"[./]", key)[-1]
+def is_same_camera(first: str, second: str) -> bool:
+    """Whether one name ends with the other, without the parts that any camera has, such as image_raw."""
+
+    def list_parts(name: str) -> list[str]:
+        return [part for part in re.split(r"[./]", name) if not _GENERIC_CAMERA_WORDS.issuperset(split_words(part))]
+
+    shorter, longer = sorted(map(list_parts, (first, second)), key=len)
+    return longer[-len(shorter) :] == shorter
 
 
 def _choose_key(path: Path, option: str, requested: str | None, candidates: Sequence[str]) -> str:

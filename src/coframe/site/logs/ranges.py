@@ -10,6 +10,7 @@ from coframe.site.logs.naming import VectorKind, format_names, split_words
 from coframe.site.logs.reader import Values
 
 _MAX_MAGNITUDE_RATIO = 12  # Below 57, the ratio of degrees to radians, by a margin for sites with other tasks.
+_MIN_SMALL_SHARE = 0.8
 _MAX_MEDIAN_OFFSET = 6  # In widths of the column's public range.
 _MIN_ARM_WIDTH = 3
 _MAX_EXCHANGE_WIDTH = 128
@@ -38,15 +39,35 @@ def _compute_range_widths(columns: Sequence[InputColumn]) -> Values:
     return np.asarray(np.maximum(widths, np.median(widths[widths > 0]) if widths.any() else np.inf))
 
 
-def _describe_unit_mismatch(
-    kind: VectorKind, names: Sequence[str], values: Values, columns: Sequence[InputColumn]
-) -> str | None:
-    widths = _compute_range_widths(columns)
+def _compare_magnitudes(values: Values, columns: Sequence[InputColumn]) -> tuple[Values, Values, Values]:
+    """Return each column's magnitude, the pool's, and their ratio, which is NaN if either is 0."""
     pool_magnitudes = np.array([max(-column.minimum, column.maximum) for column in columns])
     # Zeros, as of a robot at rest, say nothing about the unit.
     magnitudes = np.array([np.quantile(row[row > 0], 0.99) if row.any() else 0.0 for row in np.abs(values.T)])
     is_comparable = (magnitudes > 0) & (pool_magnitudes > 0)
     ratios = np.divide(magnitudes, pool_magnitudes, out=np.full(len(columns), np.nan), where=is_comparable)
+    return magnitudes, pool_magnitudes, ratios
+
+
+def find_unit_ratio(values: Values, columns: Sequence[InputColumn]) -> float | None:
+    """Return the ratio of one episode's `values` to the pool's if it shows another unit.
+
+    One episode can leave most axes at rest, so small values count only if all columns but the grippers' have them.
+    """
+    magnitudes, pool_magnitudes, ratios = _compare_magnitudes(values, columns)
+    is_comparable = ~np.isnan(ratios)
+    is_large = magnitudes > _MAX_MAGNITUDE_RATIO * np.maximum(pool_magnitudes, _compute_range_widths(columns))
+    is_small = ratios < 1 / _MAX_MAGNITUDE_RATIO
+    if (is_large & is_comparable).any():
+        return float(np.median(ratios[is_large & is_comparable]))
+    return float(np.median(ratios[is_small])) if is_small.sum() > _MIN_SMALL_SHARE * is_comparable.sum() else None
+
+
+def _describe_unit_mismatch(
+    kind: VectorKind, names: Sequence[str], values: Values, columns: Sequence[InputColumn]
+) -> str | None:
+    widths, (magnitudes, pool_magnitudes, ratios) = _compute_range_widths(columns), _compare_magnitudes(values, columns)
+    is_comparable = ~np.isnan(ratios)
     is_affected = magnitudes > _MAX_MAGNITUDE_RATIO * np.maximum(pool_magnitudes, widths)
     median_ratio = float(np.median(ratios[is_comparable])) if is_comparable.any() else 1.0
     if median_ratio < 1 / _MAX_MAGNITUDE_RATIO or (median_ratio > _MAX_MAGNITUDE_RATIO and is_affected.any()):

@@ -8,6 +8,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import chain
 
+import msgspec
 import numpy as np
 import structlog
 
@@ -17,7 +18,9 @@ from coframe.model.stem import Stem
 from coframe.protocol.errors import CoframeError
 from coframe.site.background import BackgroundGate
 from coframe.site.logs.clips import ClipReader, count_windows, join_windows, permute_lazily
-from coframe.site.logs.disk_cache import DiskCache
+from coframe.site.logs.disk_cache import READER_VERSION, DiskCache
+from coframe.site.logs.episode_keys import compute_version_keys
+from coframe.site.logs.episode_table import EpisodeTable
 from coframe.site.logs.features import FeatureReader
 from coframe.site.logs.held_out import MIN_EPISODE_COUNT, HeldOutSplit
 from coframe.site.logs.logs import Logs
@@ -31,6 +34,12 @@ _MINIMUM_EVALUATION_WINDOW_COUNT = 1536
 _MAX_READS_PER_TRANSITION = 8  # Bounds one call's work if most transitions are equal.
 
 _logger = structlog.get_logger()
+
+
+def _describe_reading(logs: Logs) -> bytes:
+    """Return a value that changes with whatever decides an episode's first camera and its actions as stored."""
+    names = ("camera", "action", "action_field", "state", "maximum_gap_ms", "command_timeout_ms", "swap_red_blue")
+    return msgspec.json.encode([READER_VERSION, *(getattr(logs.options, name) for name in names)])
 
 
 class LogSource:
@@ -55,9 +64,13 @@ class LogSource:
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
         episodes = self.logs.episodes
         self._is_held_out, self._is_assigned = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
+        self._split, self._version_keys = split, np.empty(0, np.uint64)
+        self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
         if split is not None:
             transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
-            self._is_held_out, problems = split.assign_episodes(episodes, transition_counts, window_counts > 0)
+            self._is_held_out, problems, self._version_keys = split.assign_episodes(
+                episodes, transition_counts, window_counts > 0, _describe_reading(self.logs)
+            )
             self._is_assigned[list(problems)] = False
             if problems:
                 message = f"{len(problems):,} new episodes cannot be read: {next(iter(problems.values()))}"
@@ -171,7 +184,15 @@ class LogSource:
     def _create_reader(self, transition_count: int, is_held_out: bool) -> FeatureReader:
         logs = replace(self.logs, episodes=self.logs.episodes[self._is_assigned & (self._is_held_out == is_held_out)])
         reader = ClipReader(logs, self._stem.frame_size, self._step, transition_count, self._thread_count)
-        return FeatureReader(reader, self._stem, self._feature_cache)
+        return FeatureReader(reader, self._stem, self._feature_cache, partial(self._check_episode, is_held_out))
+
+    def _check_episode(self, is_held_out: bool, episode: EpisodeTable) -> None:
+        """A recorder can append to a file, but after a renumbering or an edit the index describes other episodes."""
+        if self._split is None or compute_version_keys(episode)[0] in self._version_keys:
+            return
+        if not self._split.has_known_content(episode, is_held_out):
+            self.has_changed_episodes = True
+            raise LogError(f"{episode[0].path}: episode {episode[0].name} has changed since the logs were indexed")
 
     def _sample_windows(self, features: FeatureReader, count: int, seed: bytes) -> Episodes:
         generator, window_count = create_generator(seed), max(count, _MINIMUM_EVALUATION_WINDOW_COUNT)

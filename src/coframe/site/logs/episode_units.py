@@ -1,0 +1,51 @@
+"""Finds the episodes that were recorded in another unit than the pool's, which a sample of all episodes can hide."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+
+from coframe.model.inputs import InputSpecification
+from coframe.site.logs.disk_cache import derive_key
+from coframe.site.logs.episode_table import IndexedEpisode
+from coframe.site.logs.logs import Logs
+from coframe.site.logs.ranges import find_unit_ratio
+from coframe.site.logs.reader import LogError
+
+_FRAMES_PER_SEGMENT = 64
+_MAX_SEGMENT_COUNT = 16
+
+
+def _describe_segments(
+    logs: Logs, inputs: InputSpecification, episode: IndexedEpisode, starts: Sequence[int]
+) -> str | None:
+    frames = range(episode.frame_count)
+    segments = [logs.read_vectors(episode, frames[start : start + _FRAMES_PER_SEGMENT]) for start in starts]
+    for kind, columns in (("action", inputs.actions), ("state", inputs.states)):
+        values = np.concatenate([getattr(segment, f"{kind}s") for segment in segments])
+        if columns and (ratio := find_unit_ratio(values, columns)):
+            return f"{episode.path}: the {kind} values of episode {episode.name} are about {ratio:.3g} times the pool's"
+    return None
+
+
+def _describe_episode(logs: Logs, inputs: InputSpecification, episode: IndexedEpisode) -> str | None:
+    """Read one segment, and more only if that is implausible: the robot may be at rest in it."""
+    starts = range(0, episode.frame_count, _FRAMES_PER_SEGMENT)
+    if not starts or not _describe_segments(logs, inputs, episode, [starts[(len(starts) - 1) // 2]]):
+        return None
+    return _describe_segments(logs, inputs, episode, starts[:: -(-len(starts) // _MAX_SEGMENT_COUNT)])
+
+
+def find_unit_mismatches(logs: Logs, inputs: InputSpecification) -> dict[int, str]:
+    """Return a message for each such episode, by its index. With an index cache, unchanged episodes are not read."""
+    problems, cache = {}, logs.index_cache
+    prefix = derive_key("units", logs.path, logs.options, logs.actions.names, logs.states.names, inputs)
+    for index, episode in enumerate(logs.episodes):
+        describe = partial(_describe_episode, logs, inputs, episode)
+        version = derive_key(episode.source.reader.describe_version(episode.location))
+        key = prefix + logs.episodes.ids[index].tobytes()
+        with suppress(LogError):  # Training reports each unreadable clip.
+            if problem := cache.load_or_compute(key, version, describe) if cache else describe():
+                problems[index] = problem
+    return problems

@@ -1,0 +1,136 @@
+"""Held-out episodes and caches while a site's recordings are renumbered, edited, replaced or read by a new release."""
+
+from itertools import pairwise
+
+import h5py
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from coframe.site.logs import LogError, LogOptions, disk_cache, episode_keys, open_logs
+from coframe.site.site_logs import HELD_OUT_FILE_NAME
+from tests.logs.bag_writers import write_mcap
+from tests.logs.indexed_writers import list_image_messages
+from tests.logs.test_site_logs import collect_frames, open_source, read_sides
+from tests.logs.writers import write_random_logs
+
+
+def write_episode_files(directory, seeds):
+    paths = [directory / f"{index}.hdf5" for index in range(len(seeds))]
+    for path, seed in zip(paths, seeds, strict=True):
+        write_random_logs(path, 1, seed=seed)
+    return paths
+
+
+def list_held_out_names(directory, **settings):
+    with open_source(directory, **settings) as source:
+        return {episode.name for episode in source.logs.episodes[source._is_held_out]}
+
+
+def write_legacy_sides(directory, held_out_names):
+    """Store each episode's id as release 0.3.0 does. Its other keys match nothing once it is read differently."""
+    ids = (episodes := open_logs(directory / "logs").episodes).ids
+    is_held_out = np.array([episode.name in held_out_names for episode in episodes])
+    sides = {"training": ids[~is_held_out], "held_out": ids[is_held_out]}
+    (directory / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save(sides))
+
+
+def test_renumbered_files_do_not_cross_sides_before_the_rescan(tmp_path):
+    paths = write_episode_files(tmp_path / "logs", range(20))
+    training, held_out = read_sides(tmp_path)
+    with open_source(tmp_path) as source:
+        for previous, path in pairwise(paths):
+            path.rename(previous)
+        assert collect_frames(source.sample_episodes(10**6, 1, b"")) <= training - held_out
+        assert source.has_changed_episodes
+
+
+def test_appended_file_is_still_read_before_the_rescan(tmp_path):
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 20)
+    training, _ = read_sides(tmp_path)
+    with open_source(tmp_path) as source:
+        with h5py.File(path, "a") as file:
+            file.copy("data/demo_0", "data/demo_20")
+        assert collect_frames(source.sample_episodes(10**6, 1, b"")) == training
+
+
+def test_actions_that_were_replaced_are_not_read_with_the_old_index(tmp_path):
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 1)
+    with open_source(tmp_path) as source:
+        with h5py.File(path, "a") as file:
+            file["data/demo_0/actions"][:] = 0.5
+        with pytest.raises(LogError, match="has changed since the logs were indexed"):
+            source.sample_episodes(10, 1, b"")
+
+
+def test_episodes_with_equal_starts_are_not_copies(tmp_path):
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 30, frame_count=100)
+    with h5py.File(path, "a") as file:
+        for episode in file["data"].values():
+            episode["actions"][:70], episode["obs/top_image"][:70] = 0, 0
+    assert len(list_held_out_names(tmp_path)) == 3
+
+
+def test_new_recordings_under_used_names_get_their_own_share(tmp_path):
+    write_episode_files(tmp_path / "logs", range(50))
+    read_sides(tmp_path)
+    write_episode_files(tmp_path / "other", range(100, 112))
+    assert len(read_sides(tmp_path, data_name="other")[1]) >= 2 * 30
+
+
+def test_episodes_keep_their_side_when_they_grow_or_the_action_option_changes(tmp_path):
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 20)
+    expected_names = list_held_out_names(tmp_path)
+    with h5py.File(path, "a") as file:
+        for episode in file["data"].values():
+            for key in ("actions", "obs/top_image"):
+                episode[key] = np.concatenate([(values := episode.pop(key)[:]), values[::-1]])
+            episode["other"] = -episode["actions"][:]
+    assert list_held_out_names(tmp_path) == expected_names
+    path.touch()
+    assert list_held_out_names(tmp_path, logs=LogOptions(action="other")) == expected_names
+
+
+def test_episodes_that_an_earlier_release_misread_stay_held_out(tmp_path):
+    write_random_logs(tmp_path / "logs/a.hdf5", 20)
+    write_legacy_sides(tmp_path, {"demo_3", "demo_4"})
+    assert list_held_out_names(tmp_path) == {"demo_3", "demo_4"}
+
+
+def test_renamed_episode_is_recognized_by_the_key_of_an_earlier_release(tmp_path):
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 20)
+    with h5py.File(path) as file:
+        episodes = [file[f"data/demo_{index}"] for index in range(20)]
+        parts = [(episode["actions"][:16].tobytes(), episode["obs/top_image"][0].tobytes()) for episode in episodes]
+    keys = np.array([episode_keys._derive_key("episode content", *part) for part in parts], np.uint64)
+    (tmp_path / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save({"held_out": keys[:2], "training": keys[2:]}))
+    assert list_held_out_names(tmp_path) == {"demo_0", "demo_1"}
+
+
+def test_all_parts_of_a_held_out_bag_that_is_now_split_stay_held_out(tmp_path):
+    def write_bag(name, first_id, pause_ms=0):
+        times_ms = [100 * index + pause_ms * (index >= 10) for index in range(20)]
+        write_mcap(tmp_path / "logs", list_image_messages(range(first_id, first_id + 20), times_ms), name)
+
+    write_bag("first", 0)
+    write_bag("second", 100)
+    write_legacy_sides(tmp_path, {"second"})
+    write_bag("second", 100, 5000)
+    names = LogOptions(action_field=("linear.x", "linear.y", "linear.z"))
+    assert list_held_out_names(tmp_path, logs=names) == {"second:0", "second:1"}
+
+
+def test_caches_of_another_reader_version_are_not_used(tmp_path, monkeypatch, read_counts):
+    write_random_logs(tmp_path / "logs/a.hdf5", 1)
+    for version, read_count in ((1, 1), (1, 1), (disk_cache.READER_VERSION, 2)):
+        monkeypatch.setattr(disk_cache, "READER_VERSION", version)
+        with open_source(tmp_path) as source:
+            source.fill_cache(100, b"")
+        assert len(read_counts) == read_count
+
+
+def test_logs_with_only_held_out_episodes_raise_a_log_error(tmp_path):
+    write_random_logs(tmp_path / "logs/a.hdf5", 1)
+    write_legacy_sides(tmp_path, {"demo_0"})
+    with pytest.raises(LogError, match="no episode to train on"):
+        open_source(tmp_path)

@@ -1,0 +1,80 @@
+"""Trees whose recordings differ in their cameras, actions or units."""
+
+import numpy as np
+import pytest
+
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
+from tests.logs.bag_writers import build_joint_state, list_images, write_humble_sqlite, write_mcap
+
+POOL_CAMERA = "/camera/color/image_raw"
+
+
+def write_bag(directory, name, cameras=(POOL_CAMERA,), write_file=write_mcap, scale=1, topics=("/arm/commands",)):
+    """The first of `cameras` shows noise, and the others are black."""
+    generator = np.random.default_rng(0)
+    frames = generator.integers(1, 256, (60, 4, 4, 3), np.uint8)
+    messages = [item for index, camera in enumerate(cameras) for item in list_images(frames * (index == 0), camera)]
+    for index, (lift, tilt) in enumerate(scale * generator.uniform(-1, 1, (60, 2))):
+        messages += [build_joint_state(100 * index, {"lift": lift, "tilt": tilt}, topic) for topic in topics]
+    write_file(directory / name, messages)
+
+
+@pytest.fixture(scope="module")
+def stem(tmp_path_factory):
+    write_bag(path := tmp_path_factory.mktemp("public"), "a")
+    return read_public_data(open_logs(path, LogOptions(frame_stride=1)), MODEL_PRESETS["small"])[1]
+
+
+def match_site_logs(path, stem, **options):
+    return match_logs(open_logs(path, LogOptions(**options), allow_any_camera=True), stem)
+
+
+@pytest.mark.parametrize("write_file", [write_mcap, write_humble_sqlite])
+def test_each_recording_is_read_with_the_camera_of_the_pool(tmp_path, stem, write_file):
+    for name in ("a", "b"):
+        write_bag(tmp_path, name)
+    write_bag(tmp_path, "c", (POOL_CAMERA, "/back/image_raw"), write_file)
+    logs = match_site_logs(tmp_path, stem).logs
+    assert [logs.read_frames(episode, 0, 1, (4, 4))[0].all() for episode in logs.episodes] == [True] * 3
+
+
+def test_camera_is_not_matched_by_a_generic_last_part(tmp_path, stem):
+    write_bag(tmp_path / "same", "a", (camera := "/camera/color/image_rect_color", "/rear/image_raw"))
+    logs, _, adjustments = match_site_logs(tmp_path / "same", stem)
+    assert logs.selected_cameras == (camera,) and f"camera {camera} is read as the pool's" in adjustments[0]
+    write_bag(tmp_path / "other", "a", ("/front/image_rect", "/rear/image_raw"))
+    with pytest.raises(LogError, match="2 candidates for `camera`"):
+        match_site_logs(tmp_path / "other", stem)
+
+
+def test_joint_states_in_another_container_are_not_read_as_commands(tmp_path):
+    write_bag(tmp_path, "a")
+    write_bag(tmp_path, "b", write_file=write_humble_sqlite, topics=["/joint_states"])
+    logs = open_logs(tmp_path)
+    assert (logs.episode_count, logs.dropped_frame_count) == (1, 60)
+
+
+def test_one_ambiguous_recording_does_not_cost_the_others(tmp_path):
+    for name in ("a", "b"):
+        write_bag(tmp_path, name)
+    write_bag(tmp_path, "c", topics=["/arm/commands", "/base/commands"])
+    logs = open_logs(tmp_path)
+    assert logs.episode_count == 2 and "2 candidates for `action`" in logs.unreadable[0]
+
+
+def test_episodes_in_another_unit_are_named(tmp_path, stem):
+    for name, scale in (("a", 1), ("b", 1), ("c", np.pi / 180), ("d", 0), ("e", 1)):
+        write_bag(tmp_path, name, scale=scale)
+    logs, _, adjustments = match_site_logs(tmp_path, stem)
+    assert logs.episode_count == 4 and "c/run_0.mcap: the action values" in adjustments[-1]
+    assert match_site_logs(tmp_path, stem, check_ranges=False).logs.episode_count == 5
+
+
+def test_scale_that_fits_only_a_few_episodes_is_refused(tmp_path, stem):
+    for name, scale in (("a", 1), ("b", 1), ("c", 180 / np.pi)):
+        write_bag(tmp_path, name, scale=scale)
+    with pytest.raises(MismatchError, match="1 of 3 episodes have another unit"):
+        match_site_logs(tmp_path, stem)
+    with pytest.raises(MismatchError, match="2 of 3 episodes have another unit"):
+        match_site_logs(tmp_path, stem, action_scale={"*": np.pi / 180})
