@@ -1,7 +1,12 @@
 """LeRobot data sets whose rows, videos and metadata disagree."""
 
+import subprocess
+import sys
+
 import av
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as parquet
 import pytest
 
 from coframe.site.logs import open_logs
@@ -138,3 +143,18 @@ def test_display_matrix_is_applied(tmp_path, degrees, hflip):
     write_video(tmp_path / f"videos/{CAMERA}/0.mp4", stored, degrees=degrees, hflip=hflip)
     logs = open_logs(tmp_path)
     assert np.abs(logs.read_frames(logs.episodes[0], 0, 2, frames.shape[1:3])[0] - frames.astype(int)).mean() < 3
+
+
+def test_reading_an_episode_does_not_load_its_whole_row_group(tmp_path):
+    values = np.arange(4_000_000, dtype=np.float64)
+    table = pa.table(
+        {"episode_index": np.arange(500_000) // 500, "action": pa.FixedSizeListArray.from_arrays(values, 8)}
+    )
+    parquet.write_table(table, tmp_path / "a.parquet")
+    script = (
+        "import pathlib, pyarrow; from coframe.site.logs.lerobot_reader import Location, read_rows;"
+        "rows = read_rows(pathlib.Path(), Location(16, 500, 'a.parquet', ()), ['action']);"
+        "print(int(rows.columns['action'][0, 0]), pyarrow.default_memory_pool().max_memory())"
+    )
+    first_value, peak_size = map(int, subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path).split())
+    assert first_value == 16 * 500 * 8 and peak_size < values.nbytes / 2

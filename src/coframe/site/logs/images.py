@@ -1,6 +1,7 @@
-"""Conversion of still images to RGB frames."""
+"""Decoding of images to RGB frames."""
 
 import io
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +16,13 @@ def decode_image(data: bytes) -> Frame:
         if image.mode.startswith("I"):  # Pillow would clip each value at 255.
             raise ValueError("the image has one 16-bit channel, as a depth map does, expected 8-bit color or gray")
         return np.asarray(ImageOps.exif_transpose(image).convert("RGB"))
+
+
+def configure_decoder(decoder: Any) -> None:
+    """Set up a PyAV video decoder. HEVC can store a hash of each picture, which FFmpeg checks only on request."""
+    decoder.thread_count = 1
+    if decoder.name == "hevc":
+        decoder.options = {"err_detect": "crccheck+explode"}
 
 
 def convert_to_rgb(pixels: NDArray[np.uint8]) -> Frame:

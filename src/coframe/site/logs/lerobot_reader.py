@@ -14,12 +14,14 @@ import pyarrow
 import pyarrow.parquet as parquet
 
 from coframe.site.logs.disk_cache import describe_files
-from coframe.site.logs.images import decode_image
+from coframe.site.logs.images import configure_decoder, decode_image
 from coframe.site.logs.reader import Frame, FrameHandler, LogError, Values, Vectors, attribute_errors
 from coframe.site.logs.tabular import ColumnMasks, join_columns
 
 _CACHED_FOOTER_COUNT = 4
 _IMAGES_PER_BATCH = 16
+_ROWS_PER_BATCH = 8192
+_READ_BUFFER_SIZE = 1 << 20
 _NO_PROTOCOLS = {"protocol_whitelist": "none"}  # FFmpeg would follow a playlist under any file name.
 _INITIAL_SEEK_DISTANCE_S = 0.1
 
@@ -92,16 +94,25 @@ def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRow
     """Read the columns `keys`, and the timestamps if they exist. Without frame_index, frames are in row order."""
     path = root / location.data_path
     footer = read_footer(path)
-    with attribute_errors(path), parquet.ParquetFile(path, metadata=footer.metadata) as file:
+    with (
+        attribute_errors(path),
+        parquet.ParquetFile(path, metadata=footer.metadata, buffer_size=_READ_BUFFER_SIZE, pre_buffer=False) as file,
+    ):
         # pyarrow ignores the names of absent columns.
         names = list({"episode_index", "frame_index", "timestamp", *keys})
-        table = file.read_row_groups(footer.find_row_groups(location.episode_index), names, use_threads=False)
-        rows = np.flatnonzero(table["episode_index"].to_numpy() == location.episode_index)
+        row_groups, batches, row_indices, first_row = footer.find_row_groups(location.episode_index), [], [], 0
+        for batch in file.iter_batches(_ROWS_PER_BATCH, row_groups, names, False) if row_groups else ():
+            selected = np.flatnonzero(batch["episode_index"].to_numpy(zero_copy_only=False) == location.episode_index)
+            batches.append(batch.take(selected))  # A row group can hold all episodes of the file.
+            row_indices += (first_row + selected).tolist()
+            first_row += len(batch)
+        rows = np.arange(len(row_indices))
         if len(rows) != location.frame_count:
             raise LogError(
                 f"{path}: episode {location.episode_index} has {len(rows)} rows, "
                 f"expected {location.frame_count} as in the metadata"
             )
+        table = pyarrow.Table.from_batches(batches)
         if "frame_index" in table.column_names:
             frame_indices = _convert_column(table, "frame_index")[rows, 0]
             if 1 < (distinct_count := len(np.unique(frame_indices))) < len(rows):
@@ -111,7 +122,7 @@ def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRow
                 )
             rows = rows[np.argsort(frame_indices, kind="stable")]
         keys = [*keys, "timestamp"] if "timestamp" in table.column_names else keys
-        return EpisodeRows(rows.tolist(), {key: _convert_column(table, key)[rows] for key in keys})
+        return EpisodeRows([row_indices[row] for row in rows], {key: _convert_column(table, key)[rows] for key in keys})
 
 
 def _seek_frames(container: av.container.InputContainer, time_s: float) -> Iterator[av.VideoFrame]:
@@ -154,7 +165,7 @@ def _convert_frame(frame: av.VideoFrame) -> Frame:
 def _decode_video(path: Path, time_ranges: Sequence[Values], tolerance_s: float, on_frame: FrameHandler) -> None:
     """Pass on the frame at each of the ascending times. The container names the codec; info.json can be wrong."""
     with open_video(path) as container:
-        container.streams.video[0].codec_context.thread_count = 1
+        configure_decoder(container.streams.video[0].codec_context)
         for times in time_ranges:
             index = 0
             for frame in _seek_frames(container, times[0] + tolerance_s):

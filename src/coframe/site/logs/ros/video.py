@@ -12,6 +12,7 @@ from typing import Any, Self
 
 import av
 
+from coframe.site.logs.images import configure_decoder
 from coframe.site.logs.reader import LogError
 from coframe.site.logs.ros.bag import Topic
 from coframe.site.logs.ros.container import Times
@@ -92,7 +93,8 @@ class Video:
 
     def _create_decoder(self) -> Any:
         decoder: Any = av.CodecContext.create(self.codec, "r")
-        decoder.thread_count, decoder.extradata = 1, self.parameter_sets or None
+        configure_decoder(decoder)
+        decoder.extradata = self.parameter_sets or None
         return decoder
 
     def _decode_packets(self, first_time: int, last_time: int) -> Iterator[Any]:

@@ -1,0 +1,94 @@
+"""Faults at the limit of what a recording can show. The files of each expected failure hold no evidence of it."""
+
+from contextlib import suppress
+
+import av
+import h5py
+import numpy as np
+import pytest
+
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site.logs import (
+    LogError,
+    LogOptions,
+    MismatchError,
+    lerobot_reader,
+    match_logs,
+    open_logs,
+    read_public_data,
+)
+from tests.logs import bag_writers, writers
+from tests.logs.indexed_writers import encode_stream, list_video_messages, read_frame_ids, write_v2_episode
+from tests.logs.test_damaged_logs import CODECS, X265_PARAMETERS, create_moving_frames
+from tests.logs.two_arms import create_episode
+
+
+def count_silent_changes(path, encoder_name, options):
+    """Overwrite 16 bytes at each of 40 positions in turn. Return how often other pixels are read without an error."""
+
+    def read_frames():
+        lerobot_reader._decode_video(path, [np.arange(20) / 30], 0.49 / 30, (frames := []).append)
+        return np.array(frames)
+
+    with av.open(str(path), "w") as container:
+        stream = container.add_stream(encoder_name, 30, options)
+        stream.codec_context.width = stream.codec_context.height = 64
+        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in create_moving_frames(20)), None):
+            container.mux(stream.encode(frame))
+    with av.open(str(path)) as container:
+        keyframe = next(container.demux(video=0))
+    content, expected_frames, change_count = path.read_bytes(), read_frames(), 0
+    for position in keyframe.pos + np.linspace(0.4 * keyframe.size, 0.8 * keyframe.size, 40).astype(int):
+        path.write_bytes(content[:position] + b"\x55" * 16 + content[position + 16 :])
+        with suppress(LogError):
+            change_count += not np.array_equal(read_frames(), expected_frames)
+    return change_count
+
+
+def test_picture_hashes_of_hevc_are_checked(tmp_path):
+    assert count_silent_changes(tmp_path / "a.mp4", "libx265", {"x265-params": f"hash=1:{X265_PARAMETERS}"}) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a video without picture hashes has no checksum")
+def test_overwritten_bytes_of_a_video_without_hashes_are_found(tmp_path):
+    assert count_silent_changes(tmp_path / "a.mp4", *CODECS["hevc"]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VP9 has no counter, and one GOP shows no usual length")
+def test_vp9_loss_without_stamps_a_pause_or_regular_keyframes_is_found(tmp_path):
+    packets, frames = encode_stream("vp9", 120)
+    deliveries = [(index, -40 * (index > 5)) for index in range(20) if index != 5]
+    bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 800, 40), deliveries, False))
+    logs = open_logs(tmp_path)
+    actual = logs.read_frames(logs.episodes[0], 0, logs.episodes[0].frame_count, frames.shape[1:3])[0]
+    assert set(map(bytes, actual)) <= set(map(bytes, frames))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of an episode with a surplus end")
+def test_surplus_frames_at_the_start_of_one_video_are_found(tmp_path):
+    write_v2_episode(tmp_path, 0, range(10, 40), video_ids=range(40))
+    read_frame_ids(tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a centered command has equal statistics either way"
+)
+def test_flipped_sign_without_a_state_is_refused(tmp_path):
+    def open_signed_logs(name, sign):
+        episode = create_episode(0)
+        actions = (episode["action"] - episode["action"].mean(axis=0)) * [sign, 1, 1, 1, 1, 1]
+        path = writers.write_lerobot_episodes(tmp_path / name, [{"top": episode["top"], "action": actions}])
+        return open_logs(path, LogOptions(frame_stride=1))
+
+    stem = read_public_data(open_signed_logs("public", 1), MODEL_PRESETS["small"])[1]
+    with pytest.raises(MismatchError):
+        match_logs(open_signed_logs("site", -1), stem)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LIBERO's attributes tell the order of its rows")
+def test_libero_copy_without_attributes_is_upright(tmp_path):
+    frames = create_moving_frames(2)
+    with h5py.File(tmp_path / "task.hdf5", "w") as file:
+        file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = frames[:, ::-1], np.ones((2, 7))
+    logs = open_logs(tmp_path)
+    np.testing.assert_array_equal(logs.read_frames(logs.episodes[0], 0, 2, (64, 64))[0], frames)
