@@ -112,8 +112,7 @@ round. The Toeplitz hash is linear over GF(2), like the messages, and its keys f
 
 ## What stays unproved
 
-- Hiding assumes that AES with a public key is a random permutation. Without AES instructions, as on ARM, the site's table lookups depend on its seeds, which another
-  process on its machine might observe.
+- Hiding assumes that AES with a public key is a random permutation.
 - The proximity argument for three queries at rate 1/8 rests on correlated agreement up to the Johnson bound, in a field of 64 bits. It was tested with the forgers above, and not derived again.
 - A false field element can in theory fit 1.4 outputs, and choosing which entries to falsify can save a few more. No lattice search was run.
 - The circuit proof's soundness and zero knowledge were read, and not attacked beyond the existing tests. So were the native kernels of the prover.

@@ -7,62 +7,26 @@
 
 #include "kernels.h"
 
-static uint32_t round_tables[2][4][256]; /* [is last round, row, byte]: SubBytes, and MixColumns unless it is the last. */
+#include "aes_bitsliced.h"
 
 static inline uint32_t rotate_left(uint32_t word, int count) { return word << count | word >> (-count & 31); }
 static inline uint8_t double_byte(uint8_t byte) { return byte << 1 ^ (byte >> 7) * 0x1B; }
-
-/* FIPS 197, section 5.1.1. 3 generates the multiplicative group of the field. */
-__attribute__((constructor)) static void build_tables(void) {
-    uint8_t powers[256] = {1}, substitution[256];
-    for (int exponent = 1; exponent < 256; exponent++) powers[exponent] = powers[exponent - 1] ^ double_byte(powers[exponent - 1]);
-    substitution[0] = 0x63;
-    for (int exponent = 0; exponent < 255; exponent++) {
-        uint32_t inverse = powers[255 - exponent], sum = inverse ^ inverse << 1 ^ inverse << 2 ^ inverse << 3 ^ inverse << 4;
-        substitution[powers[exponent]] = sum ^ sum >> 8 ^ 0x63;
-    }
-    for (int index = 0; index < 256; index++) {
-        uint32_t byte = substitution[index], doubled = double_byte(byte);
-        for (int row = 0; row < 4; row++) {
-            round_tables[0][row][index] = rotate_left(doubled | byte << 8 | byte << 16 | (doubled ^ byte) << 24, 8 * row);
-            round_tables[1][row][index] = byte << 8 * row;
-        }
-    }
-}
-
-static inline uint32_t substitute_byte(uint32_t word, int row) { return round_tables[1][row][word >> 8 * row & 255]; }
 
 share_key_t create_share_key(const uint32_t *context, int version) {
     share_key_t key = {context, version};
     memcpy(key.round_keys, context, 16);
     for (uint32_t index = 4, constant = 1; index < 4 * (AES_ROUND_COUNT + 1); index++) {
         uint32_t word = key.round_keys[index - 1];
-        if (index % 4 == 0) {
-            word = substitute_byte(word, 0) | substitute_byte(word, 1) | substitute_byte(word, 2) | substitute_byte(word, 3);
-            word = rotate_left(word, 24) ^ constant, constant = double_byte(constant);
-        }
+        if (index % 4 == 0) word = rotate_left(substitute_word(word), 24) ^ constant, constant = double_byte(constant);
         key.round_keys[index] = key.round_keys[index - 4] ^ word;
     }
     return key;
-}
-
-typedef uint32_t block_t __attribute__((vector_size(16), aligned(4), may_alias));
-
-static inline block_t load_block(const uint32_t *words) { return *(const block_t *)words; }
-
-/* Its cache accesses depend on the seeds, unlike those of the AES instructions. */
-__attribute__((noinline)) static block_t run_portable_round(const uint8_t *state, bool is_last) {
-    uint32_t columns[4] = {0};
-#pragma GCC unroll 16
-    for (int index = 0; index < 16; index++) columns[index / 4] ^= round_tables[is_last][index % 4][state[5 * index % 16]];
-    return (block_t){columns[0], columns[1], columns[2], columns[3]};
 }
 
 #define VARIANT(name) name##_portable
 #define VARIANT_TARGET
 #define vector_t block_t
 #define BROADCAST_BLOCK load_block
-#define RUN_ROUND(state, key, is_last) (run_portable_round((const uint8_t *)&state, is_last) ^ key)
 #include "aes_shares.h"
 
 #if defined(__x86_64__)

@@ -1,4 +1,5 @@
-/* aes.c includes this file once for each instruction set. A vector_t holds consecutive blocks of one seed. */
+/* aes.c includes this file once for each instruction set. A vector_t holds consecutive blocks of one seed.
+ * Without RUN_ROUND, the rounds are those of aes_bitsliced.h. */
 
 #define VECTOR_WORDS (sizeof(vector_t) / 4)
 #define BATCH_SIZE 8 /* Independent encryptions hide the latency of a round. */
@@ -12,16 +13,21 @@ VARIANT_TARGET ALWAYS_INLINE void VARIANT(expand_batch)(const share_key_t *key, 
     vector_t whitening = tweak ^ BROADCAST_BLOCK(key->round_keys);
 #pragma GCC unroll 8
     for (int index = 0; index < BATCH_SIZE; index++) shares[index] = BROADCAST_BLOCK(seeds + index * SEED_WORDS) ^ whitening;
+    vector_t last_key = tweak ^ BROADCAST_BLOCK(key->round_keys + 4 * AES_ROUND_COUNT);
+#ifdef RUN_ROUND
 #pragma GCC unroll 9
     for (int round = 1; round < AES_ROUND_COUNT; round++) {
         vector_t round_key = BROADCAST_BLOCK(key->round_keys + 4 * round);
 #pragma GCC unroll 8
         for (int index = 0; index < BATCH_SIZE; index++) shares[index] = RUN_ROUND(shares[index], round_key, false);
     }
-    vector_t last_key = tweak ^ BROADCAST_BLOCK(key->round_keys + 4 * AES_ROUND_COUNT);
 #pragma GCC unroll 8
     for (int index = 0; index < BATCH_SIZE; index++)
         shares[index] = RUN_ROUND(shares[index], last_key, true) ^ BROADCAST_BLOCK(seeds + index * SEED_WORDS);
+#else
+    run_bitsliced_rounds(key, shares);
+    for (int index = 0; index < BATCH_SIZE; index++) shares[index] ^= last_key ^ BROADCAST_BLOCK(seeds + index * SEED_WORDS);
+#endif
 }
 
 VARIANT_TARGET static void VARIANT(sum_aes_shares)(const share_key_t *key, const uint32_t *seeds, uint32_t label,
