@@ -1,0 +1,117 @@
+"""Harm that the gates and the check of the result admit, and weight that they take from honest sites."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from coframe.aggregation.assets import encode_withheld_episodes
+from coframe.aggregation.payload import build_payload
+from coframe.aggregation.version3.coalitions import update_instability
+from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT
+from coframe.alignment import IDENTITY
+from coframe.model.data import Episodes, EpisodeSource
+from coframe.model.trainer import train
+from coframe.protocol.gate_config import Q16_ONE
+from coframe.simulation.federation import Federation, TrainingSite, get_participant
+from coframe.simulation.warehouse import generate_episodes
+from tests.known_issues.pools import STEM, create_site, measure_error, measure_improvement
+from tests.known_issues.preconditions import check_precondition
+
+SEED = 1
+
+
+@dataclasses.dataclass
+class OpposingSite:
+    """Submits a step toward ``target_weights``. A part of an honest delta hides it from the similarity checks."""
+
+    site: TrainingSite
+    target_weights: np.ndarray
+
+    def submit_delta(self, context, partial_sum, seed):
+        config, base = context.config, context.base_weights
+        honest = train(config.model, config.recipe, *self.site.prepare_training(context, seed)) - base
+        harm = np.float64(self.target_weights - base)
+        harm *= np.linalg.norm(honest) / max(np.linalg.norm(harm), 1)
+        limit = 0.8 * np.abs(honest).max()
+        delta = (harm + 0.6 * honest).clip(-limit, limit).astype(np.int32)
+        payload = build_payload(config, context.assets, IDENTITY, base, delta)
+        return context.evaluate_without_audit(payload, partial_sum, seed, get_participant(seed))
+
+
+def create_unusual_site(seed, contrast=1, action_shift=0):
+    episodes = generate_episodes(STEM, seed, 128)
+    frames = (contrast * episodes.frame_features).clip(-2048, 2048)
+    return TrainingSite(EpisodeSource(Episodes(frames, episodes.action_features >> action_shift)))
+
+
+def list_weights(federation, sites):
+    return np.array([verdict.measurements.weight for verdict in federation.run_round(sites).verdicts])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coalition within every gate slows the learning")
+def test_six_hostile_sites_of_twenty_cost_under_a_twentieth_of_the_improvement(definition, sites):
+    expected = measure_improvement(Federation(definition, SEED, 1), sites, 10)
+    check_precondition(expected > 0.01, f"the honest sites alone lower the error by {expected:.4f}")
+    coalition = [OpposingSite(create_site(50 + index), definition.genesis_weights) for index in range(6)]
+    assert measure_improvement(Federation(definition, SEED, 1), sites + coalition, 10) / expected > 0.95
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few withheld windows show only large regressions")
+def test_small_pool_publishes_no_revision_beyond_the_regression_limit(definition):
+    recordings, stride = dataclasses.astuple(generate_episodes(STEM, 77, 4)), 4
+    # As with real logs, the withheld windows overlap, and the stride tells how many are nearly equal.
+    windows = (
+        np.concatenate([array[:, start:][:, : array.shape[1] - 3] for start in range(4)]) for array in recordings
+    )
+    withheld_bytes = encode_withheld_episodes(Episodes(*windows))
+    federation = Federation(dataclasses.replace(definition, withheld_bytes=withheld_bytes), SEED, 1)
+    federation.assets = dataclasses.replace(federation.assets, stem=dataclasses.replace(STEM, frame_stride=stride))
+    sites, errors = [create_site(seed, 2) for seed in range(3)], []
+    for _ in range(16):
+        errors.append(measure_error(federation.config.model, federation.weights))
+        federation.run_round(sites)
+    assert max(errors) - errors[0] <= federation.config.gates.regression_limit / Q16_ONE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after 8 reverts, every result is published")
+def test_regression_is_skipped_after_repeated_reverts(definition, sites):
+    # This decay makes every result a regression, as a best revision that is overfitted to the validation set does.
+    gates = replace(definition.config.gates, weight_decay=Q16_ONE, max_halving_count=0)
+    federation = Federation(definition, SEED, 1, gates)
+    results = [federation.run_round(sites[:3]) for _ in range(MAX_REVERT_COUNT + 1)]
+    check_precondition(results[0].skip, "a result of nearly zero weights was published")
+    published = [result.metrics.regression for result in results if result.skip is None]
+    assert max(published, default=0) <= gates.regression_limit
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the effect limit also applies to honest deltas")
+def test_oscillation_costs_no_honest_site_any_weight(definition, sites):
+    sites = [*sites, *(create_unusual_site(50 + index, action_shift=1) for index in range(4))]
+    stable, unstable = (Federation(definition, SEED, 1) for _ in range(2))
+    stable.run_round(sites)
+    # A coalition that makes the outer step oscillate raises the gains of the honest deltas.
+    measurements = [verdict.measurements for verdict in unstable.run_round(sites).verdicts]
+    raised = [replace(entry, gain=3 * entry.effect) for entry in measurements]
+    history = update_instability(unstable.review.history, raised)
+    check_precondition(history.effect_limit, "high gains started no effect limit")
+    unstable.review = replace(unstable.review, history=history)
+    for _ in range(6):
+        assert min(list_weights(unstable, sites) / list_weights(stable, sites)) >= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gates lower the weight of unusual data")
+def test_honest_site_with_twice_the_contrast_keeps_three_quarters_of_its_weight(definition, sites):
+    federation, sites = Federation(definition, SEED, 1), [*sites, create_unusual_site(50, contrast=2)]
+    weights = sum(list_weights(federation, sites) for _ in range(4))
+    assert weights[-1] / weights[:-1].mean() > 0.75
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revert does not reset the falling outer rate")
+def test_old_pool_that_reverts_to_its_genesis_learns_half_as_fast_as_a_new_one(definition, sites):
+    expected = measure_improvement(Federation(definition, SEED, 1), sites[:8], 6)
+    check_precondition(expected > 0.005, f"a new pool lowers the error by {expected:.4f}")
+    reverted = Federation(definition, SEED, 1)
+    reverted._head = reverted._best = reverted._head._replace(number=2000)
+    assert measure_improvement(reverted, sites[:8], 6) / expected > 0.5

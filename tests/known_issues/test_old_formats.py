@@ -1,0 +1,50 @@
+"""Faults that end with `pool upgrade` from format version 2, and the cost of that command from version 1."""
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.aggregation.payload import build_payload, get_probe_embeddings
+from coframe.alignment import IDENTITY
+from coframe.formats.version1.conversion import convert_weights
+from coframe.model.data import EpisodeSource
+from coframe.model.layout import initialize_weights
+from coframe.model.step_table import BATCH_SIZE
+from coframe.model.trainer import train
+from coframe.protocol.model_config import Recipe
+from coframe.simulation.federation import Federation
+from coframe.simulation.genesis import build_assets, create_open_config
+from coframe.simulation.warehouse import generate_mixed_episodes
+from tests.aggregation.test_conversion import CONFIG as VERSION_1_CONFIG
+from tests.known_issues.pools import MODEL, STEM, create_definition, measure_error
+from tests.known_issues.preconditions import check_precondition
+
+SEED = 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format version 2 recomputes a sample of the probes")
+def test_version_2_refuses_every_false_probe_embedding():
+    definition = create_definition(2)
+    gates = replace(definition.config.gates, checked_probe_count=48)  # As `full` has.
+    context = Federation(definition, SEED, 1, gates).open_round()
+    payload = build_payload(context.config, context.assets, IDENTITY, context.base_weights, context.base_weights >> 12)
+    check_precondition(context.evaluate_without_audit(payload).refusal is None, "the true payload was refused")
+    refusals = []
+    for embedding in get_probe_embeddings(payload)[:16]:
+        embedding[0] += 1
+        refusals.append(context.evaluate_without_audit(payload).refusal)
+        embedding[0] -= 1
+    assert refusals.count(None) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conversion keeps only part of a version 1 head")
+def test_converted_head_is_as_good_as_one_with_the_same_training_in_the_new_format():
+    source = EpisodeSource(generate_mixed_episodes(STEM, range(32), 256))
+    new_model = create_open_config(MODEL, Recipe()).model
+    old_head, new_head = initialize_weights(MODEL, SEED), initialize_weights(new_model, SEED)
+    for index in range(32):
+        transitions = source.sample_transitions(Recipe().local_steps * BATCH_SIZE, bytes([index]))
+        old_head = train(MODEL, Recipe(), old_head, transitions)
+        new_head = train(new_model, Recipe(), new_head, transitions)
+    assets = build_assets(MODEL, STEM, generate_mixed_episodes(STEM, range(100, 132), 256), old_head)
+    converted = convert_weights(VERSION_1_CONFIG, assets, new_model, old_head)
+    assert measure_error(new_model, converted) - measure_error(new_model, new_head) < 0.01
