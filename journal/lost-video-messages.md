@@ -1,5 +1,7 @@
 # Lost video messages, and other ordinary files that were refused
 
+[Indexing now reads all stamps](bug-video-topic-corrupt-frames.md), which replaces the choice below.
+
 ## The problem
 
 A bag of 120 H.264 or VP9 messages, with a keyframe in every 30, lacked message 35. Release 0.2.0 returned the frames up to the next

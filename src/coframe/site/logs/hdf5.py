@@ -136,6 +136,17 @@ def _find_groups(path: Path, file: h5py.File) -> tuple[str, str, Mapping[str, h5
     )
 
 
+def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], image_key: str) -> h5py.Group | None:
+    """Return the first episode with observations. One with a dangling link would lack keys that the others have."""
+    fallback = None
+    for group in map(groups.get, names):
+        if isinstance(group, h5py.Group) and isinstance(images := group.get(image_key), h5py.Group):
+            if all(parent.get(key) is not None for parent in (group, images) for key in parent):
+                return group
+            fallback = fallback or group
+    return fallback
+
+
 def _read_frame_rate(attributes: h5py.AttributeManager) -> float | None:
     environment = json.loads(attributes.get("env_args") or "{}").get("env_kwargs") or {}
     rate = attributes.get("fps") or attributes.get("frame_rate") or environment.get("control_freq")
@@ -158,8 +169,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         _limit_metadata_cache(file)
         format_name, image_key, groups = _find_groups(path, file)
         names = sorted(groups, key=build_sort_key)
-        candidates = (group for group in map(groups.get, names) if isinstance(group, h5py.Group))
-        first = next((group for group in candidates if isinstance(group.get(image_key), h5py.Group)), None)
+        first = _choose_example(groups, names, image_key)
         if first is None:
             raise LogError(f"{path} has no group data/demo_N/obs, expected camera observations")
         cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]

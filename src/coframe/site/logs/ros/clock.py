@@ -29,7 +29,7 @@ def is_stored_unordered(times: Times) -> bool:
 
 def _count_surplus_messages(sorted_times: Times, start: int, stop: int, period: float) -> float:
     """Return how many more messages than `period` explains are from `start` to `stop`. Jitter and pauses add none."""
-    windows = (np.diff(sorted_times[max(0, start - radius) : stop + radius]) / period for radius in (1, 2, 4))
+    windows = (np.diff(sorted_times[max(0, start - radius) : stop + radius]) / period for radius in (2, 3, 4))
     return min(float((1 - intervals[intervals <= 1.5]).sum()) for intervals in windows)
 
 
