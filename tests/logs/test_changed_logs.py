@@ -1,5 +1,6 @@
 """Held-out episodes and caches while a site's recordings are renumbered, edited, replaced or read by a new release."""
 
+from contextlib import closing
 from itertools import pairwise
 
 import h5py
@@ -8,10 +9,11 @@ import pytest
 import safetensors.numpy
 
 from coframe.site.logs import LogError, LogOptions, disk_cache, episode_keys, open_logs
-from coframe.site.site_logs import HELD_OUT_FILE_NAME
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs
 from tests.logs.bag_writers import write_mcap
 from tests.logs.indexed_writers import list_image_messages
-from tests.logs.test_site_logs import collect_frames, open_source, read_sides
+from tests.logs.test_site_logs import CONFIG, STEM, collect_frames, open_source, read_sides
 from tests.logs.writers import write_random_logs
 
 
@@ -54,13 +56,16 @@ def test_appended_file_is_still_read_before_the_rescan(tmp_path):
         assert collect_frames(source.sample_episodes(10**6, 1, b"")) == training
 
 
-def test_actions_that_were_replaced_are_not_read_with_the_old_index(tmp_path):
+def test_edited_episode_is_read_only_after_the_rescan_that_it_causes(tmp_path):
     write_random_logs(path := tmp_path / "logs/a.hdf5", 1)
-    with open_source(tmp_path) as source:
+    with closing(SiteLogs(tmp_path, SiteSettings(path))) as logs:
+        source = logs.select_stem(STEM, CONFIG)
         with h5py.File(path, "a") as file:
             file["data/demo_0/actions"][:] = 0.5
         with pytest.raises(LogError, match="has changed since the logs were indexed"):
             source.sample_episodes(10, 1, b"")
+        logs.rescan_if_due()
+        assert logs.select_stem(STEM).sample_episodes(10, 1, b"").episode_count == 10
 
 
 def test_episodes_with_equal_starts_are_not_copies(tmp_path):

@@ -101,14 +101,11 @@ class SiteLogs:
             transitions=logs.transition_count,
             missing_episodes=logs.missing_episode_count,
         )
-        for problem in logs.unreadable:
-            logger.warning("a log file is unreadable", cause=problem)
-        for note in logs.findings.summarize():
-            logger.info("logs", note=note)
         return logs
 
     def rescan_if_due(self) -> None:
-        if time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
+        has_changed = self._source is not None and self._source.has_changed_episodes
+        if has_changed or time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
             self._discard_index()  # Deleted recordings must leave the buffer, also if the rescan fails.
             self.load_index()
             if self._stem is not None and self._config is not None:
@@ -130,7 +127,9 @@ class SiteLogs:
                     logs, stem, feature_cache=self._feature_cache, split=split, thread_count=settings.thread_count
                 )
             self._source, self._stem = source, stem
-            for note in source.adjustments:
+            for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.
+                logger.warning("a log file is unreadable", cause=problem)
+            for note in source.logs.findings.summarize() + source.adjustments:
                 logger.info("logs", note=note)
             logger.info(
                 "logs matched",

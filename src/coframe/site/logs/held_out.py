@@ -18,6 +18,7 @@ from coframe.site.logs.episode_keys import (
     compute_version_keys,
 )
 from coframe.site.logs.episode_table import EpisodeTable
+from coframe.site.logs.reader import LogError
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 MIN_EPISODE_COUNT = 8
@@ -122,10 +123,12 @@ class HeldOutSplit:
             return Assignment(is_held_out, problems, version_keys)
 
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
-        """Whether the files of the one `episode` now hold an episode of that side."""
+        """Whether the files of the one `episode` now hold an episode of that side. Raises LogError if unreadable."""
         content, problems = compute_content_keys(episode, 1)
+        if problems:
+            raise LogError(problems[0])
         training_keys, held_out_keys, _ = self._load_keys()
-        return not problems and content["prefix"][0] in (held_out_keys if is_held_out else training_keys)
+        return content["prefix"][0] in (held_out_keys if is_held_out else training_keys)
 
     def _hold_out_new(
         self,

@@ -60,7 +60,7 @@ def find_repeated_intervals(topic: Topic, times: Times, is_camera: bool) -> list
         late_times = times[start : start + np.searchsorted(times[start:stop], times[start - 1], side="right")]
         if not is_camera and (len(late_times) < 2 or times[start - 1] - times[start] < _MIN_SIGNAL_STEP_NS):
             continue
-        margin = int(period / 2) + 1
+        margin = int(0.75 * period)
         first, last = np.searchsorted(sorted_times, [late_times[0] - margin, late_times[-1] + margin + 1]).tolist()
         shared_count = min(len(late_times), last - first - len(late_times))
         surplus_count = _count_surplus_messages(sorted_times, first, last, period)
