@@ -106,7 +106,9 @@ def test_rotation_applies_to_the_first_delta_and_to_the_export(pool: LivePool, s
     explanation = pool.run_json_command("explain", 1)
     assert {item["reason"] for item in explanation["contributions"]} == {None}
     assert [error["site"] for error in explanation["site_errors"] if error["rotated_ratio"]] == ["tilted"]
-    invoke_command("model", "export", pool.directory / "plain.safetensors", "--credentials", sites["tilted"])
+    invoke_command("model", "export", pool.directory / "plain.safetensors", "--credentials", pool.admin_directory)
+    invoke_command("model", "export", pool.directory / "rotated.safetensors", "--credentials", sites["tilted"])
+    assert measure_export(pool.directory / "rotated.safetensors", SITE_SEEDS["tilted"], 2) < 0.7
     assert measure_export(pool.directory / "plain.safetensors", SITE_SEEDS["tilted"], 2) > 1.2
     assert measure_export(sites["tilted"] / "model.safetensors", SITE_SEEDS["tilted"], 2) < 0.7
 
