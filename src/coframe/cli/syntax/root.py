@@ -77,6 +77,8 @@ _REPLAY_COMMAND = LazyCommand(
     "replay",
     "replay:replay_history",
     "Recheck every signature, audit, verdict and revision hash of a bundle or a live pool.\n\n"
+    "It cannot recheck the time behind a timeout, and lists `evaluation_failed` verdicts and those of aborted rounds "
+    "as not checked.\n\n"
     "An auditor then cosigns the head. A site, which reads only its own deltas, recomputes its own verdicts and each "
     "revision hash, and checks the cosignatures.",
     Argument(["bundle_directory"], type=DIRECTORY, required=False, help="A bundle from `pool export` or `simulate`."),
