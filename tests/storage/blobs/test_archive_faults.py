@@ -12,7 +12,7 @@ from msgspec.structs import replace as replace_fields
 
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import RefusalError, UnavailableError
-from coframe.storage.blobs import StorageOptions
+from coframe.storage.blobs import StorageOptions, archiving, maintenance
 from coframe.storage.blobs import archive as archive_module
 from coframe.storage.blobs.layout import Piece
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
@@ -272,3 +272,123 @@ async def test_node_with_a_faulty_view_of_the_archive_destroys_no_object(
     assert [path.read_bytes() for path in root.glob("v1/*/*/*")] == [pool.contents[blob]]
     await pool.run_until_idle()
     assert not pool.cluster.get_holdings(blob)
+
+
+async def create_pool_with_reports(start_cluster, root, monkeypatch, **options) -> MaintainedCluster:
+    """Return one node after 8 rounds, with no round open. Each check reads the round's report."""
+    pool = await start_pool(start_cluster, root, 1, **options)
+    get_progress, list_round_blobs = pool.get_progress, pool.list_round_blobs
+
+    async def get_idle_progress():
+        return replace(await get_progress(), round_number=pool.ended_round_number)
+
+    async def read_report_and_list_blobs(round_number):
+        blobs = await list_round_blobs(round_number)
+        [report] = [blob for blob in blobs if blob.kind is BlobKind.RECORD]
+        try:
+            await pool.cluster.stores[0].get(report)
+        except RefusalError as error:
+            raise maintenance.UnreadableReportError(report, error) from error
+        return blobs
+
+    monkeypatch.setattr(pool, "get_progress", get_idle_progress)
+    monkeypatch.setattr(pool, "list_round_blobs", read_report_and_list_blobs)
+    for _ in range(8):
+        await pool.save_blob(20_000, BlobKind.RECORD)
+        await pool.save_blob(SIZE)
+        await pool.end_round()
+    return pool
+
+
+async def test_silent_archive_costs_one_timeout_for_all_evicted_reports(start_cluster, root, monkeypatch):
+    pool = await create_pool_with_reports(start_cluster, root, monkeypatch, capacity_bytes=1_000_000)
+    await pool.cluster.stop_node(0)
+    await pool.cluster.start_node(0)
+    calls = []
+
+    async def raise_timeout(argument):
+        calls.append(argument)
+        await asyncio.sleep(0.001)
+        raise archive_module.ArchiveUnavailableError("timeout")
+
+    monkeypatch.setattr(archiving, "FAILURE_BACKOFF_FACTOR", 60_000)
+    for name in ("read_blob", "list_sizes"):
+        monkeypatch.setattr(pool.cluster.stores[0].archive, name, raise_timeout)
+    async with asyncio.timeout(30):
+        while not (status := await pool.get_maintenance(0).run_pass()).is_conclusive:
+            pass
+    assert (len(calls), status.lost_count) == (1, 0)
+
+
+async def test_reports_are_evicted_for_space_only_after_all_else(start_cluster, root, monkeypatch):
+    monkeypatch.setattr(maintenance, "REPORT_EVICTION_DELAY_S", 600.0, raising=False)
+    pool = await create_pool_with_reports(start_cluster, root, monkeypatch)
+    directory = pool.cluster.stores[0].directory
+    monkeypatch.setattr(directory.space, "is_space_requested", lambda: True)
+
+    async def wait_for_kinds(kinds):
+        async with asyncio.timeout(30):
+            while [piece.blob.kind for number in range(1, 9) for piece in directory.list_pieces(number)] != kinds:
+                await pool.run_passes()
+
+    pool.get_maintenance(0)._report_eviction_time = 0.0  # Only the eviction of a submission postpones it.
+    await pool.run_passes()
+    await pool.run_passes()
+    await wait_for_kinds([BlobKind.RECORD] * 8)
+    pool.get_maintenance(0)._report_eviction_time = 0.0
+    await wait_for_kinds([BlobKind.RECORD] * 2)
+
+
+async def test_round_that_expires_during_its_check_is_not_lost(start_cluster, monkeypatch):
+    pool = MaintainedCluster(await start_cluster(3, retention_round_count=1))
+    blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    worker = pool.get_maintenance(0)
+    await worker.scrub_pieces()
+    fetch_inventory = worker._repairer.fetch_inventory
+
+    async def expire_and_fetch_inventory(round_number):
+        pool.ended_round_number = 2
+        for node in (1, 2):
+            pool.cluster.stores[node].directory.delete_piece(Piece(blob, 2))
+        return await fetch_inventory(round_number)
+
+    monkeypatch.setattr(maintenance, "PASS_INTERVAL_S", 60.0)
+    monkeypatch.setattr(maintenance, "PASS_DURATION_S", 60.0)
+    monkeypatch.setattr(worker._repairer, "fetch_inventory", expire_and_fetch_inventory)
+    status = await worker.run_pass()
+    assert (status.lost_count, status.missing_blob_count) == (0, 0)
+    await pool.run_until_idle()
+    assert not pool.cluster.get_holdings(blob)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new pool initializes an empty mount point")
+async def test_archive_that_is_mounted_after_the_first_round_hides_no_blob(start_cluster, root):
+    pool = await start_pool(start_cluster, root, 1, local_round_count=0)
+    blob = await pool.save_blob(SIZE)
+    pool.ended_round_number += 1
+    await pool.run_passes()
+    root.rename(root.with_name("covered"))
+    (root / "v1").mkdir(parents=True)
+    assert await asyncio.gather(pool.cluster.stores[0].get(blob), return_exceptions=True) == [pool.contents[blob]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scrubber compares only the sizes of the objects")
+async def test_changed_object_is_reported_without_a_read(start_cluster, root):
+    pool = await start_pool(start_cluster, root, 1, local_round_count=0)
+    blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    flip_byte(root / f"v1/1/submission/{blob.digest}", 0)
+    await pool.get_maintenance(0).scrub_pieces()
+    await pool.run_passes()
+    assert (await pool.run_passes())[0].lost_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a site's outcome needs the round's evicted report")
+async def test_report_of_a_returning_site_is_readable_without_the_archive(start_cluster, root, monkeypatch):
+    pool = await create_pool_with_reports(start_cluster, root, monkeypatch, capacity_bytes=1_000_000)
+    await pool.cluster.stop_node(0)
+    await pool.cluster.start_node(0)
+    root.rename(root.with_name("volume"))
+    report = next(iter(pool.contents))
+    assert bytes(await pool.cluster.stores[0].get(report)) == pool.contents[report]

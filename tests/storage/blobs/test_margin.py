@@ -212,6 +212,20 @@ async def test_wrong_shards_with_valid_checksums_are_avoided_or_reported(start_c
         assert read_durability(pool).lost_blob_count == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scrubber checks each shard, and decodes no blob")
+async def test_wrong_shards_with_valid_checksums_are_reported_without_a_read(start_cluster):
+    pool = await create_pool(start_cluster, 3, 1)
+    piece = Piece(next(iter(pool.contents)), 2)
+    for store in pool.cluster.stores.values():
+        store.directory.delete_piece(piece)
+        store.directory.store_piece(piece, bytes(SIZE))
+    for node in range(3):
+        await pool.get_maintenance(node).scrub_pieces()
+    for _ in range(2):
+        await pool.run_passes()
+    assert read_durability(pool).lost_blob_count == 1
+
+
 async def test_scrubber_continues_after_a_piece_that_it_cannot_check(start_cluster, monkeypatch):
     pool = await create_pool(start_cluster, 3, 0)
     for _ in range(2):

@@ -1,6 +1,8 @@
 """Reads of evicted blobs, which can take longer than the requests that ask for them."""
 
 import asyncio
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 
 from coframe.concurrency.tasks import start_task
 from coframe.protocol.blobs import BlobRef
@@ -14,6 +16,7 @@ class ArchiveReader:
     """A read continues after its caller is cancelled, and the newest result stays in memory for a repeated request."""
 
     def __init__(self, archive: Archive) -> None:
+        self.apply_backoff: Callable[[], AbstractContextManager[None]] = nullcontext  # Entered for each read.
         self._archive = archive
         self._permits = asyncio.Semaphore(CONCURRENT_READ_COUNT)
         self._tasks: dict[BlobRef, asyncio.Task[memoryview | None]] = {}
@@ -36,7 +39,9 @@ class ArchiveReader:
 
     async def _read_and_keep(self, blob: BlobRef) -> memoryview | None:
         try:
-            if (data := await self._archive.read_blob(blob)) is not None:
+            with self.apply_backoff():
+                data = await self._archive.read_blob(blob)
+            if data is not None:
                 self._results.clear()
                 self._results[blob] = data
                 asyncio.get_running_loop().call_later(RESULT_LIFETIME_S, self._results.pop, blob, None)

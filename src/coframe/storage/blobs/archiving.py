@@ -2,17 +2,19 @@
 
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
-from coframe.storage.blobs.archive import Archive, format_key
+from coframe.storage.blobs.archive import Archive, ArchiveUnavailableError, format_key
 from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import Piece
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 
 FAILURE_BACKOFF_FACTOR = 4
+MAX_BACKOFF_S = 60.0
 TAKEOVER_DELAY_S = 30.0
 
 
@@ -29,18 +31,25 @@ class Archiver:
         self._retry_time = 0.0
         self._has_failed_read = False
         self._progress: dict[int, tuple[int, float]] = {}  # By round: the unarchived count, and when it last changed.
+        if store.archive_reader is not None:  # The check of each round may read an evicted report.
+            store.archive_reader.apply_backoff = self._apply_backoff
 
-    async def find_archived_blobs(self, round_number: int, blobs: Iterable[BlobRef]) -> set[BlobRef]:
+    @contextmanager
+    def _apply_backoff(self) -> Iterator[None]:
         """Fails at once for a while after a slow failure, so that an unreachable archive hardly delays repair."""
         start_time = time.monotonic()
         if self._failure is not None and start_time < self._retry_time:
-            raise RefusalError(self._failure.reason, self._failure.message)
+            raise ArchiveUnavailableError(self._failure.message)
         try:
-            sizes = await self._archive.list_sizes(round_number)
+            yield
         except RefusalError as error:
-            self._failure = error
-            self._retry_time = time.monotonic() + FAILURE_BACKOFF_FACTOR * (time.monotonic() - start_time)
+            backoff_s = min(MAX_BACKOFF_S, FAILURE_BACKOFF_FACTOR * (time.monotonic() - start_time))
+            self._failure, self._retry_time = error, time.monotonic() + backoff_s
             raise
+
+    async def find_archived_blobs(self, round_number: int, blobs: Iterable[BlobRef]) -> set[BlobRef]:
+        with self._apply_backoff():
+            sizes = await self._archive.list_sizes(round_number)
         return {blob for blob in blobs if sizes.get(format_key(blob)) == blob.size}
 
     async def upload_share(self, round_number: int, blobs: list[BlobRef]) -> set[BlobRef]:

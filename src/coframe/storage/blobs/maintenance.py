@@ -38,6 +38,7 @@ MAX_RETRY_DELAY_S = 60.0
 EVICTED_ROUNDS_PER_SCRUB = 16  # Each costs a listing of the archive, and perhaps a read of its report.
 MAX_REPORT_FRACTION = 0.05  # Of the capacity. With an archive, the reports that exceed it are evicted, oldest first.
 MIN_LOCAL_REPORT_COUNT = 2
+REPORT_EVICTION_DELAY_S = 10.0  # Exceeds SPACE_REQUEST_LIFETIME_S, for which a satisfied request stays in effect.
 
 logger = structlog.get_logger()
 
@@ -110,6 +111,7 @@ class Maintenance:
         self._corrupt_names: set[str] = set()  # The quarantined files that have failed a second check.
         self._corrupt_count = 0
         self._collection_time = 0.0
+        self._report_eviction_time = time.monotonic() + REPORT_EVICTION_DELAY_S
         self._has_incomplete_listing = False
         self._is_archive_initialized = False
 
@@ -174,6 +176,15 @@ class Maintenance:
             if not retry_times.get(round_number, 0) <= time.monotonic() < end_time:
                 break
             await self._maintain_round(round_number, self._progress or progress)
+        # A site that returns needs the report of its last round, so reports are the last data to be evicted for space.
+        progress = self._progress or progress
+        if progress.round_number > progress.ended_round_number or not self._directory.space.is_space_requested():
+            self._postpone_report_eviction()
+        elif time.monotonic() >= self._report_eviction_time:
+            self._schedule_report_eviction(progress, 0)
+
+    def _postpone_report_eviction(self) -> None:
+        self._report_eviction_time = time.monotonic() + REPORT_EVICTION_DELAY_S
 
     async def _report_status(self, checked_at_ms: int) -> MaintenanceStatus:
         checks, generation = self._checks.pending.values(), self._store.peers.generation
@@ -287,7 +298,6 @@ class Maintenance:
             await run_disk_task(self._store.working_copies.stripe_files.delete_pool)
             for age in range(options.local_round_count) if self._archiver else ():
                 checks.schedule_routine_check(progress.ended_round_number - age)
-            self._schedule_report_eviction(progress, 0)
         if progress.is_publishing:
             await self._collect_sealed_round(progress.round_number)
         return progress
@@ -477,6 +487,9 @@ class Maintenance:
                 archived_blobs = await archiver.find_archived_blobs(round_number, blobs)
             except RefusalError as error:
                 archiver, check.is_work_left, check.error = None, True, str(error)
+        if await self._has_expired_since(round_number, progress, submissions - archived_blobs, inventory):
+            self._checks.schedule_routine_check(round_number)
+            retained_blobs = blobs - submissions
         kept_blobs = retained_blobs
         if round_number <= progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
             kept_blobs = retained_blobs - {
@@ -521,10 +534,23 @@ class Maintenance:
                 is_report_evictable if piece.blob.kind is BlobKind.RECORD else is_evictable
             ):
                 await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
+                if piece.blob.kind is not BlobKind.RECORD:
+                    self._postpone_report_eviction()
         if is_evictable:
             await run_disk_task(self._directory.delete_empty_directories, round_number)
         elif inventory.is_complete:
             await self._repairer.recode_blobs(self._list_degraded_blobs(kept_blobs, inventory), inventory, check)
+
+    async def _has_expired_since(
+        self, round_number: int, progress: PoolProgress, blobs: set[BlobRef], inventory: Inventory
+    ) -> bool:
+        """Return whether ``blobs`` lack pieces, and nodes with a newer ``progress`` may have deleted those."""
+        if not progress.retention_round_count or round_number <= progress.expired_round_count:
+            return False
+        fault_tolerance = self._store.peers.fault_tolerance - len(inventory.absent_nodes)
+        if all(count_tolerated_losses(inventory.holdings[blob]) >= fault_tolerance for blob in blobs):
+            return False
+        return round_number <= (await self._catalog.get_progress()).expired_round_count
 
     async def _restore_evicted_blobs(self, blobs: set[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
         """A revert makes evicted weights the base again, and its round must not depend on the archive."""

@@ -58,7 +58,7 @@ class BlobStore:
         self.peers = PeerGroup(network, self.directory)
         self.archive = open_archive(options)
         self.unreadable_blobs = UnreadableBlobs(directory)
-        self._archive_reader = ArchiveReader(self.archive) if self.archive else None
+        self.archive_reader = ArchiveReader(self.archive) if self.archive else None
         self._network = network
         self._replicator = Replicator(self.peers)
         self._receiver = UploadReceiver(self._replicator, self.working_copies)
@@ -70,8 +70,8 @@ class BlobStore:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        if self._archive_reader is not None:
-            await self._archive_reader.close()
+        if self.archive_reader is not None:
+            await self.archive_reader.close()
         await asyncio.gather(*self._path_tasks.values(), return_exceptions=True)
         await self._replicator.close()
         await self.peers.close()
@@ -196,10 +196,10 @@ class BlobStore:
         try:
             return await fetch_blob(self.peers, blob), False
         except RefusalError as error:
-            if self._archive_reader is not None:
+            if self.archive_reader is not None:
                 # The nodes may have failed only briefly, and a blob that they hold must not wait for a silent archive.
                 retries = [] if error.reason is Reason.NOT_FOUND else [self._repeat_fetch(blob)]
-                data, is_evicted = await run_until_first(_read_evicted_blob(self._archive_reader, blob), *retries)
+                data, is_evicted = await run_until_first(_read_evicted_blob(self.archive_reader, blob), *retries)
                 if data is not None:
                     return data, is_evicted
             if blob.round_number and (self.archive is not None or isinstance(error, CorruptBlobError)):
