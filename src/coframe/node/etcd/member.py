@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.agreement import check_agreement, check_evidence, fetch_evidence
+from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.checksum_rollout import can_all_nodes_read_checksums
 from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S
 from coframe.node.etcd.defragmentation import defragment_periodically
@@ -302,7 +303,7 @@ class EtcdMember:
             write_empty_log(self._directory.etcd_state_directory, int(learner.member_id), cluster_id)
             process = await stack.enter_async_context(self._start_etcd([]))
             reach_crash_point(RejoinStep.AFTER_LEARNER_STARTED)
-            async with asyncio.timeout(PROMOTION_TIMEOUT_S):
+            async with limit_catch_up_stall(self._directory.etcd_state_directory, PROMOTION_TIMEOUT_S):
                 await process.run_while_alive(changes.promote_learner(learner))
                 reach_crash_point(RejoinStep.AFTER_LEARNER_PROMOTED)
                 try:
