@@ -10,4 +10,4 @@
 
 **Test.** `tests/node/cluster/test_reconciliation.py::test_site_that_was_invited_at_the_backup_is_awaited`, `tests/node/cluster/test_reconciliation.py::test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it`.
 
-**Cost.** A site that never joined must be revoked, and reinstated afterwards. The checkpoint has three new fields, so only release 0.4.0 or later reads a new one. The chain still forks if the administrator gives up the only holder of a revision, or if no surviving checkpoint knows that holder.
+**Cost.** A site that never joined must be revoked, and reinstated afterwards. The checkpoint has three new fields, so only release 0.4.0 or later reads a new one. The chain [still forks](bug-restore-reuses-revision-number.md) if no surviving checkpoint has a revision and its only holder is given up or unknown.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/node/cluster/test_reconciliation.py::test_stalled_uploads_of_a_site_do_not_block_the_reconciliation`, `tests/node/cluster/test_reconciliation.py::test_report_endpoints_read_no_body_outside_a_restore`.
 
-**Cost.** A site needs 0.8 Mbit/s to supply weights.
+**Cost.** The minimum speed [locked slow sites out](bug-slow-site-blocks-reconcile.md), so only one of the two permits has it now.

@@ -1,5 +1,6 @@
 """A repeated ``add-node`` or ``remove-node`` continues the interrupted change, and ``cluster up`` follows a move."""
 
+from contextlib import nullcontext
 from unittest.mock import AsyncMock
 
 import pytest
@@ -62,6 +63,17 @@ def test_repeated_command_changes_the_node_count_once(tmp_path, monkeypatch, com
     elif command == "remove":
         run_command()
         assert len(pool.status.node_set.target) == 1
+
+
+@pytest.mark.parametrize("file_name", [None, ".pool.json.0123456789abcdef.tmp", "keys/notes.txt"])
+def test_growth_continues_in_a_directory_without_a_pool_record(tmp_path, monkeypatch, file_name):
+    RecodingPool(directory := tmp_path / "pool", monkeypatch)
+    (directory / "node-5" / "keys").mkdir(parents=True)
+    if file_name is not None:
+        (directory / "node-5" / file_name).touch()
+    with pytest.raises(CoframeError, match="is not empty") if file_name == "keys/notes.txt" else nullcontext():
+        nodes.add_nodes(directory, (), None, None, False, True)
+        assert len(read_node_set(directory / "node-5").target) == 7
 
 
 def test_credentials_for_a_load_balancer_keep_their_address(tmp_path, monkeypatch):

@@ -5,6 +5,7 @@ from itertools import permutations
 from msgspec.structs import replace
 
 from coframe.protocol.checkpoints import (
+    CHECKPOINT_REVISION_COUNT,
     MAX_CHECKPOINT_SIZE,
     Checkpoint,
     decrypt_checkpoint,
@@ -16,7 +17,7 @@ from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import KeyChange, Member, Role, Standing
 from coframe.protocol.signatures import SigningKey
 from coframe.site.attempt import MAX_REPLY_BYTES
-from tests.release.vectors import KEY, read_vector
+from tests.release.vectors import GENESIS, KEY, read_vector
 
 CHECKPOINT = decode_message(read_vector("backup", "Checkpoint"), Checkpoint)
 
@@ -35,6 +36,13 @@ def test_size_shows_no_offense_and_no_name() -> None:
         CHECKPOINT, members=(Member(name),), standings={name: Standing(3)}, history=GateHistory({name: 70_000})
     )
     assert len({len(encrypt_checkpoint(KEY, item).ciphertext) for item in (CHECKPOINT, changed)}) == 1
+
+
+def test_size_shows_no_name_for_any_revision_count() -> None:
+    for revision_count in range(CHECKPOINT_REVISION_COUNT + 1):
+        checkpoint = replace(CHECKPOINT, revisions=(GENESIS,) * revision_count)
+        changed = replace(checkpoint, members=(Member("n" * 128),), standings={"n" * 128: Standing(3)})
+        assert len({len(encrypt_checkpoint(KEY, item).ciphertext) for item in (checkpoint, changed)}) == 1
 
 
 def test_merge_keeps_the_newest_key_and_every_revocation_in_any_order() -> None:

@@ -69,8 +69,12 @@ def update_node_sets(pool_directory: Path, node_set: NodeSet) -> None:
 
 
 def _check_unused_directory(directory: NodeDirectory, pool: str) -> None:
-    """The directory of a node that this pool has removed may be used again."""
-    if not directory.pool_record_path.is_file() or directory.load_pool_record().identity.public_key != pool:
+    """The directory of a node that this pool has removed may be used again, as may that of an interrupted command."""
+    record_path = directory.pool_record_path
+    partial_paths = {directory.keys_directory, *record_path.parent.glob(f".{record_path.name}.*.tmp")}
+    if directory.path.is_dir() and partial_paths.issuperset(directory.path.rglob("*")):
+        return
+    if not record_path.is_file() or directory.load_pool_record().identity.public_key != pool:
         check_empty_directory(directory.path)
 
 

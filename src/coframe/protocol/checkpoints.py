@@ -22,13 +22,16 @@ from coframe.protocol.encoding import (
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, MemberName, Role, Standing
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import SigningKey
 
 # Of the encoded ``EncryptedCheckpoint``. It is a client's limit for a reply, so any stored checkpoint can be sent back.
 MAX_CHECKPOINT_SIZE = 64 << 20
-# The size of the plaintext is a multiple of this times the member count plus the margin, so it shows no name's length.
+# Without the revisions, the plaintext's size is a multiple of this times the member count plus the margin. So it shows
+# no name's length.
 PADDING_BYTES_PER_MEMBER = 512
 PADDING_MEMBER_MARGIN = 16
+CHECKPOINT_REVISION_COUNT = 96  # One day at the default interval.
 _NONCE = bytes(12)  # Each key encrypts one plaintext, because it is derived from that plaintext's tag.
 
 
@@ -47,6 +50,7 @@ class Checkpoint(Message, frozen=True):
     head_revision: Count | UnsetType = UNSET
     is_revert_started: bool | UnsetType = UNSET  # Round ``opened_round`` completes ``revert_to`` if it publishes.
     earlier_configs: tuple[PoolConfig, ...] | UnsetType = UNSET  # The head's and the newest round's, if they differ.
+    revisions: tuple[Revision, ...] | UnsetType = UNSET  # The newest headers, which end with the head.
 
     @property
     def position(self) -> tuple[int, int, int]:
@@ -70,7 +74,9 @@ def _create_cipher(pool_key: SigningKey, tag: str) -> ChaCha20Poly1305:
 def encrypt_checkpoint(pool_key: SigningKey, checkpoint: Checkpoint) -> EncryptedCheckpoint:
     tag, content = compute_tag(pool_key, checkpoint), encode_message(checkpoint)
     block_size = PADDING_BYTES_PER_MEMBER * (len(checkpoint.members) + PADDING_MEMBER_MARGIN)
-    padded = content + b" " * (-len(content) % block_size)
+    # Sites know the size of the headers, so a block boundary that moved with it would show the size of the rest.
+    private_size = len(encode_message(replace(checkpoint, revisions=UNSET)))
+    padded = content + b" " * (-private_size % block_size)
     return EncryptedCheckpoint(tag, _create_cipher(pool_key, tag).encrypt(_NONCE, padded, None))
 
 

@@ -56,13 +56,17 @@ LOADING_LOG_INTERVAL_S = 60.0
 logger = structlog.get_logger()
 
 
-async def poll_pool(credentials: Credentials, directory: Path, options: ClientOptions) -> None:
+async def poll_pool(
+    credentials: Credentials, directory: Path, options: ClientOptions, report_lock: asyncio.Lock
+) -> None:
     """Watch for a restore, full disks and a new checkpoint, which open no round. Runs until it is cancelled."""
     async with PoolClient(credentials, replace(options, retry_timeout_s=MAX_ERROR_DELAY_S)) as pool:
         while True:
             try:
                 pool.connection.set_node_urls(load_credentials(directory).identity.node_urls)
-                if not await report_head(pool, directory):
+                async with report_lock:
+                    is_restoring = await report_head(pool, directory)
+                if not is_restoring:
                     await record_pool_capacity(pool, directory)
                     if (directory / CHECKPOINT_FILE_NAME).exists():
                         await update_checkpoint(pool, directory)
@@ -170,8 +174,9 @@ class SiteAgent:
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
         async with SiteClient(self._directory, credentials, contributor, options) as site:
+            report_lock = asyncio.Lock()
             pollers = [
-                asyncio.create_task(poll_pool(credentials, self._directory, client_options)),
+                asyncio.create_task(poll_pool(credentials, self._directory, client_options, report_lock)),
                 asyncio.create_task(follow_node_urls(site.pool, self._directory)),
             ]
             try:
@@ -189,6 +194,8 @@ class SiteAgent:
                     )
                     save_notice(self._directory, NoticeKind.KEY, notice)
                 await self._wait_after_error(error)
+                if error.reason == Reason.UNAUTHENTICATED:
+                    await report_lock.acquire()  # A revoked site's upload to a restored pool may outlast the delay.
             finally:
                 for poller in pollers:
                     poller.cancel()

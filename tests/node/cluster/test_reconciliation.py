@@ -6,6 +6,7 @@ import shutil
 from functools import partial
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin.backup import MANIFEST_NAME, Backup, write_backup
@@ -87,6 +88,52 @@ async def test_revoked_site_that_holds_the_head_is_awaited_and_supplies_it(pool,
         assert await pool.administrator.get_head() == head
         with expect_refusal(Reason.UNAUTHENTICATED, "revoked"):
             await report_heads(pool, "a")
+
+
+@pytest.mark.parametrize(
+    "has_checkpoint",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="only the site had the headers", raises=AssertionError),
+        ),
+    ],
+)
+async def test_revisions_of_a_dismissed_site_keep_their_numbers(pool, has_checkpoint):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("gone")
+        await back_up_pool(pool)
+        await pool.run_round(1)
+        await pool.run_round(2)
+        published = await pool.administrator.list_revisions()
+        if has_checkpoint:
+            await run_command(pool.directory, "pause")
+    async with restore_cluster(pool) as cluster:
+        await run_command(cluster.directory, "revoke", "gone")
+        output = await run_command(cluster.directory, "reconcile")
+        assert await pool.administrator.list_revisions() == published
+        assert "the head is 2." in output and "Round 3 starts from the weights of revision 0." in output
+        await pool.enroll_sites("new")
+        await pool.run_round(3, ["new"])
+        head = (await pool.administrator.get_head()).message
+        assert (head.number, head.base_revision) == (3, 0)
+        await check_commands(pool, cluster.directory, 3)
+
+
+async def test_revoked_site_is_awaited_for_the_best_revision_of_a_checkpoint_of_release_0_3_0(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await back_up_pool(pool)
+        await pool.run_round(1)
+        await run_command(pool.directory, "revoke", "a")
+    key, directory = load_pool_key(pool), pool.directory / "admin"
+    checkpoint = decrypt_checkpoint(key, load_checkpoint(directory))
+    checkpoint = replace(checkpoint, best_revision=1, head_revision=UNSET, revisions=UNSET)
+    save_checkpoint(directory, encrypt_checkpoint(key, checkpoint))
+    async with restore_cluster(pool) as cluster:
+        with pytest.raises(CoframeError, match="sites 'a' have not reported"):
+            await run_command(cluster.directory, "reconcile", "--wait-s", 0)
 
 
 async def test_site_that_missed_the_last_lost_round_takes_part_in_the_next(pool):
@@ -190,6 +237,9 @@ async def test_commands_that_the_reconciliation_would_undo_are_refused(pool):
             with pytest.raises(CoframeError, match="run `coframe pool reconcile`"):
                 await run_command(cluster.directory, *command)
         await run_command(cluster.directory, "pause")
+        await run_command(cluster.directory, "pause")
+        with pytest.raises(CoframeError, match="run `coframe pool reconcile`"):
+            await run_command(cluster.directory, "revert", "--cancel")
         assert "The pool is paused." in await run_command(cluster.directory, "reconcile")
 
 

@@ -35,7 +35,7 @@ def pause_pool(credentials: Path) -> None:
         record = (await client.get_round()).record
         return replace(settings, last_round=record.message.round_number if record else 0)
 
-    update_settings(credentials, set_last_round)
+    update_settings(credentials, set_last_round, is_pause=True)
     click.echo("Paused. `coframe pool resume` opens rounds again.")
 
 
@@ -64,7 +64,10 @@ def abort_round(credentials: Path) -> None:
 
 
 def update_settings(
-    credentials: Path, change: Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]], is_revert: bool = False
+    credentials: Path,
+    change: Callable[[PoolClient, PoolSettings], Awaitable[PoolSettings]],
+    is_revert: bool = False,
+    is_pause: bool = False,
 ) -> None:
     """Store the result of ``change``, which runs again if the settings changed in the meantime.
 
@@ -76,6 +79,7 @@ def update_settings(
             previous = await client.get_settings()
             settings = await change(client, previous)
             target = f"/v1/admin/settings?previous={hash_message(previous)}{'&revert=1' if is_revert else ''}"
+            target += "&pause=1" if is_pause else ""
             try:
                 await client.request("PUT", target, PoolSettings, settings)
                 return

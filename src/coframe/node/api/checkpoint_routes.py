@@ -6,7 +6,7 @@ from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
+from coframe.protocol.checkpoints import CHECKPOINT_REVISION_COUNT, Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
@@ -29,6 +29,8 @@ async def _build_checkpoint(context: ApiContext) -> Checkpoint:
         if (await context.ledger.get_state()).position == state.position:
             break
     members, report = await context.ledger.list_members(), await context.records.get_latest_report(state)
+    revision_count = min(state.head.number, CHECKPOINT_REVISION_COUNT)
+    revisions = await context.ledger.list_revisions(state.head.number + 1 - revision_count, revision_count)
     return Checkpoint(
         opened_round=state.round_number,
         ended_round=state.ended_round_number,
@@ -43,6 +45,7 @@ async def _build_checkpoint(context: ApiContext) -> Checkpoint:
         head_revision=state.head.number,
         is_revert_started=is_revert_started,
         earlier_configs=tuple(await _read_earlier_configs(context, state, settings)),
+        revisions=tuple(revisions),
     )
 
 

@@ -19,12 +19,13 @@ from coframe.protocol.rounds import Revision
 from coframe.protocol.signatures import Signed
 
 MAX_BODY_SIZE = 4 << 20  # A page of revisions, or a roster.
-MAX_LARGE_UPLOAD_COUNT = 2
 MIN_UPLOAD_BYTES_PER_S = 100_000
 UPLOAD_GRACE_PERIOD_S = 30.0
 
 # Every site offers the same weights at once. By ``is_revoked``: no revocation can stop a revoked site's uploads.
-_large_uploads = {False: asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT), True: asyncio.Semaphore(1)}
+# One large upload may be as slow as any request body. The other has a timeout, so the first cannot block all sites.
+_untimed_permits = {False: asyncio.Semaphore(1), True: asyncio.Semaphore(1)}
+_timed_permits = {False: asyncio.Semaphore(1), True: asyncio.Semaphore(1)}
 _uploading_keys: set[str] = set()
 _completions: TaskCache[str, None] = TaskCache(1)  # By ``restore_id``. A completion outlives its request.
 
@@ -43,14 +44,17 @@ async def _admit_upload(call: Call, member: Member) -> AsyncIterator[None]:
     if call.public_key in _uploading_keys:
         raise RefusalError(Reason.RATE_LIMITED, f"{member.name!r} has another upload for the restore in progress")
     size = call.request.content_length or 0
-    needs_permit = size > MAX_BODY_SIZE and member.role is not Role.ADMINISTRATOR
-    timeout_s = UPLOAD_GRACE_PERIOD_S + size / MIN_UPLOAD_BYTES_PER_S
+    permit, timeout_s = None, None
+    if size > MAX_BODY_SIZE and member.role is not Role.ADMINISTRATOR:
+        permit = _untimed_permits[member.is_revoked]
+        if permit.locked():
+            permit, timeout_s = _timed_permits[member.is_revoked], UPLOAD_GRACE_PERIOD_S + size / MIN_UPLOAD_BYTES_PER_S
     _uploading_keys.add(call.public_key)
     try:
-        async with _large_uploads[member.is_revoked] if needs_permit else nullcontext(), asyncio.timeout(timeout_s):
+        async with permit or nullcontext(), asyncio.timeout(timeout_s):
             yield
     except TimeoutError:
-        raise UnavailableError(f"the upload of {size} bytes took over {timeout_s:.0f} s") from None
+        raise UnavailableError(f"the upload of {size} bytes timed out") from None
     finally:
         _uploading_keys.remove(call.public_key)
 
@@ -138,14 +142,15 @@ async def check_settings_change(call: Call, settings: PoolSettings) -> None:
     if call.request.query.get("previous") not in (None, hash_message(current)):
         return  # The ledger writes nothing.
     settings = replace(settings, generation=current.generation)
-    if settings.last_round not in (None, current.last_round):
+    # Without ``pause``, the unchanged settings of a paused pool could be a request to cancel a revert.
+    if settings.last_round is not None and (settings.last_round != current.last_round or "pause" in call.request.query):
         if replace(settings, last_round=current.last_round) == current:
             return
     elif replace(settings, config=current.config) == current and await reconciliation.find_lost_version(state):
         versions = [(await context.records.get_config(item.config)).version for item in (current, settings)]
         if versions[1] > versions[0]:
             return
-    await require_reconciled_pool(call, "change the settings, other than by a first pause or a lost upgrade,")
+    await require_reconciled_pool(call, "change the settings, other than by a pause or a lost upgrade,")
 
 
 def _build_report_route(

@@ -118,6 +118,12 @@ def _merge_checkpoints(known: Checkpoint | None, checkpoint: Checkpoint) -> Chec
     return replace(checkpoint, members=tuple(map(Member, sorted(names))), earlier_configs=UNSET)
 
 
+def _list_later_revisions(checkpoint: Checkpoint | None, head: Revision) -> list[Revision]:
+    """Return the headers in ``checkpoint`` that continue the chain after ``head``."""
+    revisions = [item for item in (checkpoint and checkpoint.revisions) or () if item.number > head.number]
+    return revisions if revisions and revisions[0].parent_hash == hash_message(head) else []
+
+
 def _walk_ancestors(chain: Sequence[Revision], number: int) -> Iterator[Revision]:
     """Yield revision ``number``, its base, that one's base and so on. This omits what a revert has discarded."""
     yield (revision := chain[number])
@@ -304,8 +310,9 @@ class Reconciliation:
             sites.update(member.name for member in checkpoint.members)
         if pending := sites.difference(reported):
             return pending
-        is_head_behind = checkpoint is not None and (checkpoint.head_revision or 0) > state.head.number
-        return revoked.difference(reported) if is_head_behind else set()
+        # A checkpoint of release 0.3.0 has no ``head_revision``.
+        known_number = 0 if checkpoint is None else checkpoint.head_revision or checkpoint.best_revision
+        return revoked.difference(reported) if known_number > state.head.number else set()
 
     async def _describe_state(self, state: RestoreState) -> RestoreProgress:
         reports, roster = await self._read_reports(), None
@@ -313,12 +320,15 @@ class Reconciliation:
             roster = await self._records.get_roster(state.roster)
         pending_sites = set() if state.is_final else await self._list_pending_sites(state, roster, reports)
         backup_state = await self._ledger.get_state()
+        head_number, reported_number = state.head.number, max(reports.values(), default=0)
+        if not pending_sites and reported_number <= head_number:  # Until then a site may supply the weights too.
+            head_number += len(_list_later_revisions(await self._read_checkpoint(state), state.head))
         return RestoreProgress(
             backup_revision=backup_state.head.number,
             backup_round=backup_state.ended_round_number,
-            head_revision=state.head.number,
+            head_revision=head_number,
             weights_revision=state.weights_revision.number,
-            reported_revision=max(reports.values(), default=0),
+            reported_revision=reported_number,
             round_number=state.round_number,
             pending_sites=tuple(sorted(pending_sites)),
             roster=roster,
@@ -358,7 +368,11 @@ class Reconciliation:
                     f"the pool was upgraded to version {version} after the backup; run `coframe pool upgrade` again"
                 )
                 raise RefusalError(Reason.CONFLICT, message)
-            await self._swap_state(state, replace(state, is_final=True), {})
+            # The dismissed sites hold these revisions, so their numbers must not be used again.
+            revisions = _list_later_revisions(await self._read_checkpoint(state), state.head)
+            puts = {format_numbered_key(REVISION_PREFIX, item.number): encode_message(item) for item in revisions}
+            head = revisions[-1] if revisions else state.head
+            await self._swap_state(state, replace(state, head=head, is_final=True), puts)
 
     async def _adopt_recovered_chain(self, state: RestoreState) -> None:
         """End each round after the backup as lost, and move the head. Every step is safe to repeat."""
