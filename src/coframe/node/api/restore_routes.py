@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from coframe.concurrency.tasks import TaskCache
 from coframe.node.api.calls import ADMINISTRATOR_ROLE, ANY_ROLE, SITE_ROLE, STATUS_READER_ROLES, Call, Route
+from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.state.reconciliation import Reconciliation
 from coframe.protocol.api import MAX_WAIT_MS, PoolSettings
 from coframe.protocol.checkpoints import MAX_CHECKPOINT_SIZE, EncryptedCheckpoint
@@ -70,17 +71,26 @@ async def put_weights(call: Call, member: Member) -> None:
     reconciliation, number = _create_reconciliation(call), call.get_count("number")
     if await reconciliation.find_missing_weights(number) is None:
         return
-    async with _admit_upload(call, member):
-        if (revision := await reconciliation.find_missing_weights(number)) is not None:
-            await reconciliation.store_weights(revision, await call.read_body(revision.weights.size))
+
+    async def receive_weights() -> None:
+        async with _admit_upload(call, member):
+            if (revision := await reconciliation.find_missing_weights(number)) is not None:
+                await reconciliation.store_weights(revision, await call.read_body(revision.weights.size))
+
+    # A site sees no progress while its send buffer drains into a slow link, or while it waits for a permit.
+    await wait_with_interim_replies(call.request, receive_weights())
 
 
 async def record_checkpoint(call: Call, member: Member) -> None:
     reconciliation = _create_reconciliation(call)
     await reconciliation.require_open_state()
-    async with _admit_upload(call, member):
-        encrypted = await call.read_message(EncryptedCheckpoint, MAX_CHECKPOINT_SIZE)
-        await reconciliation.record_checkpoint(encrypted, call.context.membership)
+
+    async def receive_checkpoint() -> None:
+        async with _admit_upload(call, member):
+            encrypted = await call.read_message(EncryptedCheckpoint, MAX_CHECKPOINT_SIZE)
+            await reconciliation.record_checkpoint(encrypted, call.context.membership)
+
+    await wait_with_interim_replies(call.request, receive_checkpoint())
 
 
 async def record_report(call: Call, member: Member) -> None:
