@@ -2,8 +2,11 @@
 
 import asyncio
 import os
+import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -19,7 +22,9 @@ from coframe.model.stem import resize_frames
 from coframe.model.world_model import WorldModel
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site import encoder_process
 from coframe.site.credentials import load_credentials
+from coframe.site.encoder_process import IsolatedEncoder
 from coframe.site.logs import LogOptions, open_logs, read_public_data
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings
@@ -203,7 +208,9 @@ async def test_pool_with_an_encoder_trains_replays_and_exports_after_a_restore(t
 
     async with LocalCluster(tmp_path / "pool"):
         await run_command("pool", "enroll", "north", *credentials, "--output-directory", tmp_path / "invitations")
-        await join_site(tmp_path, "north")
+        with monkeypatch.context() as patch:  # The site's encoder process needs the packages.
+            patch.setenv("PYTHONPATH", site_environment.get("PYTHONPATH", ""))
+            await join_site(tmp_path, "north")
         await run_process("site", "run", "-d", tmp_path / "north", "--rounds", 2, environment=site_environment)
         await run_command("pool", "export", tmp_path / "bundle", *credentials)
         await run_command("pool", "backup", tmp_path / "backup", *credentials)
@@ -225,9 +232,43 @@ async def test_pool_with_an_encoder_trains_replays_and_exports_after_a_restore(t
     assert np.square(predictions - latents[1:]).sum() < 0.5 * np.square(latents[:-1] - latents[1:]).sum()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an encoder has no limit on its memory or time")
+def build_tiling_model(repeat_count):
+    """Its output is small, and its intermediate tensor has 1,536 * repeat_count**2 bytes."""
+    nodes = (
+        helper.make_node("Tile", ["maps", "repeats"], ["tiles"]),
+        helper.make_node("GlobalMaxPool", ["tiles"], ["out"]),
+    )
+    return build_model(*nodes, constants={"repeats": np.array([1, 1, repeat_count, repeat_count])}).SerializeToString()
+
+
 def test_encoder_with_a_tensor_of_a_terabyte_is_refused_before_it_runs():
-    node = helper.make_node("Tile", ["maps", "repeats"], ["output"])
-    model = build_model(node, input_shape=(1, 3, 8, 8), constants={"repeats": np.array([1, 1, 1 << 15, 1 << 15])})
     with pytest.raises(EncoderError):
-        FrameEncoder(model.SerializeToString()).load()
+        IsolatedEncoder(build_tiling_model(1 << 15), (8, 8)).load()
+
+
+def test_site_refuses_an_encoder_above_its_memory_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(encoder_process, "_compute_memory_limit", lambda: 1 << 30)
+    logs = open_logs(write_logs(tmp_path / "logs"), options := LogOptions(camera="top", frame_size=(8, 8)))
+    _, stem, _ = read_public_data(logs, MODEL_PRESETS["small"], None, FrameEncoder(build_tiling_model(1)))
+    with closing(SiteLogs(tmp_path, SiteSettings(logs.path, logs=options))) as site_logs:
+        assert len(site_logs.select_stem(stem).sample_transitions(8, b"")) == 8
+        content = np.frombuffer(build_tiling_model(900), np.uint8)
+        with pytest.raises(EncoderError, match="a site allows it 1,024 MiB of memory"):
+            site_logs.select_stem(type(stem).from_tensors(stem.to_tensors() | {"stem.encoder_model": content}))
+
+
+@pytest.mark.parametrize(("signal_number", "message"), [(signal.SIGSTOP, "timed out"), (signal.SIGKILL, "exited")])
+def test_encoder_process_that_hangs_or_crashes_is_replaced(monkeypatch, signal_number, message):
+    encoder, expected = IsolatedEncoder(build_model().SerializeToString(), (8, 8)), embed_frames(build_model())
+    process = encoder._ensure_process()
+    process._process.send_signal(signal_number)
+    with monkeypatch.context() as patch, pytest.raises(EncoderError, match=message):
+        patch.setattr(encoder_process, "ENCODER_TIMEOUT_S", 1 if signal_number == signal.SIGSTOP else 300)
+        process.send_request(FRAMES, 4)
+    assert not process.is_running
+    with ThreadPoolExecutor(4) as executor:
+        for result in executor.map(encoder.embed_frames, [np.tile(FRAMES, (4, 1, 1, 1))] * 8, [4] * 8):
+            np.testing.assert_array_equal(result, np.tile(expected, (4, 1, 1, 1)))
+    child = encoder._ensure_process()._process
+    del encoder
+    assert child.returncode is not None

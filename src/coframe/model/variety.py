@@ -3,14 +3,16 @@
 A delta and its audit disclose sums over batches. A sum hides its terms only if they differ.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coframe.model.data import Episodes, Transitions
 from coframe.model.formats import Int16Array
-from coframe.model.stem import Stem
+from coframe.model.stem import Stem, center_pixels, resize_frames
 from coframe.protocol.errors import CoframeError
 
 MIN_DISTINCT_FRAME_COUNT = 16  # journal/frame-recovery.md has the measurements behind these values.
@@ -22,6 +24,8 @@ _FRAME_DISTANCE_FRACTION = 1 / 16
 # example with a probability below 1e-6.
 _VARIED_SHARE = 0.2
 _SAMPLE_SIZE = 1024
+_THUMBNAIL_SIDE = 8
+_THUMBNAIL_SQUARED_RADIUS = 32  # In gray levels, over all cells. It covers rounding and the noise that the means leave.
 
 
 class InsufficientVarietyError(CoframeError):
@@ -75,4 +79,28 @@ def check_variety(transitions: Transitions, public_episodes: Episodes, stem: Ste
             raise InsufficientVarietyError(
                 f"the logs have too little variety: their effective number of distinct {name} is {int(count)}, "
                 f"expected at least {minimum}; a delta and its audit would disclose these {name}"
+            )
+
+
+def compute_thumbnails(frames: NDArray[np.uint8]) -> NDArray[np.int8]:
+    """Map [camera, frame, height, width, 3] to centered gray levels [frame, camera, cell]."""
+    pixels = center_pixels(resize_frames(frames, _THUMBNAIL_SIDE, _THUMBNAIL_SIDE))
+    levels = np.rint(pixels.reshape(*frames.shape[:2], -1, 3).mean(axis=-1)).clip(-127, 127)
+    return np.ascontiguousarray(levels.swapaxes(0, 1), np.int8)
+
+
+def check_camera_variety(thumbnails: NDArray[np.int8], camera_names: Sequence[str]) -> None:
+    """Raise `InsufficientVarietyError` if one camera of `thumbnails` [example, camera, cell] has too few frames.
+
+    The stem mixes the cameras, so in the features a moving camera hides a frozen one.
+    """
+    for name, rows in zip(camera_names, thumbnails.swapaxes(0, 1).astype(np.int16), strict=True):
+        is_uniform = np.square(rows, dtype=np.int32).sum(axis=1) <= _THUMBNAIL_SQUARED_RADIUS
+        if is_uniform.mean() >= _VARIED_SHARE:  # A placeholder for an absent camera discloses no scene.
+            continue
+        if (count := _count_distinct_rows(rows, _THUMBNAIL_SQUARED_RADIUS)) < MIN_DISTINCT_FRAME_COUNT:
+            raise InsufficientVarietyError(
+                f"the logs have too little variety: the effective number of distinct frames of camera {name!r} is "
+                f"{int(count)}, expected at least {MIN_DISTINCT_FRAME_COUNT}; a delta and its audit would disclose "
+                "these frames"
             )

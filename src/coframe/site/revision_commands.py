@@ -17,6 +17,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision
 from coframe.site.action_rotation import map_episodes
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
+from coframe.site.encoder_process import isolate_encoder
 from coframe.site.logs import LogSource
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings
@@ -71,7 +72,8 @@ async def evaluate_revisions(
                 source = stack.enter_context(closing(SiteLogs(directory, settings))).select_stem(assets.stem, config)
             else:
                 logs = open_site_logs(directory, settings)
-                source = stack.enter_context(closing(LogSource(logs, assets.stem, thread_count=settings.thread_count)))
+                stem = isolate_encoder(assets.stem)
+                source = stack.enter_context(closing(LogSource(logs, stem, thread_count=settings.thread_count)))
             sample = source.sample_held_out if source.held_out_episode_count else source.sample_episodes
             return sample(EVALUATION_WINDOW_COUNT, HORIZON, EVALUATION_SEED), source.held_out_episode_count > 0
 

@@ -20,6 +20,7 @@ from coframe.protocol.config_files import ConfigError
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
+from coframe.site.encoder_process import isolate_encoder
 from coframe.site.input_layout import InputLayout, load_input_layout, save_input_layout
 from coframe.site.logs import LogError, Logs, LogSource, open_logs
 from coframe.site.logs.disk_cache import DiskCache
@@ -115,8 +116,9 @@ class SiteLogs:
         """Return the source for ``stem``. With ``config``, the caches get the disk space that its rounds leave."""
         if self._source is None or stem is not self._stem:
             self.close()
-            if stem.encoder is not None:
-                logger.info("encoder loaded", provider=stem.encoder.model.load())
+            isolated_stem = isolate_encoder(stem)
+            if isolated_stem.encoder is not None:
+                logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
             settings = self._settings
             split = HeldOutSplit(
                 self._directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count, settings.thread_count
@@ -124,7 +126,11 @@ class SiteLogs:
             logs = self.load_index()
             with self._discard_index_on_error():
                 source = LogSource(
-                    logs, stem, feature_cache=self._feature_cache, split=split, thread_count=settings.thread_count
+                    logs,
+                    isolated_stem,
+                    feature_cache=self._feature_cache,
+                    split=split,
+                    thread_count=settings.thread_count,
                 )
             self._source, self._stem = source, stem
             for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.
@@ -192,6 +198,7 @@ class SiteLogs:
         self.sampled_transition_count = max(cached_count, len(np.unique(transitions.transition_ids)))
         check_transition_count(self.sampled_transition_count, count, policy)
         check_variety(transitions, self.reference, self._stem)
+        source.check_cameras(seed)
         return transitions
 
     def suspend_refill(self) -> AbstractContextManager[None]:

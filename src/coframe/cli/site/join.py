@@ -28,6 +28,7 @@ from coframe.site.disclosure_policy import (
     check_transition_count,
     pin_limits,
 )
+from coframe.site.encoder_process import isolate_encoder
 from coframe.site.enrollment import join_pool
 from coframe.site.inspection import describe_revision_disclosure
 from coframe.site.invitations import load_invitation
@@ -51,7 +52,7 @@ def _warn_of_declined_rounds() -> Iterator[None]:
 
 async def _match_pool_inputs(pool: PoolClient, config: PoolConfig, logs: Logs, policy: DisclosurePolicy) -> LogOptions:
     """Print how the logs will be read, and return the options that select the pool's cameras and state."""
-    stem = (await PoolCache().get_assets(pool, config.assets)).stem
+    stem = isolate_encoder((await PoolCache().get_assets(pool, config.assets)).stem)
     try:
         if stem.encoder is not None:
             click.echo(f"The pool's pretrained encoder runs on {stem.encoder.model.load()}.", err=True)

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from coframe.model.data import Episodes
 from coframe.model.formats import Int16Array
 from coframe.model.stem import Stem
+from coframe.model.variety import compute_thumbnails
 from coframe.site.logs.episode_table import EpisodeTable
 from coframe.site.logs.logs import Logs
 from coframe.site.logs.reader import LogError, Values
@@ -46,10 +47,12 @@ class ClipFeatures(NamedTuple):
     frame_features: Int16Array  # [frame, feature]
     action_features: Int16Array  # [frame, action feature]
     windows: NDArray[np.intp]
+    thumbnails: NDArray[np.int8] | None = None  # [frame, camera, cell], if there are several cameras
 
     @classmethod
     def from_clip(cls, clip: Clip, stem: Stem) -> "ClipFeatures":
-        return cls(clip.list_frame_ids(), *clip.compute_features(stem), clip.windows)
+        thumbnails = compute_thumbnails(clip.frames) if len(clip.frames) > 1 else None
+        return cls(clip.list_frame_ids(), *clip.compute_features(stem), clip.windows, thumbnails)
 
 
 def join_windows(clips: Sequence[ClipFeatures]) -> Episodes:

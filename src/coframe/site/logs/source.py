@@ -15,6 +15,7 @@ import structlog
 from coframe.aggregation.validation import HORIZON
 from coframe.model.data import Episodes, Transitions, create_generator
 from coframe.model.stem import Stem
+from coframe.model.variety import check_camera_variety
 from coframe.protocol.errors import CoframeError
 from coframe.site.background import BackgroundGate
 from coframe.site.logs.clips import ClipReader, count_windows, join_windows, permute_lazily
@@ -145,6 +146,13 @@ class LogSource:
                 indices = permute_lazily(self._features.reader.clip_count, generator)
                 self._start_refill(partial(self._load_clips, indices, count, None))
         return transitions
+
+    def check_cameras(self, seed: bytes) -> None:
+        """Raise `InsufficientVarietyError` if one of several cameras has too few distinct frames in the buffer."""
+        with self._buffer_lock:
+            thumbnails = self._buffer.get_thumbnails()
+        if thumbnails is not None:
+            check_camera_variety(create_generator(seed).permutation(thumbnails), self.logs.selected_cameras)
 
     def sample_buffered(self, max_count: int, seed: bytes) -> Transitions:
         """Return up to `max_count` distinct transitions, and leave the refills to `sample_transitions`."""

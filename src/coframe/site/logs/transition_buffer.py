@@ -17,11 +17,13 @@ def _hash_transitions(clip: ClipFeatures) -> list[int]:
 def _select_transitions(clip: ClipFeatures, rows: list[int]) -> ClipFeatures:
     frames, windows = np.unique(clip.windows[rows], return_inverse=True)
     features = clip.frame_features[frames], clip.action_features[frames]
-    return ClipFeatures(clip.frame_ids[frames], *features, windows.reshape(-1, 2))
+    thumbnails = None if clip.thumbnails is None else clip.thumbnails[frames]
+    return ClipFeatures(clip.frame_ids[frames], *features, windows.reshape(-1, 2), thumbnails)
 
 
 def _get_size(clip: ClipFeatures) -> int:
-    return clip.frame_features.nbytes + clip.action_features.nbytes
+    thumbnail_size = 0 if clip.thumbnails is None else clip.thumbnails.nbytes
+    return clip.frame_features.nbytes + clip.action_features.nbytes + thumbnail_size
 
 
 class TransitionBuffer:
@@ -52,6 +54,11 @@ class TransitionBuffer:
             del self.clips[index]
             self._hashes.difference_update(_hash_transitions(oldest))
             self.size -= _get_size(oldest)
+
+    def get_thumbnails(self) -> NDArray[np.int8] | None:
+        """Return those of each transition's first frame, or None if there is one camera or no transition."""
+        parts = [clip.thumbnails[clip.windows[:, 0]] for clip in self.clips.values() if clip.thumbnails is not None]
+        return np.concatenate(parts) if parts else None
 
     def sample_transitions(self, count: int, generator: np.random.Generator) -> Transitions:
         clips = list(self.clips.values())

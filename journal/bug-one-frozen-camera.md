@@ -1,0 +1,13 @@
+# A moving camera hid a frozen one
+
+**Found by:** a model testing the fixes to the site, after another tester's lead.
+
+**How it showed.** In a pool with two cameras, a default site whose second camera repeated one frame submitted. Its payload had a cosine of 0.97 with that frame's features, against a median of 0.62 for the episode's other frames. With a moving camera it was 0.13.
+
+**Cause.** The variety check compared features, and the stem mixes all cameras into each feature.
+
+**Fix.** With several cameras, each buffered frame keeps an 8 x 8 gray thumbnail for each camera, and each camera needs 16 distinct ones. The radius is in gray levels, because the public episodes have no pixels. One real episode of 9 s has over 130. A camera of one uniform color is exempt: it is a placeholder, and has no scene.
+
+**Test.** `tests/logs/test_camera_variety.py`
+
+**Cost.** 64 bytes for each camera and buffered frame. A site declines if one of its cameras sees almost no motion.

@@ -1,0 +1,41 @@
+"""Each of several cameras needs distinct frames."""
+
+from contextlib import closing, nullcontext
+
+import numpy as np
+import pytest
+
+from coframe.model.variety import InsufficientVarietyError
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.logs import LogOptions, open_logs, read_public_data
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import SiteLogs
+from tests.logs.two_arms import JOINTS, create_episode, write_logs
+from tests.logs.writers import write_lerobot_episodes
+
+FRAME = create_episode(0)["wrist"][50]
+NOISE = np.random.default_rng(0).integers(0, 2, (120, *FRAME.shape), np.uint8)
+
+
+@pytest.mark.parametrize(
+    ("edit_frames", "is_declined"),
+    [
+        pytest.param(lambda frames: frames, False, id="moving"),
+        pytest.param(lambda frames: np.concatenate([[FRAME] * 80, frames[80:]]), False, id="often_idle"),
+        pytest.param(np.zeros_like, False, id="placeholder"),
+        pytest.param(lambda frames: np.stack([FRAME] * len(frames)), True, id="frozen"),
+        pytest.param(lambda _: FRAME + NOISE, True, id="frozen_with_noise"),
+    ],
+)
+def test_moving_camera_does_not_hide_a_frozen_one(tmp_path, edit_frames, is_declined):
+    options = LogOptions(camera="top,wrist", frame_size=(6, 10))
+    _, stem, public = read_public_data(open_logs(write_logs(tmp_path / "public"), options), MODEL_PRESETS["small"])
+    episodes = [episode | {"wrist": edit_frames(episode["wrist"])} for episode in map(create_episode, range(20, 24))]
+    path = write_lerobot_episodes(tmp_path / "logs", episodes, {"action": JOINTS, "observation.state": JOINTS}, 30)
+    settings = SiteSettings(path, logs=options, disclosure=DisclosurePolicy(min_transition_count=0))
+    with closing(SiteLogs(tmp_path, settings)) as logs:
+        logs.reference = public
+        logs.select_stem(stem)
+        with pytest.raises(InsufficientVarietyError, match="wrist' is 1,") if is_declined else nullcontext():
+            logs.sample_transitions(1024, b"seed")
