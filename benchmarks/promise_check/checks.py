@@ -240,7 +240,7 @@ def check_challenges(record: Record) -> Iterator[str]:
             ):
                 yield f"round {number}: {event['client']} got the underived challenge {challenge}"
         if "/answers/" in event["target"]:
-            index = int(event["target"].rpartition("/")[2])
+            index = int(event["target"].rpartition("/")[2].partition("?")[0])
             answers = submissions.get((number, event["client"]), {}).get("answers", [])
             if status["verdict"] is None and len(answers) <= index:
                 yield f"round {number}: answer {index} of {event['client']} was acknowledged, but is not in the report"

@@ -96,8 +96,14 @@ class SimulatedBlobStore:
         await self._receive_body(blob, data, read_body, permit)
         self._host.uploads.pop(upload_id, None)
 
-    async def receive_answer(self, blob: BlobRef, read_body: BodyReader, permit=None) -> None:
-        await self._receive_body(blob, bytearray(), read_body, permit)
+    async def receive_answer(self, blob: BlobRef, read_body: BodyReader, permit=None, upload_id=None, offset=0) -> None:
+        if upload_id is None:
+            return await self._receive_body(blob, bytearray(), read_body, permit)
+        try:
+            await self.receive_upload(upload_id, blob, offset, read_body, permit)
+        finally:
+            if len(self._host.uploads.get(upload_id, b"")) == blob.size:
+                del self._host.uploads[upload_id]
 
     async def release(self, blob: BlobRef) -> None:
         pass

@@ -80,6 +80,7 @@ class SubmissionStatus(Message, frozen=True):
     receipt: Signed[Receipt] | None
     challenge: Challenge | None  # The next unanswered challenge, once the delta is saved.
     verdict: Verdict | None
+    answer_offset: Count | UnsetType = UNSET  # On request: the bytes of the challenge's answer that this node has.
 
 
 class RoundOutcome(Message, frozen=True):

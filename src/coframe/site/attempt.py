@@ -130,7 +130,8 @@ class Attempt:
     async def _run_exchange(self, request: Request, exchange: Exchange) -> None:
         credentials = self._client.credentials
         body = memoryview(request.body if request.message is None else encode_message(request.message)).cast("B")
-        body_hash = hash_bytes(body) if request.is_body_signed and request.method != "GET" else None
+        is_signed = request.is_body_signed and request.method != "GET"
+        body_hash = (request.body_hash or hash_bytes(body)) if is_signed else None
         claim = RequestClaim(credentials.identity.public_key, request.method, request.target, body_hash)
         headers = {"Authorization": build_authorization(credentials.key, claim)}
         headers |= build_interim_headers(max(1, int(self._client.idle_timeout_s / 3)))

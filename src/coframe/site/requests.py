@@ -53,3 +53,4 @@ class Request:
     before_chunk: UploadHook | None = None
     range_start: int = 0
     receive_chunk: Callable[[bytes], None] | None = None
+    body_hash: str | None = None  # Signed in place of the hash of ``body``, which then is a suffix of that content.

@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 
 import structlog
 from blake3 import blake3
+from msgspec import UNSET
 
 from coframe.protocol.api import (
     MAX_PAGE_SIZE,
@@ -23,7 +24,7 @@ from coframe.protocol.api import (
 )
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.cosignatures import Cosignature
-from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message
+from coframe.protocol.encoding import FORMAT_VERSION, Bytes, decode_message, hash_bytes
 from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
@@ -111,19 +112,37 @@ class PoolClient:
         return self._verify_status(await self.connection.run_operation(upload_remainder))
 
     async def send_answer(self, round_number: int, exchange_index: int, answer: Bytes) -> SubmissionStatus:
-        """After a failure, the answer is sent again only while its challenge is open."""
-        request = Request("PUT", f"/v1/rounds/{round_number}/answers/{exchange_index}", SubmissionStatus, body=answer)
-        is_retry = False
+        """After a failure, the answer is sent again only while its challenge is open. Those attempts resume."""
+        target, view = f"/v1/rounds/{round_number}/answers/{exchange_index}", memoryview(answer).cast("B")
+        is_retry, may_resume = False, True
+
+        async def send_request(attempt: Attempt, request: Request) -> SubmissionStatus:
+            status: SubmissionStatus = await attempt.send_request(request)
+            return status
 
         async def send_while_open(attempt: Attempt) -> SubmissionStatus:
-            nonlocal is_retry
+            nonlocal is_retry, may_resume
             if is_retry:
-                status: SubmissionStatus = await attempt.send_request(_build_status_request(round_number))
+                status = await send_request(attempt, _build_status_request(round_number, True))
                 if status.receipt and (status.challenge is None or status.challenge.exchange_index > exchange_index):
                     return status
+                # A node that has every byte is storing them, which a resumed request would interrupt.
+                if may_resume and (offset := status.answer_offset) is not UNSET and offset < len(view):
+                    request = Request(
+                        "PUT",
+                        f"{target}?offset={offset}",
+                        SubmissionStatus,
+                        body=view[offset:],
+                        body_hash=hash_bytes(view),
+                    )
+                    try:
+                        return await send_request(attempt, request)
+                    except RefusalError as error:
+                        if error.reason != Reason.UNAUTHENTICATED:
+                            raise
+                        may_resume = False  # A load balancer may have chosen a node of a release that ignores `offset`.
             is_retry = True
-            reply: SubmissionStatus = await attempt.send_request(request)
-            return reply
+            return await send_request(attempt, Request("PUT", target, SubmissionStatus, body=answer))
 
         return self._verify_status(await self.connection.run_operation(send_while_open))
 
@@ -301,5 +320,6 @@ def _build_commitment_request(commitment: Signed[Commitment]) -> Request:
     return Request("POST", f"/v1/rounds/{commitment.message.round_number}/commitment", SubmissionStatus, commitment)
 
 
-def _build_status_request(round_number: int) -> Request:
-    return Request("GET", f"/v1/rounds/{round_number}/submission", SubmissionStatus)
+def _build_status_request(round_number: int, includes_answer_offset: bool = False) -> Request:
+    query = "?answer_offset=1" if includes_answer_offset else ""
+    return Request("GET", f"/v1/rounds/{round_number}/submission{query}", SubmissionStatus)

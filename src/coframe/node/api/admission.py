@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from weakref import WeakSet
 
+import msgspec
+
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, TICK_S
 from coframe.formats import get_round_format
@@ -108,6 +110,11 @@ async def _read_body(body: RequestBody, buffer: memoryview, timeout_s: float) ->
         return await body.read_into(buffer, timeout_s)
 
 
+def _format_answer_upload_id(slot: Slot) -> str:
+    """It omits the answer's hash, so that a node keeps at most one partial answer for each challenge."""
+    return f"{hash_message(slot.commitment.message)}/{len(slot.answers)}"
+
+
 class Admission:
     def __init__(self, runtime: NodeRuntime, ledger: Ledger, view: RoundView, records: Records) -> None:
         self.scheduler = UploadScheduler()
@@ -176,8 +183,12 @@ class Admission:
         digest: str,
         require_size: Callable[[int], int],
         body: RequestBody,
+        offset: int | None = None,
     ) -> SubmissionStatus:
-        """Record the answer whose hash is ``digest``. ``require_size`` takes a limit, and returns the size."""
+        """Record the answer whose hash is ``digest``. ``require_size`` takes a limit, and returns the body's size.
+
+        With an ``offset``, the body is the answer from there on, and a later request can resume it.
+        """
         site = self._get_site(participant)
         site.answer_request_count += 1
         check_request = partial(self._check_answer, participant, site.answer_request_count)
@@ -189,7 +200,8 @@ class Admission:
                 if slot.is_pending and exchange_index == len(slot.answers):
                     config = await self._records.get_config(state.require_record().config)
                     size_limit = get_round_format(config.version).get_answer_size_limits(config)[exchange_index]
-                    answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, require_size(size_limit))
+                    size = (offset or 0) + require_size(size_limit - (offset or 0))
+                    answer = BlobRef(BlobKind.SUBMISSION, round_number, digest, size)
                     with site.refund_after_failure(exchange_index) as count:
 
                         def check_read(byte_count: int) -> None:
@@ -197,16 +209,23 @@ class Admission:
                             count.add_bytes(participant, byte_count, size_limit)
 
                         body.after_read = check_read
-                        state, slot = await self._receive_answer(state, slot, answer, body)
+                        state, slot = await self._receive_answer(state, slot, answer, body, offset)
         if exchange_index < len(slot.answers) and slot.answers[exchange_index].digest != digest:
             recorded = slot.answers[exchange_index].digest
             message = f"answer {exchange_index} has hash {digest}, but {recorded} is already recorded"
             raise RefusalError(Reason.CONFLICTING_ANSWER, message)
         return await self._build_status(state, slot)
 
-    async def get_status(self, participant: str, round_number: int) -> SubmissionStatus:
+    async def get_status(
+        self, participant: str, round_number: int, includes_answer_offset: bool = False
+    ) -> SubmissionStatus:
         with count_node_wait():
-            return await self._build_status(*await self._slots.require_slot(round_number, participant))
+            state, slot = await self._slots.require_slot(round_number, participant)
+            status = await self._build_status(state, slot)
+            if not includes_answer_offset or status.challenge is None:
+                return status
+            offset = await self._runtime.blobs.get_upload_offset(_format_answer_upload_id(slot))
+            return msgspec.structs.replace(status, answer_offset=offset)
 
     def build_saved_status(
         self, commitment: Commitment, verdict: Verdict | None, challenge: Challenge | None = None
@@ -310,7 +329,7 @@ class Admission:
             raise InterruptedTransferError(f"a newer answer of {participant!r} has replaced this one")
 
     async def _receive_answer(
-        self, state: RoundState, slot: Slot, answer: BlobRef, body: RequestBody
+        self, state: RoundState, slot: Slot, answer: BlobRef, body: RequestBody, offset: int | None
     ) -> tuple[RoundState, Slot]:
         """Once the whole body has been read, the answer is stored and recorded even if the site disconnects."""
         answers = self._get_site(slot.participant).answers[len(slot.answers)]
@@ -320,7 +339,7 @@ class Admission:
         answers.add(answer)
 
         async def store_and_record() -> tuple[RoundState, Slot]:
-            await self._store_answer(slot, answer, body)
+            await self._store_answer(slot, answer, body, offset)
             reach_crash_point(CrashPoint.AFTER_ANSWER_STORED)
             return await self._slots.append_answer(state, slot, answer)
 
@@ -328,16 +347,17 @@ class Admission:
         try:
             return await asyncio.shield(task)
         except asyncio.CancelledError:
-            if body.received_size < answer.size:
+            if (offset or 0) + body.received_size < answer.size:
                 task.cancel()
             await asyncio.wait([task])  # The caller holds ``answer_lock`` until then.
             raise
 
-    async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody) -> None:
+    async def _store_answer(self, slot: Slot, answer: BlobRef, body: RequestBody, offset: int | None) -> None:
         priority = Priority.LATER_ANSWER if slot.answers else Priority.FIRST_ANSWER
         permit = self._create_permit(slot.participant, priority, answer.size)
+        upload_id = None if offset is None else _format_answer_upload_id(slot)
         try:
-            await self._runtime.blobs.receive_answer(answer, partial(_read_body, body), permit)
+            await self._runtime.blobs.receive_answer(answer, partial(_read_body, body), permit, upload_id, offset or 0)
         except RefusalError as error:
             if error.reason is Reason.PAYLOAD_HASH_MISMATCH:
                 message = f"the body is not the one that the Authorization header signs: {error.message}"

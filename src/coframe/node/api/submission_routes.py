@@ -77,6 +77,7 @@ async def put_answer(call: Call, member: Member) -> SubmissionStatus:
             call.require_body_hash(),
             call.require_body_size,
             body,
+            call.get_count("offset") if "offset" in call.request.query else None,
         )
 
 
@@ -95,7 +96,9 @@ async def get_submission(call: Call, member: Member) -> SubmissionStatus:
     round_number = call.get_count("round_number")
     await call.context.admission.pacer.wait_for_token(member.name)
     with call.context.transfers.track_transfer(call.request, member.name, round_number, is_audit=True):
-        return await call.context.admission.get_status(member.name, round_number)
+        return await call.context.admission.get_status(
+            member.name, round_number, call.get_count("answer_offset", 0) > 0
+        )
 
 
 async def get_outcome(call: Call, member: Member) -> RoundOutcome | web.Response:

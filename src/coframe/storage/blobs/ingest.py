@@ -6,6 +6,7 @@ which it can resume, and is replicated stripe by stripe while it arrives.
 
 import asyncio
 import mmap
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, nullcontext, suppress
 
@@ -49,9 +50,16 @@ class UploadReceiver:
         self._working_copies = working_copies
 
     async def receive_upload(
-        self, upload_id: str, piece: Piece, offset: int, read_body: BodyReader, permit: Permit | None, is_answer: bool
+        self,
+        upload_id: str | None,
+        piece: Piece,
+        offset: int,
+        read_body: BodyReader,
+        permit: Permit | None,
+        is_answer: bool,
     ) -> None:
-        """An answer may use the reserved space, and cannot resume. The caller releases ``permit``."""
+        """An answer may use the reserved space. Only an ``upload_id`` can resume. The caller releases ``permit``."""
+        can_resume, upload_id = upload_id is not None, upload_id or secrets.token_hex()
         blob, start = piece.blob, None
         permit = permit or Permit(UploadScheduler(), Priority.NEW_PAYLOAD, blob.size)
         await permit.acquire()
@@ -81,7 +89,8 @@ class UploadReceiver:
         except BaseException as error:
             # Unfinished uploads must not hold all the space between them.
             reason = error.reason if isinstance(error, RefusalError) else None
-            if is_answer or reason in (Reason.STORAGE_FULL, Reason.REQUEST_TOO_LARGE):
+            is_resumable = can_resume and not (is_answer and upload.offset == blob.size)
+            if not is_resumable or reason in (Reason.STORAGE_FULL, Reason.REQUEST_TOO_LARGE):
                 await run_compute_task(upload.discard)
             raise
         finally:

@@ -1,7 +1,6 @@
 """The interface of the blob store. Each process of a node has one instance, and they share one directory."""
 
 import asyncio
-import secrets
 from collections.abc import Iterable
 from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from functools import partial
@@ -141,9 +140,16 @@ class BlobStore:
         """
         await self._receiver.receive_upload(upload_id, self._choose_piece(blob), offset, read_body, permit, False)
 
-    async def receive_answer(self, blob: BlobRef, read_body: BodyReader, permit: Permit | None = None) -> None:
-        """Like ``receive_upload``, but it cannot resume, and it may use the reserved space."""
-        await self._receiver.receive_upload(secrets.token_hex(), self._choose_piece(blob), 0, read_body, permit, True)
+    async def receive_answer(
+        self,
+        blob: BlobRef,
+        read_body: BodyReader,
+        permit: Permit | None = None,
+        upload_id: str | None = None,
+        offset: int = 0,
+    ) -> None:
+        """Like ``receive_upload``, but it may use the reserved space. Without an ``upload_id``, it cannot resume."""
+        await self._receiver.receive_upload(upload_id, self._choose_piece(blob), offset, read_body, permit, True)
 
     async def release(self, blob: BlobRef) -> None:
         """Drop this node's working copy of a payload or an answer, if it has one."""
