@@ -22,6 +22,7 @@ from tests.logs.test_damaged_logs import CODECS, create_moving_frames
 FRAME_COUNT = 120
 TIMES_MS = (40 * np.arange(FRAME_COUNT)).tolist()
 ALL_IDS = set(range(FRAME_COUNT))
+ON_TIME = [(index, 0) for index in range(FRAME_COUNT)]
 
 
 def read_video_ids(directory, codec, deliveries, times_ms=TIMES_MS, has_stamps=True):
@@ -134,3 +135,43 @@ def test_short_array_matters_only_if_it_is_selected(tmp_path):
     assert read_episodes(tmp_path, action_field="position")[0][1] == {"elbow": [1, 1], "gripper": [2, 2]}
     with pytest.raises(LogError, match=r"velocity has 1 values.*`action_field`"):
         open_logs(tmp_path)
+
+
+def test_vp9_decimation_that_keeps_the_gop_size_yields_no_corrupt_frame(tmp_path):
+    packets, frames = encode_stream("vp9", 260)
+    deliveries = [(index, 0) for index in range(260) if index < 60 or index % 3 == 0]
+    bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 260 * 40, 40), deliveries))
+    logs = open_logs(tmp_path)
+    episodes = [logs.read_frames(episode, 0, episode.frame_count, frames.shape[1:3])[0] for episode in logs.episodes]
+    assert set(map(bytes, frames[:60])) <= set(map(bytes, np.concatenate(episodes))) <= set(map(bytes, frames))
+
+
+def test_jitter_below_half_a_period_is_not_a_loss(tmp_path):
+    times_ms = (TIMES_MS + np.random.default_rng(0).choice([0, 9, 19], FRAME_COUNT)).tolist()
+    write_unsorted_bag(tmp_path, list_video_messages("hevc", encode_stream("hevc", 120)[0], times_ms, ON_TIME))
+    assert open_logs(tmp_path).episodes.frame_counts.tolist() == [FRAME_COUNT]
+
+
+@pytest.mark.parametrize("step_ms", [750, 2030])
+def test_clock_step_at_a_lower_frame_rate_is_found(tmp_path, step_ms):
+    times_ms = np.cumsum(np.repeat([33, 100], [250, 50])) - step_ms * (np.arange(300) >= 280)
+    write_unsorted_bag(tmp_path, list_image_messages(range(300), times_ms.tolist()))
+    with pytest.raises(LogError, match="steps back"):
+        open_logs(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("times_ms", "swapped_indices"),
+    [
+        (np.cumsum(np.repeat([33, 260, 0.2, 33], [100, 1, 7, 192])), [103]),
+        (33 * (np.arange(300) + np.random.default_rng(0).uniform(-0.45, 0.45, 300)), range(10, 290, 20)),
+        (np.cumsum(np.repeat([66, 33], [200, 100])), [250]),
+    ],
+    ids=["burst", "jitter", "higher_rate"],
+)
+def test_late_message_at_an_irregular_rate_is_not_a_clock_step(tmp_path, times_ms, swapped_indices):
+    order = np.arange(300)
+    for index in swapped_indices:
+        order[[index, index + 1]] = index + 1, index
+    write_unsorted_bag(tmp_path, list_image_messages(order, times_ms[order].tolist()))
+    assert open_logs(tmp_path).episodes.frame_counts.tolist() == [300]

@@ -72,3 +72,28 @@ def test_swap_red_blue_selects_the_order_of_aloha_jpeg(tmp_path):
     assert not all_logs[2].findings.notes
     writers.write_aloha(tmp_path, (2,))
     assert "`swap_red_blue` has no effect" in next(iter(open_logs(tmp_path, all_logs[1].options).findings.notes))
+
+
+def test_linked_episodes_have_the_attributes_of_their_own_files(tmp_path):
+    path = write_merged_file(tmp_path, ["group"] * 3)
+    for name in ("part_0", "part_1"):
+        with h5py.File(tmp_path / name, "a") as file:
+            file["data"].attrs.update(macros_image_convention="opengl", fps=20)
+            file["data/demo_0/obs/top"][:, 0] = 0
+    logs = open_logs(path)
+    assert [episode.frame_period_s for episode in logs.episodes] == [0.05, 0.05]
+    assert not logs.read_frames(logs.episodes[1], 0, 1, (64, 96))[0][0, -1].any()
+    [problem] = logs.unreadable
+    assert "the file of episode demo_2 has" in problem
+
+
+@pytest.mark.parametrize(("row_count", "expected_ids"), [(7, set()), (None, set(range(10)))])
+def test_virtual_dataset_needs_a_source_for_each_row(tmp_path, row_count, expected_ids):
+    write_part(tmp_path / "part", range(10))
+    shape, rows = (10, 64, 96, 3), slice(0, row_count or h5py.h5s.UNLIMITED)
+    layout = h5py.VirtualLayout(shape, np.uint8, (None, *shape[1:]))
+    layout[rows] = h5py.VirtualSource("part", "data/demo_0/obs/top", shape, maxshape=layout.maxshape)[rows]
+    with h5py.File(tmp_path / "merged.hdf5", "w") as file:
+        file.create_virtual_dataset("data/demo_0/obs/top", layout)
+        file["data/demo_0/actions"] = np.arange(10.0)
+    assert read_frame_ids(tmp_path) == expected_ids

@@ -14,6 +14,8 @@ from tests.logs.indexed_writers import (
     CAMERA,
     FPS,
     FRAGMENTED,
+    FRAME_SIZE,
+    decode_frame_ids,
     draw_frames,
     read_frame_ids,
     write_info,
@@ -158,3 +160,28 @@ def test_reading_an_episode_does_not_load_its_whole_row_group(tmp_path):
     )
     first_value, peak_size = map(int, subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path).split())
     assert first_value == 16 * 500 * 8 and peak_size < values.nbytes / 2
+
+
+@pytest.mark.parametrize(("frame_ids", "fps"), [(range(0, 120, 6), 5), ([*range(40), *range(60, 100)], FPS)])
+def test_rows_that_select_frames_can_end_before_the_video(tmp_path, frame_ids, fps):
+    write_v2_episode(tmp_path, 0, frame_ids, np.array(frame_ids) / FPS, range(120))
+    write_info(tmp_path, "v2.1", fps=fps)
+    logs = open_logs(tmp_path)
+    frames, _ = logs.read_frames(logs.episodes[0], 0, len(frame_ids), FRAME_SIZE)
+    assert decode_frame_ids(frames).tolist() == list(frame_ids)
+
+
+def test_avi_file_with_b_frames_is_aligned(tmp_path):
+    write_v2_episode(tmp_path, 0, IDS)
+    with av.open(str(tmp_path / f"videos/{CAMERA}/0.mp4"), "w", format="avi") as container:
+        stream = container.add_stream("mpeg4", FPS, {"bf": "2", "b": "5M"})
+        stream.codec_context.height, stream.codec_context.width = FRAME_SIZE
+        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in draw_frames(IDS)), None):
+            container.mux(stream.encode(frame))
+    assert read_frame_ids(tmp_path) == set(IDS)
+
+
+def test_surplus_frames_after_the_last_range_are_noted(tmp_path):
+    write_v3_file(tmp_path, 0, FIRST_FILE, surplus_count=3)
+    [note] = open_logs(tmp_path).findings.notes
+    assert "lasts 2.100 s, but its last episode ends at 2.000 s" in note

@@ -5,6 +5,7 @@ import pytest
 
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
+from coframe.site.logs.episode_units import find_unit_mismatches
 from tests.logs.bag_writers import build_joint_state, list_images, write_humble_sqlite, write_mcap
 
 POOL_CAMERA = "/camera/color/image_raw"
@@ -78,3 +79,21 @@ def test_scale_that_fits_only_a_few_episodes_is_refused(tmp_path, stem):
         match_site_logs(tmp_path, stem)
     with pytest.raises(MismatchError, match="2 of 3 episodes have another unit"):
         match_site_logs(tmp_path, stem, action_scale={"*": np.pi / 180})
+
+
+def test_majority_of_idle_episodes_does_not_cost_the_others(tmp_path, stem):
+    for name, scale in (("a", 1), ("b", 0.002), ("c", 0.002)):
+        write_bag(tmp_path, name, scale=scale)
+    logs, _, adjustments = match_site_logs(tmp_path, stem)
+    assert logs.episode_count == 1 and "c/run_0.mcap: the action values" in adjustments[-1]
+
+
+def test_other_unit_is_found_despite_a_pause_in_the_middle(tmp_path, stem):
+    values = np.random.default_rng(0).uniform(-1000, 1000, (192, 2))
+    values[55:135] = 0
+    messages = [
+        build_joint_state(100 * index, {"lift": lift, "tilt": tilt}, "/arm/commands")
+        for index, (lift, tilt) in enumerate(values)
+    ]
+    write_mcap(tmp_path, messages + list_images(np.zeros((192, 4, 4, 3), np.uint8), POOL_CAMERA))
+    assert find_unit_mismatches(open_logs(tmp_path), stem.inputs).keys() == {0}

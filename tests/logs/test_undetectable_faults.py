@@ -18,7 +18,16 @@ from coframe.site.logs import (
     read_public_data,
 )
 from tests.logs import bag_writers, writers
-from tests.logs.indexed_writers import encode_stream, list_video_messages, read_frame_ids, write_v2_episode
+from tests.logs.indexed_writers import (
+    CAMERA,
+    draw_frames,
+    encode_stream,
+    list_video_messages,
+    read_frame_ids,
+    write_v2_episode,
+    write_v3_file,
+    write_video,
+)
 from tests.logs.test_damaged_logs import CODECS, X265_PARAMETERS, create_moving_frames
 from tests.logs.two_arms import create_episode
 
@@ -92,3 +101,20 @@ def test_libero_copy_without_attributes_is_upright(tmp_path):
         file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = frames[:, ::-1], np.ones((2, 7))
     logs = open_logs(tmp_path)
     np.testing.assert_array_equal(logs.read_frames(logs.episodes[0], 0, 2, (64, 64))[0], frames)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video that lacks its end")
+def test_frame_that_is_missing_inside_a_shared_video_is_found(tmp_path):
+    write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
+    write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(np.delete(np.arange(90), 10)))
+    read_frame_ids(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VP9 has no counter, and no GOP shows the full rate")
+def test_regular_vp9_losses_throughout_a_topic_are_found(tmp_path):
+    packets, frames = encode_stream("vp9", 120)
+    deliveries = [(index, 0) for index in range(0, 120, 2)]
+    bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 4800, 40), deliveries))
+    logs = open_logs(tmp_path)
+    actual = logs.read_frames(logs.episodes[0], 0, logs.episodes[0].frame_count, frames.shape[1:3])[0]
+    assert set(map(bytes, actual)) <= set(map(bytes, frames))

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,36 +12,46 @@ from coframe.site.logs.disk_cache import derive_key
 from coframe.site.logs.episode_table import IndexedEpisode
 from coframe.site.logs.logs import Logs
 from coframe.site.logs.ranges import find_unit_ratio
-from coframe.site.logs.reader import LogError
+from coframe.site.logs.reader import LogError, Vectors
 
 _FRAMES_PER_SEGMENT = 64
 _MAX_SEGMENT_COUNT = 16
 
 
-def _describe_segments(
-    logs: Logs, inputs: InputSpecification, episode: IndexedEpisode, starts: Sequence[int]
-) -> str | None:
-    frames = range(episode.frame_count)
-    segments = [logs.read_vectors(episode, frames[start : start + _FRAMES_PER_SEGMENT]) for start in starts]
+class UnitMismatch(NamedTuple):
+    ratio: float  # Of the episode's values to the pool's.
+    message: str
+
+
+def _find_mismatch(
+    inputs: InputSpecification, episode: IndexedEpisode, segments: Sequence[Vectors]
+) -> UnitMismatch | None:
     for kind, columns in (("action", inputs.actions), ("state", inputs.states)):
         values = np.concatenate([getattr(segment, f"{kind}s") for segment in segments])
         if columns and (ratio := find_unit_ratio(values, columns)):
-            return f"{episode.path}: the {kind} values of episode {episode.name} are about {ratio:.3g} times the pool's"
+            message = f"the {kind} values of episode {episode.name} are about {ratio:.3g} times the pool's"
+            return UnitMismatch(ratio, f"{episode.path}: {message}")
     return None
 
 
-def _describe_episode(logs: Logs, inputs: InputSpecification, episode: IndexedEpisode) -> str | None:
-    """Read one segment, and more only if that is implausible: the robot may be at rest in it."""
-    starts = range(0, episode.frame_count, _FRAMES_PER_SEGMENT)
-    if not starts or not _describe_segments(logs, inputs, episode, [starts[(len(starts) - 1) // 2]]):
+def _describe_episode(logs: Logs, inputs: InputSpecification, episode: IndexedEpisode) -> UnitMismatch | None:
+    """Read one segment, and more only if the robot may be at rest in it: its values are implausible or constant."""
+
+    def read_segment(start: int) -> Vectors:
+        return logs.read_vectors(episode, range(episode.frame_count)[start : start + _FRAMES_PER_SEGMENT])
+
+    if not (starts := range(0, episode.frame_count, _FRAMES_PER_SEGMENT)):
         return None
-    return _describe_segments(logs, inputs, episode, starts[:: -(-len(starts) // _MAX_SEGMENT_COUNT)])
+    middle = read_segment(starts[(len(starts) - 1) // 2])
+    if not np.allclose(middle.actions, middle.actions[0]) and not _find_mismatch(inputs, episode, [middle]):
+        return None
+    return _find_mismatch(inputs, episode, [*map(read_segment, starts[:: -(-len(starts) // _MAX_SEGMENT_COUNT)])])
 
 
-def find_unit_mismatches(logs: Logs, inputs: InputSpecification) -> dict[int, str]:
-    """Return a message for each such episode, by its index. With an index cache, unchanged episodes are not read."""
+def find_unit_mismatches(logs: Logs, inputs: InputSpecification) -> dict[int, UnitMismatch]:
+    """Return the mismatch of each such episode, by its index. With an index cache, unchanged episodes are not read."""
     problems, cache = {}, logs.index_cache
-    prefix = derive_key("units", logs.path, logs.options, logs.actions.names, logs.states.names, inputs)
+    prefix = derive_key("unit mismatches", logs.path, logs.options, logs.actions.names, logs.states.names, inputs)
     for index, episode in enumerate(logs.episodes):
         describe = partial(_describe_episode, logs, inputs, episode)
         version = derive_key(episode.source.reader.describe_version(episode.location))

@@ -2,10 +2,11 @@
 
 import json
 import math
+from collections import ChainMap
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import h5py
 import numpy as np
@@ -130,7 +131,7 @@ def _find_groups(path: Path, file: h5py.File) -> tuple[str, str, Mapping[str, h5
     if "observations/images" in file:
         return "aloha", "observations/images", {path.stem: file}
     if isinstance(file.get("data"), h5py.Group):
-        return "libero" if "bddl_file_name" in file["data"].attrs else "robomimic", "obs", file["data"]
+        return "robomimic", "obs", file["data"]
     raise LogError(
         f"{path} has the groups {list(file)}, expected data/demo_N (robomimic) or observations/images (ALOHA)"
     )
@@ -147,12 +148,25 @@ def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], imag
     return fallback
 
 
-def _read_frame_rate(attributes: h5py.AttributeManager) -> float | None:
+def _read_frame_rate(attributes: Mapping[str, Any]) -> float | None:
     environment = json.loads(attributes.get("env_args") or "{}").get("env_kwargs") or {}
     rate = attributes.get("fps") or attributes.get("frame_rate") or environment.get("control_freq")
     if rate is not None and not 0 < float(rate) < math.inf:
         raise ValueError(f"the frame rate is {rate}, expected a positive number")
     return None if rate is None else float(rate)
+
+
+class _Conventions(NamedTuple):
+    frame_rate: float | None
+    is_libero: bool
+    is_bottom_up: bool
+
+
+def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
+    """Each attribute comes from the first of `owners` that has it."""
+    attributes: Mapping[str, Any] = ChainMap(*(owner.attrs for owner in owners if owner is not None))
+    is_bottom_up = attributes.get("macros_image_convention") in ("opengl", b"opengl")
+    return _Conventions(_read_frame_rate(attributes), "bddl_file_name" in attributes, is_bottom_up)
 
 
 def _limit_metadata_cache(file: h5py.File) -> None:
@@ -172,6 +186,10 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         first = _choose_example(groups, names, image_key)
         if first is None:
             raise LogError(f"{path} has no group data/demo_N/obs, expected camera observations")
+        # The attributes of an episode that an external link leads to are in its own file.
+        owner = file if format_name == "aloha" else file["data"]
+        conventions = _read_conventions(owner, first.file.get("data"))
+        format_name = "libero" if conventions.is_libero and format_name != "aloha" else format_name
         cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]
         recording = Recording(path, format_name, cameras, choose_cameras(path, options, cameras, allow_any_camera))
 
@@ -186,8 +204,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         numeric_keys = _list_numeric_keys(first)
         recording.actions, action_masks = select_vector("action", choose_action_keys(path, options, numeric_keys))
         recording.states, state_masks = select_vector("state", choose_state_keys(path, options, numeric_keys))
-        attributes = (file if format_name == "aloha" else file["data"]).attrs
-        frame_rate = _read_frame_rate(attributes) or options.fps
+        frame_rate = conventions.frame_rate or options.fps
         recording.reader = reader = _Reader(
             path,
             [f"{image_key}/{camera}" for camera in recording.cameras],
@@ -195,7 +212,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
             state_masks,
             frame_period_s=frame_rate and 1 / frame_rate,
             action_offset=int(format_name == "libero"),
-            is_bottom_up=attributes.get("macros_image_convention") in ("opengl", b"opengl"),
+            is_bottom_up=conventions.is_bottom_up,
             swaps_red_blue=options.swap_red_blue is not False,
         )
         is_encoded = any(first[key].ndim < 4 for key in reader.camera_keys)
@@ -209,7 +226,11 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
                     recording.linked_paths |= linked_paths
                     if problem:
                         raise LogError(f"{path}: episode {name}: {problem}")
-                    frame_count = reader.count_frames(file[group_name])
+                    frame_count = reader.count_frames(group := file[group_name])
+                    if group.file != first.file and (
+                        (other := _read_conventions(owner, group.file.get("data"))) != conventions
+                    ):
+                        raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
                 location = _Location(group_name, tuple(sorted(linked_paths)))
                 recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, location))
             except LogError as error:

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import h5py
+import numpy as np
 
 
 def open_file(path: Path) -> h5py.File:
@@ -21,6 +22,18 @@ def _resolve_path(owner: h5py.HLObject, name: str) -> Path:
     directory = Path(owner.file.filename).parent
     candidates = directory / name, directory / Path(name).name
     return next((path for path in candidates if path.exists()), candidates[0])
+
+
+def _count_unmapped_rows(dataset: h5py.Dataset) -> int:
+    """Return the number of rows of a virtual dataset that have no source, for which HDF5 returns the fill value."""
+    is_mapped = np.zeros(len(dataset), bool)
+    for source in dataset.virtual_sources():
+        try:
+            first, last = source.vspace.get_select_bounds()
+        except (RuntimeError, TypeError, ValueError):  # An unlimited or empty selection has no bounds.
+            return 0
+        is_mapped[first[0] : last[0] + 1] = True
+    return int((~is_mapped).sum())
 
 
 def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None:
@@ -46,6 +59,8 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None
                 source_file[source.dset_name]
         except (OSError, KeyError):
             return f"the virtual dataset {item.name} needs {source.dset_name} of {path}, which cannot be opened"
+    if item.is_virtual and (row_count := _count_unmapped_rows(item)):
+        return f"the virtual dataset {item.name} has no source for {row_count} of its {len(item)} rows"
     return None
 
 

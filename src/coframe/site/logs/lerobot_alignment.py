@@ -14,9 +14,10 @@ from numpy.typing import NDArray
 from coframe.site.logs.lerobot_reader import VideoLocation, open_video
 from coframe.site.logs.reader import LogError, Values
 
-_TIME_TOLERANCE = 0.49  # In frame periods, as are the next two.
+_TIME_TOLERANCE = 0.49  # In frame periods, as are the next three.
 _EXACT_TOLERANCE = 0.25  # A drift cannot pass from one frame to the next without exceeding this.
 _GAP_PERIODS = 1.5
+_ROUNDING_TOLERANCE = 0.02  # Measured times differ from the video's by more than this.
 
 
 class VideoIndex(NamedTuple):
@@ -54,7 +55,8 @@ def _read_regular_ticks(stream: Any) -> NDArray[np.int64] | None:
 def index_video(path: Path, fps: float) -> VideoIndex:
     with open_video(path) as container:
         stream = container.streams.video[0]
-        if (ticks := _read_regular_ticks(stream)) is None:
+        # The header of an AVI file has decoding times only, and its `start_time` ignores the delay of B-frames.
+        if (ticks := _read_regular_ticks(stream) if "mp4" in container.format.name else None) is None:
             packets = (packet for packet in container.demux(stream) if packet.size and not packet.is_discard)
             ticks = np.sort(np.array([item.dts if item.pts is None else item.pts for item in packets], np.int64))
         if not len(ticks) or not np.diff(ticks).all():
@@ -88,7 +90,11 @@ def _match_rows(index: VideoIndex, times: Values, claim: VideoClaim, fps: float)
         is_aligned = error <= _TIME_TOLERANCE and has_known_start
     else:  # The video has a higher rate, or rows were deleted.
         tolerance = _TIME_TOLERANCE / (fps * period_s) if _GAP_PERIODS * period_s * fps <= 1 else _EXACT_TOLERANCE
-        is_aligned = (steps > 0).all() and reaches_end and error <= tolerance
+        # Rows that were selected from the video's frames have exactly their times, and can end before the video.
+        has_known_start = frames[0] == 0 or ((targets[0] - times[0]) * fps > _GAP_PERIODS and index.ticks[0] == 0)
+        has_short_surplus = times[-1] - targets[-1] < (targets[-1] - targets[0]) / 2
+        is_selection = error <= _ROUNDING_TOLERANCE and has_known_start and has_short_surplus
+        is_aligned = (steps > 0).all() and (reaches_end or is_selection) and error <= tolerance
     if not is_aligned:
         raise LogError(
             f"{index.path}: episode {claim.episode_index} has {len(times)} frames from {times[0]:.3f} to "
@@ -117,6 +123,12 @@ class VideoAligner:
         self._min_stops = np.where(np.isnan(self._stops), self._starts + self._counts * self._period_s, self._stops)
         self._is_full = self._first_frames[-1] == len(self._times)
         self._is_tiled = self._is_full and self._has_proportional_ranges()
+        video_stop_s = self._times[-1] - self._times[0] + index.period_s
+        if not self._is_full and abs(self._stops[-1] - video_stop_s) > _TIME_TOLERANCE * index.period_s:
+            self.notes.append(
+                f"{index.path} lasts {video_stop_s:.3f} s, but its last episode ends at {self._stops[-1]:.3f} s; "
+                "the difference is taken to be at the video's end"
+            )
 
     def _has_proportional_ranges(self) -> bool:
         spans = np.diff(np.append(self._starts, self._stops[-1]))

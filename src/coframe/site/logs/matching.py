@@ -188,19 +188,25 @@ class _Matcher:
                 self.adjustments.append(f"`check_ranges` is false, but {mismatch}")
 
     def exclude_other_units(self, inputs: InputSpecification) -> None:
-        """Leave out the episodes whose unit differs from the pool's. If most do, the options are wrong."""
+        """Leave out the episodes whose unit differs from the pool's. If most do, the options are wrong.
+
+        Small values are also those of an idle robot, so they count toward a refusal only if a scale can cause them.
+        """
         logs, problems = self.logs, find_unit_mismatches(self.logs, inputs)
         if not problems or (len(problems) == logs.episode_count and self.mismatches):
             return
         summary = f"{len(problems):,} of {logs.episode_count:,} episodes have another unit than the others"
-        if self.mismatches or 2 * len(problems) > logs.episode_count:
+        messages = [problem.message for problem in problems.values()]
+        has_scale = bool(logs.options.action_scale or logs.options.state_scale)
+        mismatch_count = sum(has_scale or problem.ratio > 1 for problem in problems.values())
+        if self.mismatches or 2 * mismatch_count > logs.episode_count or len(problems) == logs.episode_count:
             self.mismatches.append(
                 f"{summary}, and no scale converts both; select one kind with `data` or `episodes`. "
-                f"{next(iter(problems.values()))}. If the values are right, set `check_ranges` to false"
+                f"{messages[0]}. If the values are right, set `check_ranges` to false"
             )
             return
-        self.adjustments.append(f"{summary}, and are left out unless `check_ranges` is false")
-        self.adjustments += list(problems.values())[:_MAX_LISTED_EPISODE_COUNT]
+        self.adjustments.append(f"{summary} or an idle robot, and are left out unless `check_ranges` is false")
+        self.adjustments += messages[:_MAX_LISTED_EPISODE_COUNT]
         self.logs = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
 
 

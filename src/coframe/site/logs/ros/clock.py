@@ -1,5 +1,7 @@
 """Finds the log times that a topic has twice, because the recorder's clock stepped back."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from coframe.site.logs.reader import LogError
@@ -10,6 +12,9 @@ _MIN_SIGNAL_STEP_NS = 100_000_000  # Commands and states can be irregular, and h
 _MIN_SURPLUS_COUNT = 0.9  # A step that reverses two messages adds more than one message to the topic's rate.
 _MAX_DESCENT_SHARE = 0.2
 _COMPARED_COPY_COUNT = 8
+_LOCAL_MESSAGE_COUNT = 16
+_MIN_LONG_STEP_COUNT = 3
+_MAX_BURST_PERIODS = 0.1  # The longest interval between messages that arrive together.
 
 
 def is_stored_unordered(times: Times) -> bool:
@@ -27,10 +32,46 @@ def is_stored_unordered(times: Times) -> bool:
     )
 
 
-def _count_surplus_messages(sorted_times: Times, start: int, stop: int, period: float) -> float:
-    """Return how many more messages than `period` explains are from `start` to `stop`. Jitter and pauses add none."""
-    windows = (np.diff(sorted_times[max(0, start - radius) : stop + radius]) / period for radius in (2, 3, 4))
-    return min(float((1 - intervals[intervals <= 1.5]).sum()) for intervals in windows)
+class _Rate(NamedTuple):
+    period: float
+    max_interval: float  # A longer interval is a pause or a lost message.
+
+
+def _estimate_rate(times: Times) -> _Rate | None:
+    """Return the rate by the intervals over which `times` rise, or None if there is none."""
+    differences = np.diff(times)
+    if not len(intervals := differences[differences > 0]):
+        return None
+    return _Rate(estimate_period(np.append(0, np.cumsum(intervals))), 1.5 * float(np.quantile(intervals, 0.75)))
+
+
+def _estimate_local_rate(times: Times, sorted_times: Times, start: int) -> _Rate | None:
+    """Return the higher of the rates around the message `start` in file order, and before its time in sorted order."""
+    position = int(np.searchsorted(sorted_times, times[start]))
+    windows = [times[max(0, start - _LOCAL_MESSAGE_COUNT) : start + _LOCAL_MESSAGE_COUNT]]
+    if position >= _LOCAL_MESSAGE_COUNT:
+        windows.append(sorted_times[position - _LOCAL_MESSAGE_COUNT : position])
+    return min(filter(None, map(_estimate_rate, windows)), default=None)
+
+
+def _is_within_burst(times: Times, start: int, period: float) -> bool:
+    """Whether the time falls at `start` among messages that arrived together, as they do after a stall."""
+    is_short = np.abs(np.diff(times[max(0, start - 2) : start + 2])) < _MAX_BURST_PERIODS * period
+    return bool(times[start - 1] - times[start] < _MAX_BURST_PERIODS * period and is_short.sum() > 1)
+
+
+def _count_surplus_messages(sorted_times: Times, start: int, stop: int, rate: _Rate) -> float:
+    """Return how many more messages than `rate` explains are from `start` to `stop`. Jitter and pauses add none."""
+    windows = (np.diff(sorted_times[max(0, start - radius) : stop + radius]) for radius in (2, 3, 4))
+    return min(float((1 - intervals[intervals <= rate.max_interval] / rate.period).sum()) for intervals in windows)
+
+
+def _has_surplus(sorted_times: Times, late_times: Times, rate: _Rate) -> bool:
+    margin = int(0.75 * rate.period)
+    first, last = np.searchsorted(sorted_times, [late_times[0] - margin, late_times[-1] + margin + 1]).tolist()
+    shared_count = min(len(late_times), last - first - len(late_times))
+    surplus_count = _count_surplus_messages(sorted_times, first, last, rate)
+    return shared_count > 0 and surplus_count >= max(_MIN_SURPLUS_COUNT, shared_count / 4)
 
 
 def _are_copies(topic: Topic, times: Times) -> bool:
@@ -50,21 +91,20 @@ def find_repeated_intervals(topic: Topic, times: Times, is_camera: bool) -> list
 
     A message that is only written late fills its own gap, whereas a step back raises the rate of the sorted messages.
     """
-    differences = np.diff(times)
-    starts = np.flatnonzero(differences < 0) + 1
-    if not len(starts) or not (differences > 0).any() or is_stored_unordered(times):
+    starts, topic_rate = np.flatnonzero(np.diff(times) < 0) + 1, _estimate_rate(times)
+    if not len(starts) or topic_rate is None or is_stored_unordered(times):
         return []
     sorted_times, intervals = np.sort(times), []
-    period = estimate_period(np.append(0, np.cumsum(differences[differences > 0])))
-    for start, stop in zip(starts, [*starts[1:], len(times)], strict=True):
+    for start, stop in zip(starts.tolist(), [*starts[1:], len(times)], strict=True):
         late_times = times[start : start + np.searchsorted(times[start:stop], times[start - 1], side="right")]
         if not is_camera and (len(late_times) < 2 or times[start - 1] - times[start] < _MIN_SIGNAL_STEP_NS):
             continue
-        margin = int(0.75 * period)
-        first, last = np.searchsorted(sorted_times, [late_times[0] - margin, late_times[-1] + margin + 1]).tolist()
-        shared_count = min(len(late_times), last - first - len(late_times))
-        surplus_count = _count_surplus_messages(sorted_times, first, last, period)
-        has_surplus = shared_count and surplus_count >= max(_MIN_SURPLUS_COUNT, shared_count / 4)
+        rate = (_estimate_local_rate(times, sorted_times, start) if is_camera else None) or topic_rate
+        if _is_within_burst(times, start, rate.period):
+            continue
+        # Bursts shorten a local period, so a fall of several periods is also judged by the whole topic's rate.
+        rates = (rate, topic_rate) if len(late_times) >= _MIN_LONG_STEP_COUNT else (rate,)
+        has_surplus = any(_has_surplus(sorted_times, late_times, item) for item in rates)
         if has_surplus and not _are_copies(topic, late_times):
             intervals.append((int(late_times[0]), int(late_times[-1])))
     return intervals

@@ -1,5 +1,6 @@
 """Finds the duplicate and the lost messages of a video topic, from all of its stamps and packet headers."""
 
+import math
 from array import array
 from collections import Counter, deque
 from collections.abc import Iterable
@@ -22,6 +23,7 @@ _LOCAL_INTERVAL_COUNT = 8
 _MAX_DUPLICATE_DISTANCE = 256  # In messages.
 _MAX_FALLING_STAMP_SHARE = 0.1  # With B-frames, more of them fall.
 _MIN_REGULAR_GOP_COUNT = 3
+_RATE_TOLERANCE = 0.1  # Jitter alone changes a local period by less than this share.
 
 
 class VideoScan(NamedTuple):
@@ -72,12 +74,24 @@ def _find_long_intervals(stamps: Times) -> tuple[NDArray[np.bool_], NDArray[np.b
     if len(indices := np.flatnonzero(steps > 0)):
         intervals = steps[indices].astype(np.float64)
         periods, positions = _estimate_local_periods(intervals), np.arange(len(intervals))
+        periods[np.abs(periods / np.median(periods) - 1) < _RATE_TOLERANCE] = np.median(periods)
         before, after = (
             periods[(positions + shift).clip(0, len(periods) - 1)] for shift in (-_LOCAL_INTERVAL_COUNT, 1)
         )
         is_lost[indices + 1] = intervals > _LOSS_PERIODS * np.minimum(before, after)
         is_slow[indices + 1] = intervals > _LOSS_PERIODS * np.quantile(periods, 0.1)
     return is_lost, is_slow
+
+
+def _can_be_decimated(stamps: Times, full_period: float, is_slow: NDArray[np.bool_]) -> bool:
+    """Whether losses, keyframes included, can have merged several GOPs into this one of the usual size.
+
+    Keeping one message in k leaves a GOP's size unchanged if k and that size are coprime.
+    """
+    if len(stamps) < 2 or not is_slow[1:].all():
+        return True
+    ratio = float(np.diff(stamps).mean()) / full_period
+    return abs(ratio - round(ratio)) < _RATE_TOLERANCE * ratio and math.gcd(round(ratio), len(stamps)) == 1
 
 
 def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -91,7 +105,13 @@ def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.
     sizes, is_slow_gop = np.bincount(gops), np.bincount(gops, (is_slow | is_lost) & ~is_keyframe) > 0
     full_rate_sizes = Counter(sizes[1:-1][~is_slow_gop[1:-1]].tolist())
     [(usual_size, usual_count)] = full_rate_sizes.most_common(1) or [(0, 0)]
-    is_lost |= is_slow & (sizes != usual_size)[gops]
+    is_uncertain = sizes != usual_size
+    if codec == "vp9" and usual_size > 1:  # The decoders of HEVC and AV1 report a missing reference frame.
+        full_period = float(np.diff(stamps)[(~is_slow_gop[gops] & ~is_keyframe)[1:]].mean())
+        for gop in np.flatnonzero(is_slow_gop & ~is_uncertain):
+            messages = slice(*np.searchsorted(gops, [gop, gop + 1]))
+            is_uncertain[gop] = full_period <= 0 or _can_be_decimated(stamps[messages], full_period, is_slow[messages])
+    is_lost |= is_slow & is_uncertain[gops]
     if codec == "vp9" and not has_stamps and usual_count >= max(_MIN_REGULAR_GOP_COUNT, 0.7 * full_rate_sizes.total()):
         is_irregular = (sizes != usual_size) & ~is_slow_gop  # The packets of VP9 have no counter.
         is_irregular[-1] &= sizes[-1] > usual_size
