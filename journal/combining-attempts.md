@@ -49,14 +49,14 @@ Noise that leaves most of the leak already costs three quarters of the learning,
 
 The wide standard error stopped false reverts in a pool's first rounds, and overfitting comes later. So this rule treats the sample's rows as independent again once the best
 revision is 16 revisions old. Synthetic pools have more windows than rows, so it changes nothing in them. These are the last 1-step ratios after 90 rounds on
-[the real logs](../docs/learning.md#real-logs), for seeds 1 to 3. The first row reproduces the manual's.
+[the real logs](../docs/learning.md#real-logs), for seeds 1 to 3. The first row is within 0.002 of the manual's.
 
 | Rule | Split 1 | Split 2 | Split 3 | Mean | Mean of the last 20 rounds | Reverts |
 |---|---|---|---|---|---|---|
 | Current | 0.445, 0.592, 0.489 | 0.519, 0.798, 0.628 | 0.521, 0.500, 0.560 | 0.561 | 0.557 | 19 |
 | Narrow once the best is old | 0.439, 0.584, 0.492 | 0.520, 0.498, 1.177 | 0.472, 0.384, 0.358 | 0.547 | 0.531 | 48 |
 
-It removes the regression of split 3, where release 0.2.0 ended at 0.504, 0.407 and 0.401, and the last revision is better in seven of nine pairs. One run of split 2 ends far worse. That
+It removes the regression of split 3, where release 0.2.0 ended at 0.504, 0.407 and 0.401, and the last revision is better in six of nine pairs, and within 0.003 in two. One run of split 2 ends far worse. That
 run reached eight reverts, after which the best revision loses its status, and we suspect that rule. **It is promising, but no clear win.** It was not run on the eight splits that showed the false reverts.
 
 ## Not tried
