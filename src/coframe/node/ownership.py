@@ -5,12 +5,14 @@ directory without that file, such as one that an earlier release wrote, is infer
 the owner of one whose file is damaged.
 """
 
+import asyncio
 import mmap
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from itertools import chain, islice
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NoReturn
 
 import structlog
 
@@ -26,6 +28,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, read
 
 OWNER_FILE_NAME = "owner.json"
 RECORD_SAMPLE_COUNT = 8
+OWNER_CHECK_INTERVAL_S = 0.5
 POOL_KEY_PATTERN = rb'"pool":"([0-9a-f]{64})"'  # In every round record, and so in every report.
 MEMBER_KEY_PATTERN = rb"member_keys/(%s)"
 MEMBER_NAME_PATTERN = rb'\{"id":%d,[^{}]*"name":"node-([0-9])"'  # In the bucket `members` of etcd's database.
@@ -128,13 +131,20 @@ def _check_owner(path: Path, actual: DiskOwner, expected: DiskOwner) -> None:
         raise ForeignDiskError(path, f"node {actual.node_index}", f"node {expected.node_index}")
 
 
+def _build_owner(directory: NodeDirectory, node_index: int) -> DiskOwner:
+    token_hash = hash_bytes(directory.load_secrets().peer_token.encode())
+    return DiskOwner(directory.load_pool_record().identity.public_key, token_hash, node_index)
+
+
+def _list_volumes(directory: NodeDirectory) -> tuple[Path, ...]:
+    return directory.data_directory, directory.etcd_directory, directory.blobs_directory
+
+
 def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
     """Create the data directories, and record their owner. Raises ``ForeignDiskError`` before any change."""
-    token_hash = hash_bytes(directory.load_secrets().peer_token.encode())
-    owner = DiskOwner(directory.load_pool_record().identity.public_key, token_hash, node_index)
-    paths = (directory.data_directory, directory.etcd_directory, directory.blobs_directory)
+    owner = _build_owner(directory, node_index)
     unclaimed_paths = []
-    for path in paths:
+    for path in _list_volumes(directory):
         if (actual := _read_owner(path)) is not None:
             _check_owner(path, actual, owner)
             continue
@@ -154,3 +164,19 @@ def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
         write_file_atomically(directory.restored_marker_path, b"")
         if not (directory.path / NODE_SET_FILE_NAME).exists():
             save_node_set_hashes(directory.path)  # A surviving machine's file then fails its check.
+
+
+async def maintain_owner_files(directory: NodeDirectory, node_index: int) -> NoReturn:
+    """Claim each directory that a running restored node has created again, since its next start would refuse it."""
+
+    def write_missing_files() -> None:
+        for path in _list_volumes(directory) if directory.restored_marker_path.exists() else ():
+            with suppress(OSError, CoframeError):
+                if path.is_dir() and not (path / OWNER_FILE_NAME).exists():
+                    _check_content(directory, path, owner := _build_owner(directory, node_index))
+                    write_file_atomically(path / OWNER_FILE_NAME, encode_message(owner))
+
+    while True:
+        await asyncio.sleep(OWNER_CHECK_INTERVAL_S)
+        with suppress(OSError):
+            await asyncio.to_thread(write_missing_files)

@@ -27,6 +27,7 @@ from coframe.site.transport import PoolClient
 from coframe.site.weights import WeightsFile
 
 ROSTER_COPY_COUNT = 32  # This many sites keep a checkpoint up to date, for a pool that is restored from a backup.
+MIN_WAIT_MS = 1  # A request with a wait is answered without a metadata read.
 
 logger = structlog.get_logger()
 
@@ -178,6 +179,8 @@ class PoolFollower:
             await asyncio.shield(self._checkpoint_update)
         self.pool.connection.return_to_first_node()
         while (outcome := await self.pool.get_outcome(round_number, MAX_WAIT_MS)) is None:
+            with suppress(RefusalError):  # A pool that has gone back has not opened the round, and so does not end it.
+                await self._report_rollback((await self.pool.get_round(0, MIN_WAIT_MS)).record)
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
         if (actual := outcome.result.message.round_number) != round_number:
             raise IntegrityError(f"the node sent the result of round {actual}, expected round {round_number}")

@@ -16,7 +16,8 @@ from tests.node.cluster.test_recovery import B, C, commit_then_roll_back
 from tests.node.cluster.training_pool import TrainingPool
 
 
-async def test_a_site_stops_a_pool_that_has_started_from_a_snapshot(pool_path, monkeypatch):
+@pytest.mark.parametrize("is_in_round", [False, True])
+async def test_a_site_stops_a_pool_that_has_started_from_a_snapshot(pool_path, monkeypatch, is_in_round):
     monkeypatch.setattr(follower, "MAX_WAIT_MS", 200)
     async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
@@ -43,7 +44,7 @@ async def test_a_site_stops_a_pool_that_has_started_from_a_snapshot(pool_path, m
             return record is not None and record.message.round_number == number
 
         await wait_until(lambda: has_round(1))
-        task = asyncio.create_task(site.run_round())
+        task = asyncio.create_task(site.wait_for_outcome(1) if is_in_round else site.run_round())
         try:
             await wait_until(lambda: administrator.get_outcome(1, 1000))
         finally:

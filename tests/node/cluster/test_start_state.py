@@ -1,5 +1,6 @@
 """Damaged and surviving files that a node finds at its start."""
 
+import asyncio
 import dataclasses
 import shutil
 from datetime import UTC, datetime
@@ -18,7 +19,7 @@ from coframe.node.start_checks import prepare_stored_state
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.storage.metadata.sqlite import SqliteStore
-from tests.node.cluster.metadata_cluster import build_untrained_definition
+from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_until
 from tests.node.cluster.test_damaged_metadata import make_unreadable
 from tests.node.cluster.test_foreign_disks import VOLUMES, delete_owner_files
 
@@ -36,6 +37,10 @@ def copy_as_restored(directory: NodeDirectory) -> NodeDirectory:
     restored.initial_records_path.touch()
     claim_data_directory(restored, 0)
     return restored
+
+
+def has_owner_files(directory: NodeDirectory) -> bool:
+    return all((directory.path / volume / OWNER_FILE_NAME).exists() for volume in VOLUMES)
 
 
 @pytest.mark.parametrize("volume", VOLUMES)
@@ -65,6 +70,15 @@ def test_a_restored_node_refuses_a_disk_without_an_owner(directory):
         claim_data_directory(restored, 0)
     shutil.rmtree(restored.data_directory)
     claim_data_directory(restored, 0)
+
+
+async def test_a_running_restored_node_claims_a_directory_that_was_created_again(pool_path):
+    async with MetadataCluster(pool_path, 1) as cluster:
+        directory = cluster.get_node_directory(0)
+        directory.restored_marker_path.touch()
+        delete_owner_files(directory.path)
+        await wait_until(lambda: asyncio.to_thread(has_owner_files, directory))
+    claim_data_directory(directory, 0)
 
 
 def test_a_restored_node_ignores_the_node_set_of_a_surviving_machine(directory):

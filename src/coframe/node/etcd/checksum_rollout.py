@@ -101,9 +101,7 @@ async def advance_checksums(state: SupervisorState, backend: MetadataStore) -> b
                 replicas.append(EtcdStore(await stack.enter_async_context(aclosing(gateway))))
         if await _convert_replicas(replicas) and await _convert_replicas(replicas):
             return False
-    if is_complete := await advance_stage(backend, ChecksumStage.REQUIRED, {}):
-        log.info("metadata_checksums_complete")
-    return is_complete
+    return await advance_stage(backend, ChecksumStage.REQUIRED, {})
 
 
 async def roll_out_checksums(state: SupervisorState, backend: MetadataStore) -> None:
@@ -111,6 +109,7 @@ async def roll_out_checksums(state: SupervisorState, backend: MetadataStore) -> 
     while state.settings.node_index == 0:
         with suppress(UnavailableError, UnicodeError):  # The latter for a damaged key, which the scrubber finds.
             if await advance_checksums(state, backend):
+                log.info("metadata_checksums_complete")  # Also if a recovery has completed the conversion.
                 break
         await asyncio.sleep(RETRY_INTERVAL_S)
     await asyncio.Event().wait()

@@ -15,7 +15,7 @@ from msgspec import UNSET
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.state.ledger import READ_ONLY_KEY, STATE_KEY, Ledger, RoundState
 from coframe.protocol.blobs import BlobKind
-from coframe.protocol.encoding import decode_message, hash_bytes
+from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rollback import is_record_ahead
 from coframe.protocol.rounds import Refusal, Revision, RoundRecord, RoundReport
@@ -70,31 +70,43 @@ def check_rollback(records: Mapping[str, bytes], node_index: int, report_round: 
         raise RollbackError(node_index, report_round, closed_round, remedy)
 
 
-async def check_store_rollback(store: MetadataStore, node_index: int, report_round: int, remedy: str) -> None:
-    # In this order: one transaction ends the restore and advances the round state.
-    values = {key: await store.get(key) for key in (READ_ONLY_KEY, STATE_KEY)}
-    check_rollback({key: value for key, value in values.items() if value is not None}, node_index, report_round, remedy)
+async def _stop_pool(store: MetadataStore, stored_state: bytes | None, reason: str) -> bool:
+    """Let no round open, and abort the one in progress. Return False if ``stored_state`` is not the round state.
 
-
-async def _stop_pool(store: MetadataStore, reason: str) -> None:
-    """Let no round open, and have the one in progress end without a revision."""
-    await store.transact({READ_ONLY_KEY: None}, {READ_ONLY_KEY: reason.encode()})
+    A damaged member misses writes and then reads an old state, but every member evaluates the comparison by itself.
+    """
+    await store.transact({READ_ONLY_KEY: None, STATE_KEY: stored_state}, {READ_ONLY_KEY: reason.encode()})
     ledger = Ledger(store)
-    while await store.get(STATE_KEY) and (state := await ledger.get_state()).phase != "ended" and state.abort is UNSET:
+    while await store.get(READ_ONLY_KEY) is not None:
+        state = await ledger.get_state() if await store.get(STATE_KEY) else None
+        if state is None or state.phase == "ended" or state.abort is not UNSET:
+            return True
         message = f"the pool's metadata has gone back, so round {state.round_number} must publish no revision"
         await ledger.close_round(state, Refusal(Reason.ROUND_ABORTED, message))
+    return False
 
 
 async def stop_pool_on_rollback(store: MetadataStore, node_index: int, report_round: int, remedy: str) -> None:
-    """As ``check_store_rollback``, but the running pool also publishes nothing until this node passes the check."""
-    try:
-        await check_store_rollback(store, node_index, report_round, remedy)
-    except RollbackError as error:
-        await _stop_pool(store, str(error))
-        raise
+    """As ``check_rollback``, but the running pool also publishes nothing until this node passes the check."""
+    while True:
+        # In this order: one transaction ends the restore and advances the round state.
+        records = {key: value for key in (READ_ONLY_KEY, STATE_KEY) if (value := await store.get(key)) is not None}
+        try:
+            check_rollback(records, node_index, report_round, remedy)
+            break
+        except RollbackError as error:
+            if await _stop_pool(store, records.get(STATE_KEY), str(error)):
+                raise
     reason = await store.get(READ_ONLY_KEY) or b""
     if (match := _REASON_PATTERN.match(reason)) and int(match[1]) == node_index:
         await store.transact({READ_ONLY_KEY: reason}, {}, delete_keys=[READ_ONLY_KEY])
+
+
+def _is_state_behind(state: RoundState, record: RoundRecord, head: Revision | None) -> bool:
+    # A restored state has no secret. Sites can hold two records of its round, if a rollback preceded the restore.
+    is_restored_round = state.secret is None and record.round_number == state.round_number
+    is_head_ahead = head is not None and head.number > state.head.number
+    return is_head_ahead or (is_record_ahead(record, state.record) and not is_restored_round)
 
 
 async def stop_pool_on_proof(store: MetadataStore, site: str, record: RoundRecord, head: Revision | None) -> bool:
@@ -102,19 +114,19 @@ async def stop_pool_on_proof(store: MetadataStore, site: str, record: RoundRecor
 
     A node signs either only after its commit, so a current pool's state is never behind them.
     """
-    if _is_restoring(await store.get(READ_ONLY_KEY)):  # Before the state: one transaction ends a restore and moves it.
-        return False
-    state = await Ledger(store).get_state()
-    if not (is_record_ahead(record, state.record) or (head is not None and head.number > state.head.number)):
-        return False
     reason = (
         f"a site holds a signed round {record.round_number} or revision that the metadata lacks, so the nodes have "
         "started from old disks, and would issue revision numbers again. Restore a backup from before that start. "
         f"If a restore has given up that round, revoke the site {site}"
     )
-    log.error("pool_rolled_back", reason=reason)
-    await _stop_pool(store, reason)
-    return True
+    # The reason before the state: one transaction ends a restore and moves the state.
+    while not _is_restoring(await store.get(READ_ONLY_KEY)):
+        if not _is_state_behind(state := await Ledger(store).get_state(), record, head):
+            break
+        if await _stop_pool(store, encode_message(state), reason):
+            log.error("pool_rolled_back", reason=reason)
+            return True
+    return False
 
 
 async def resume_after_revocation(store: MetadataStore) -> None:

@@ -18,7 +18,7 @@ from coframe.node.etcd.replica import MetadataReplica
 from coframe.node.etcd.supervisor_api import open_status_session
 from coframe.node.etcd.supervisor_state import SupervisorState
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.ownership import claim_data_directory
+from coframe.node.ownership import claim_data_directory, maintain_owner_files
 from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files, prepare_stored_state
 from coframe.node.workers.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
@@ -135,7 +135,10 @@ async def supervise_node(
         state = SupervisorState(directory, settings, ssl_context, session)
         replica = MetadataReplica(state, trust_disk)
         await run_until_first(
-            replica.run(), _run_workers(state, replica, worker_commands), _warn_about_certificates(directory)
+            replica.run(),
+            _run_workers(state, replica, worker_commands),
+            _warn_about_certificates(directory),
+            maintain_owner_files(directory, settings.node_index),
         )
 
 
