@@ -2,11 +2,15 @@
 
 import asyncio
 import contextvars
+from contextlib import nullcontext
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
+from yarl import URL
 
+from coframe.cli.pool.enroll import put_enrollments
 from coframe.node.state import membership as membership_module
 from coframe.node.state.completed_requests import apply_once
 from coframe.node.state.ledger import MEMBERS_PER_TRANSACTION, Ledger
@@ -130,6 +134,29 @@ async def test_interrupted_enrollment_continues(store, membership):
     await membership.put_members(request[:1])
     await membership.put_members(request, previous_hash)
     assert set(request) <= set((await get_members(store)).values())
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+async def test_interrupted_reissue_continues_unless_an_administrator_changed_the_rest(store, membership, is_revoked):
+    sites = [Member(f"site-{index}", public_key=f"{index:064x}") for index in range(MEMBERS_PER_TRANSACTION + 1)]
+    await membership.put_members(sites)
+    request = [Member(site.name, invitation_hash=site.public_key) for site in sites]
+    change_last_site = partial(membership.rotate_key, sites[-1], "f" * 64)
+    if is_revoked:
+        change_last_site = partial(membership.revoke_members, [sites[-1].name])
+
+    async def handle_request(method, target, reply_type, members):
+        await membership.put_members(members, URL(target).query["previous"])
+
+    client = SimpleNamespace(request=handle_request, list_members=Ledger(store).list_members)
+    expected = await get_members(store)
+    store.before_commit = change_last_site
+    with expect_refusal(Reason.CONFLICT, "has changed") if is_revoked else nullcontext():
+        await put_enrollments(client, expected, request)
+    members = await get_members(store)
+    unchanged = [item.name for item in request if members[item.name].invitation_hash != item.invitation_hash]
+    assert unchanged == ([sites[-1].name] if is_revoked else [])
+    assert members[sites[-1].name].is_revoked == is_revoked
 
 
 @pytest.mark.parametrize("is_in_flight", [False, True])

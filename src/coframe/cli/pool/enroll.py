@@ -4,7 +4,7 @@ import re
 import secrets
 import shlex
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import click
@@ -17,8 +17,8 @@ from coframe.cli.client import change_members, run_with_checkpoint
 from coframe.cli.output import print_json, print_table, write_csv
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
 from coframe.protocol.encoding import hash_bytes
-from coframe.protocol.errors import CoframeError
-from coframe.protocol.members import Member, Role, hash_replaced_members
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.members import Member, Role, has_enrollment, hash_replaced_members
 from coframe.protocol.nodes import format_url
 from coframe.site.invitations import Invitation, save_invitations
 from coframe.site.transport import PoolClient
@@ -108,9 +108,29 @@ async def _enroll_entries(
     if invitations:  # The files come first: a member whose token was lost could not join.
         save_invitations(output_directory, invitations)
     if changes:
-        previous_hash = hash_replaced_members({member.name: member for member in existing.values()}, changes)
-        await change_members(client, "PUT", "/v1/admin/members", changes, previous=previous_hash)
+        await put_enrollments(client, {member.name: member for member in existing.values()}, changes)
     return enrollments
+
+
+async def put_enrollments(client: PoolClient, expected: Mapping[str, Member], pending: Sequence[Member]) -> None:
+    """Store ``pending``, unless an administrator has changed one of their records in ``expected``.
+
+    A node writes a long list in several transactions. If it is interrupted, the hash of all replaced records no longer
+    matches, so the remaining members are sent with their own hash.
+    """
+    while pending:
+        try:
+            previous_hash = hash_replaced_members(expected, pending)
+            await change_members(client, "PUT", "/v1/admin/members", pending, previous=previous_hash)
+            return
+        except RefusalError as error:
+            if error.reason != Reason.CONFLICT:
+                raise
+            current = {member.name: member for member in await client.list_members()}
+            remaining = [member for member in pending if not has_enrollment(current.get(member.name), member)]
+            if len(remaining) == len(pending):
+                raise
+            pending = remaining
 
 
 def _check_entry(entry: RosterEntry, member: Member | None, is_reissue: bool) -> None:
