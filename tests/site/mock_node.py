@@ -15,6 +15,7 @@ from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.error_reports import ErrorReport
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member
+from coframe.protocol.nodes import hash_node_urls
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
 from coframe.protocol.rounds import Commitment, Receipt, Refusal
 from coframe.protocol.signatures import Signed
@@ -42,6 +43,7 @@ class MockNode:
         self.revision_count_limit: int | None = None
         self.uploads: dict[int, bytearray] = defaultdict(bytearray)
         self.targets: list[str] = []
+        self.node_urls: list[str] | None = None  # None imitates a node without that endpoint.
         self.error_reports: list[Signed[ErrorReport]] | None = []  # None imitates a node without that endpoint.
         # Awaited with the name of each point in a request: commitment, upload, saved, answer, outcome, download.
         self.on_point: Callable[[str, web.Request], Awaitable[None]] | None = None
@@ -66,7 +68,7 @@ class MockNode:
                 web.get("/v1/checkpoint", self._reply_null),
                 web.get("/v1/round", self._get_round),
                 web.get("/v1/head", self._get_head),
-                web.get("/v1/node-urls", self._refuse_endpoint),
+                web.get("/v1/node-urls", self._get_node_urls),
                 web.get("/v1/time", self._get_time),
                 web.get("/v1/next-round", self._refuse_endpoint),
                 web.get("/v1/revisions", self._list_revisions),
@@ -204,6 +206,12 @@ class MockNode:
         record = pool.key.sign_message(pool.records[-1]) if pool.records else None
         is_open = bool(pool.records) and len(pool.records) not in pool.results
         return build_reply(RoundStatus(record, "open" if is_open else "ended", 60_000))
+
+    async def _get_node_urls(self, request: web.Request) -> web.Response:
+        if self.node_urls is None:
+            return await self._refuse_endpoint(request)
+        await wait_until(lambda: hash_node_urls(self.node_urls or ()) != request.query["known"])
+        return build_reply(self.node_urls)
 
     async def _get_head(self, _: web.Request) -> web.Response:
         return build_reply(self.pool.key.sign_message(self.pool.revisions[-1]))

@@ -26,11 +26,8 @@ async def follow_node_urls(client: PoolClient, directory: Path) -> None:
                 poller.connection.set_node_urls(client.connection.node_urls)
                 target = f"{NODE_URLS_PATH}?known={known_hash}&wait_ms={MAX_WAIT_MS}"
                 urls = tuple(await poller.request("GET", target, list[str]))
-                if poller.connection.adopt_node_urls(urls):
+                if client.connection.adopt_node_urls(urls):
                     await asyncio.to_thread(save_node_urls, directory, urls)
-                    # A request in progress holds a node's index. The next round's record drops a removed node.
-                    if len(urls) >= len(client.connection.node_urls):
-                        client.connection.set_node_urls(urls)
                 known_hash = hash_node_urls(urls)
             except (CoframeError, OSError) as error:
                 logger.debug("the nodes' addresses are unknown", cause=str(error))
