@@ -11,7 +11,7 @@ node 0. The pool signed it, and replay failed at that round for ever.
 fails an attempt as soon as two nodes return different revisions, since the node that differs has supplied a stripe. Damage that repeats in every attempt is handled as in
 [the failing reducer](bug-failing-reducer.md).
 
-**Not covered.** A processor or memory error inside the encoding itself, before the digest. Detecting it needs a second node to encode each stripe, which doubles the reduction's traffic.
+**Not covered.** An error inside the encoding itself, before the digest, has [its own fix](bug-stripe-encoding-error.md).
 A stripe of an earlier release has no digest, and is accepted.
 
 **Test.** `tests/deterministic/test_node_faults.py`, cases `damaged_update_stripe` and `damaged_update_stripe_in_every_attempt`, each also with its fix reverted.

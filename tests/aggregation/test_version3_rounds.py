@@ -151,6 +151,21 @@ def test_update_holds_half_of_the_previous_one(definition, sites):
     assert actual @ previous / (previous @ previous) == pytest.approx(0.5, abs=0.06)
 
 
+@pytest.mark.parametrize("damaged_input", ["base_weights", "previous_update"])
+def test_context_detects_an_input_that_changed_in_memory(definition, context, damaged_input):
+    weights = context.base_weights.copy()
+    step = context.compute_outer_step(256)
+    update = bytearray(context.rules.update_codec.encode_part(np.ones_like(weights), weights, step))
+    record = replace(context.record, previous_update=describe_blob(BlobKind.REVISION, 1, update))
+    checked = create_round_context(
+        context.config, context.assets, record, context.secret, weights, weights, previous_update=update
+    )
+    checked.verify_inputs()
+    (weights if damaged_input == "base_weights" else update)[-1] ^= 1
+    with pytest.raises(IntegrityError, match="has hash"):
+        checked.verify_inputs()
+
+
 @pytest.mark.parametrize(
     ("site_count", "parent_revision", "momentum"), [(5, 9, 0), (20, 0, 0), (20, 2, 0.25), (8, 9, 0.5)]
 )

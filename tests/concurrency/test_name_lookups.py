@@ -60,7 +60,9 @@ async def test_silent_name_has_one_lookup_and_delays_no_other_node(name_server, 
     for _ in range(ATTEMPT_COUNT):
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(open_connection("lost.test", port), 0.01)
-    settings = SimpleNamespace(get_control_url=lambda _: f"http://control.test:{port}")
+    settings = SimpleNamespace(
+        get_control_url=lambda _: f"http://control.test:{port}", nodes=[SimpleNamespace(host="control.test")] * 3
+    )
     runtime = SimpleNamespace(settings=settings, peer_client_ssl_context=None, peer_token="")
     async with asyncio.timeout(20), ControlClient(runtime) as control:
         await open_connection("healthy.test", port)

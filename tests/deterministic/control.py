@@ -15,13 +15,13 @@ Listeners = dict[int, Listener]  # By node index.
 
 class SimulatedControlClient(ControlClient):
     def __init__(self, world: World, listeners: Listeners) -> None:
-        def post_request(url: str, data: bytes) -> Exchange:
+        def post_request(url: str, data: bytes, server_hostname: str) -> Exchange:
             host, _, path = url.partition(PATH_PREFIX)
             if path in (CONTRIBUTORS_PATH, ADJUST_PATH, REVISION_PATH):
                 world.record_event(f"{path[1:]}_requested", to=int(host))
             return Exchange(world, int(host), listeners.get(int(host)), "POST", path, data)
 
-        self._settings = SimpleNamespace(get_control_url=str)
+        self._settings = SimpleNamespace(get_control_url=str, nodes=[SimpleNamespace(host="")] * len(world.nodes))
         self._session = SimpleNamespace(post=post_request)
 
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from coframe.aggregation.partial_sum import Stripe
 from coframe.aggregation.result_check import FinishedRevision
-from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.blobs import BlobKind, describe_blob, verify_blob
 from coframe.protocol.encoding import decode_message, derive_bytes
 from coframe.protocol.errors import IntegrityError, Reason
 from coframe.protocol.gate_config import Measurements
@@ -55,6 +55,7 @@ class SimulatedContext:
         self.config, self.record, self.secret = config, record, secret
         self.base_weights = np.frombuffer(weights, "<i4")
         self._world = world
+        self._last_exports: Sequence[bytes] = ()
 
     def evaluate_submission(
         self,
@@ -106,11 +107,16 @@ class SimulatedContext:
         return [Stripe(WEIGHT_COUNT * index // count, WEIGHT_COUNT * (index + 1) // count) for index in range(count)]
 
     def combine_stripe(self, stripe: Stripe, exports: Sequence[bytes], _: Sequence[Submission]) -> tuple[bytes, int]:
-        self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)
+        if exports is not self._last_exports:  # A node encodes each stripe twice.
+            self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)
+        self._last_exports = exports
         if self._world.nodes[PROCESS.get().host].fails_stripes:
             raise RuntimeError("can't start new thread")
         total = sum(np.frombuffer(export, np.int32) for export in exports)
         return total.tobytes(), int(total.sum())
+
+    def verify_inputs(self) -> None:
+        verify_blob(self.record.base_weights, self.base_weights.tobytes())
 
     def apply_revision(self, update: bytes, checksums: Sequence[int], accepted: Sequence[Submission], out: np.ndarray):
         if sum(checksums) != (expected := sum(item.verdict.measurements.checksum for item in accepted)):

@@ -33,6 +33,7 @@ from coframe.aggregation.threads import map_in_threads
 from coframe.aggregation.update import CHUNK_LENGTH, OuterStep
 from coframe.audit.scheme import AuditScheme
 from coframe.model.data import Episodes
+from coframe.protocol.blobs import verify_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.gate_config import Measurements
@@ -224,6 +225,12 @@ class RoundContext:
             *map_in_threads(combine_part, range(len(parts)), _PUBLICATION_THREAD_COUNT), strict=True
         )
         return memoryview(b"".join(updates)), sum(checksums) % CHECKSUM_MODULUS
+
+    def verify_inputs(self) -> None:
+        """Raise ``IntegrityError`` if the base weights or the previous update have changed in memory."""
+        verify_blob(self.record.base_weights, self.base_weights.data.cast("B"))
+        if self.record.previous_update and self._previous_chunks:
+            verify_blob(self.record.previous_update, self._previous_chunks[0])
 
     def finish_revision(
         self,

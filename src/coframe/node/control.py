@@ -58,8 +58,11 @@ class ControlClient:
         self, node_index: int, path: str, message: Message | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = self._settings.get_control_url(node_index) + PATH_PREFIX + path
+        certificate_host = self._settings.nodes[node_index].host
         try:
-            async with self._session.post(url, data=encode_message(message)) as response:
+            async with self._session.post(
+                url, data=encode_message(message), server_hostname=certificate_host
+            ) as response:
                 if response.status != 200:
                     error_type = {INTEGRITY_STATUS: IntegrityError, 404: MissingEndpointError}.get(
                         response.status, UnavailableError

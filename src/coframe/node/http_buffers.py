@@ -1,6 +1,7 @@
 """HTTP bodies: messages as JSON, and large buffers in pieces that keep the event loop responsive."""
 
 import asyncio
+from collections.abc import Callable
 
 from aiohttp import ClientResponse, web
 
@@ -39,9 +40,10 @@ async def send_buffer(
     return response
 
 
-async def receive_buffer(response: ClientResponse) -> Bytes:
+async def receive_buffer(response: ClientResponse, on_chunk: Callable[[], None] = lambda: None) -> Bytes:
     buffer, offset = allocate_buffer(response.content_length or 0), 0
     async for chunk, _ in response.content.iter_chunks():
         buffer[offset : offset + len(chunk)] = chunk
         offset += len(chunk)
+        on_chunk()
     return buffer

@@ -6,6 +6,7 @@ waits in proportion to its rank among the available nodes, which only avoids dup
 
 import asyncio
 import time
+from collections.abc import Callable
 
 import structlog
 from msgspec import UNSET
@@ -36,6 +37,7 @@ class Controller:
         opener: Opener,
         publisher: Publisher,
         wakeups: Notifier,
+        get_slow_stripe_progress_time: Callable[[], float],
     ) -> None:
         self._ledger = ledger
         self._view = view
@@ -44,6 +46,7 @@ class Controller:
         self._opener = opener
         self._publisher = publisher
         self._wakeups = wakeups
+        self._get_slow_stripe_progress_time = get_slow_stripe_progress_time
         self._due_since: dict[str, float] = {}
 
     async def run(self) -> None:
@@ -92,6 +95,9 @@ class Controller:
         )
         if is_contended:
             self._due_since.setdefault("contention", time.monotonic())
+            # A second attempt would share the links with one that is slow but advances, and delay both.
+            if "publish" in self._due_since:
+                self._due_since["publish"] = max(self._due_since["publish"], self._get_slow_stripe_progress_time())
         elif "contention" in self._due_since and "takeover" not in self._due_since:
             # The ranks count again from here, or all nodes would take over at once.
             self._due_since["publish"] = self._due_since["takeover"] = time.monotonic()

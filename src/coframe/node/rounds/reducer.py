@@ -5,19 +5,22 @@ then collects the whole update, applies it and stores the revision. No node move
 """
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 import numpy as np
 import structlog
-from aiohttp import web
+from aiohttp import ClientResponse, web
 from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 from coframe.aggregation.partial_sum import Stripe
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
+from coframe.concurrency.timing import FAILOVER_S
 from coframe.formats import get_round_format
 from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import build_reply, receive_buffer, send_buffer
@@ -44,6 +47,10 @@ REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them t
 
 T = TypeVar("T")
 logger = structlog.get_logger()
+
+
+class _DamagedInputError(IntegrityError):
+    """The base weights or the previous update in this process's memory no longer match their hashes."""
 
 
 class Plan(Message, frozen=True):
@@ -95,6 +102,12 @@ class Reducer:
         # These outlive the round, so that a slower node can finish after the revision is published.
         self._update_stripes: TaskCache[str, UpdateStripe] = TaskCache(1)
         self._combinations: TaskCache[str, Combination] = TaskCache(1)
+        self._input_errors: asyncio.Queue[IntegrityError] = asyncio.Queue()
+        self.slow_stripe_progress_at = -math.inf  # The last chunk of a stripe that has taken over ``FAILOVER_S``.
+
+    async def raise_input_error(self) -> NoReturn:
+        """End the core worker once the round's inputs are damaged in its memory. Its restart loads them again."""
+        raise await self._input_errors.get()
 
     def get_routes(self) -> dict[str, Handler]:
         return {
@@ -178,14 +191,23 @@ class Reducer:
         if source_index == self._node_index:
             return await self._export_sum_stripe(plan, self._node_index)
         async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{self._node_index}", plan) as response:
-            return await receive_buffer(response)
+            return await self._receive_stripe(response)
 
     async def _get_update_stripe(self, plan: Plan, source_index: int) -> UpdateStripe:
         if source_index == self._node_index:
             return await self._update_stripes.get_result(plan.attempt_id, partial(self._combine_stripe, plan))
         async with self._control.open_reply(source_index, UPDATE_STRIPE_PATH, plan) as response:
-            data, headers = await receive_buffer(response), response.headers
+            data, headers = await self._receive_stripe(response), response.headers
         return UpdateStripe(data, int(headers[CHECKSUM_HEADER]), headers.get(DIGEST_HEADER) or xxh3_64_hexdigest(data))
+
+    async def _receive_stripe(self, response: ClientResponse) -> Bytes:
+        started_at = time.monotonic()
+
+        def record_chunk() -> None:
+            if (now := time.monotonic()) - started_at > FAILOVER_S:
+                self.slow_stripe_progress_at = now
+
+        return await receive_buffer(response, record_chunk)
 
     async def _combine_stripe(self, plan: Plan) -> UpdateStripe:
         active, accepted = await self._get_sealed_round(plan)
@@ -196,8 +218,26 @@ class Reducer:
             data, checksum = active.accumulator.context.combine_stripe(stripe, exports, accepted)
             return UpdateStripe(data, checksum, xxh3_64_hexdigest(data))
 
+        def encode_stripe_twice() -> UpdateStripe:
+            """No other node encodes this stripe, and its digest does not cover an error during the encoding."""
+            first, second = encode_stripe(), encode_stripe()
+            try:
+                active.accumulator.context.verify_inputs()
+            except IntegrityError as error:
+                raise _DamagedInputError(f"an input of the update has changed in memory: {error}") from error
+            if (first.digest, first.sum_checksum) != (second.digest, second.sum_checksum):
+                raise IntegrityError(
+                    f"two encodings of the stripe of node {self._node_index} differ: XXH3 {first.digest} and "
+                    f"{second.digest}, sum checksums {first.sum_checksum} and {second.sum_checksum}"
+                )
+            return first
+
         with self._resign_after_failure():
-            result = await times.measure_stage("encoding_s", asyncio.to_thread(encode_stripe))
+            try:
+                result = await times.measure_stage("encoding_s", asyncio.to_thread(encode_stripe_twice))
+            except _DamagedInputError as error:
+                self._input_errors.put_nowait(error)
+                raise
         logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result

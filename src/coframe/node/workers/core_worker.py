@@ -70,9 +70,19 @@ class CoreWorker:
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
         reduction = ReductionDirector(control, self.peers)
         publisher = Publisher(ledger, records, reduction)
-        self._controller = Controller(ledger, view, self.peers, self._follower, self._opener, publisher, wakeups)
+        self._reducer = Reducer(self.peers, runtime.blobs, control, self._follower)
+        self._controller = Controller(
+            ledger,
+            view,
+            self.peers,
+            self._follower,
+            self._opener,
+            publisher,
+            wakeups,
+            lambda: self._reducer.slow_stripe_progress_at,
+        )
         self._restorer = SumRestorer(self.peers, self._follower, reduction)
-        self.routes = Reducer(self.peers, runtime.blobs, control, self._follower).get_routes() | {
+        self.routes = self._reducer.get_routes() | {
             HEARTBEAT_PATH: self._handle_heartbeat,
             TRANSFER_PATH: self._handle_transfers,
             WORKER_REPORT_PATH: self._handle_worker_report,
@@ -103,6 +113,7 @@ class CoreWorker:
             self._opener.run(),
             self._controller.run(),
             self._restorer.run(),
+            self._reducer.raise_input_error(),
             self._queues.report_silent_workers(self._report_sender, settings.node_index, settings.node_count),
         )
 

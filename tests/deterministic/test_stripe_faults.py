@@ -1,0 +1,97 @@
+"""Memory errors during the encoding of a stripe, and stripes that take longer than the publisher's takeover delay."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+
+from coframe.node.rounds.reducer import SUM_STRIPE_PATH
+from coframe.protocol.encoding import FORMAT_VERSION
+from tests.deterministic.control import SimulatedControlClient
+from tests.deterministic.evaluation import SimulatedContext
+from tests.deterministic.injection import replace_attributes
+from tests.deterministic.loop import PROCESS
+from tests.deterministic.scenario import Behavior, Scenario
+from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, SEEDS, run_round
+from tests.deterministic.world import World
+
+SLOW_STRIPE_S = 80.0
+
+
+def run_honest_round(world: World):
+    scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, POLICY, (Behavior.HONEST,) * 3, ())
+    return run_round(world, scenario, ROUND_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed):
+    combine_stripe, remaining_flips = SimulatedContext.combine_stripe, [1]
+
+    def combine_with_bit_flip(*arguments):
+        data, checksum = combine_stripe(*arguments)
+        return bytes([data[0] ^ remaining_flips.pop()]) + data[1:] if remaining_flips else data, checksum
+
+    with replace_attributes([(SimulatedContext, "combine_stripe", combine_with_bit_flip)]):
+        report, _, violation = run_honest_round(World(seed, node_count=3))
+    assert (violation, remaining_flips) == (None, [])
+    assert report.revision is not None
+
+
+def test_core_worker_exits_if_its_base_weights_change_in_memory():
+    combine_stripe = SimulatedContext.combine_stripe
+
+    def combine_with_damaged_weights(context, *arguments):
+        if PROCESS.get().host == 1:
+            context.base_weights = context.base_weights | 1
+        return combine_stripe(context, *arguments)
+
+    with replace_attributes([(SimulatedContext, "combine_stripe", combine_with_damaged_weights)]):
+        report, _, violation = run_honest_round(World(0, node_count=3))
+    assert report is None
+    assert "node1/core exited" in str(violation)
+    assert "an input of the update has changed in memory" in str(violation)
+
+
+def run_round_with_slow_stripes(world: World, read_chunks):
+    """``read_chunks`` takes a sum stripe's bytes and yields its chunks. Return the nodes that directed an attempt."""
+    open_reply = SimulatedControlClient.open_reply
+
+    @asynccontextmanager
+    async def open_slow_reply(client, node_index, path, message=None):
+        async with open_reply(client, node_index, path, message) as response:
+            if path.startswith(SUM_STRIPE_PATH):
+                data = await response.read()
+                response.content.iter_chunks = lambda: read_chunks(data)
+            yield response
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(SimulatedControlClient, "open_reply", open_slow_reply)
+        report, _, violation = run_honest_round(world)
+    assert violation is None
+    assert report.revision is not None
+    return {event.process for event in world.trace if event.name == "revision_requested"}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_slow_reduction_that_advances_gets_no_second_attempt(seed):
+    async def read_slowly(data):
+        for offset in range(len(data)):
+            await asyncio.sleep(SLOW_STRIPE_S / len(data))
+            yield data[offset : offset + 1], True
+
+    assert len(run_round_with_slow_stripes(World(seed, node_count=3), read_slowly)) == 1
+
+
+def test_reduction_whose_stripes_stop_arriving_is_taken_over():
+    hung_transfer_count = 0
+
+    async def read_or_hang(data):
+        nonlocal hung_transfer_count
+        if hung_transfer_count < 6:  # Every sum stripe of the first attempt.
+            hung_transfer_count += 1
+            await asyncio.sleep(10)
+            yield data[:1], True
+            await asyncio.Event().wait()
+        yield data, True
+
+    assert len(run_round_with_slow_stripes(World(0, node_count=3), read_or_hang)) > 1
