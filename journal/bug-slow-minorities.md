@@ -21,17 +21,28 @@ elect such a node. With a report that took 25 s to store, the round ended after 
 
 The 9 s until the leadership has moved are a stated limit, and the round's time stops or is credited meanwhile. The pause also fires if one of three nodes is down and another is slow; no majority works then, so that was left.
 
-## 10: votes without an age (not reproduced)
+## 10: votes without an age (reproduced; partly fixed, partly open)
 
 `campaign links` on 7 nodes passed ten consecutive runs with its limits unchanged: seeds 44, 43, 45, 44, 46, 47, 44, 48, 49 and 44. Each accepted all 84 honest deltas, and the longest time between openings was 40.7 s of 40.
 The first three ran before the fixes of 11 and 12. So the election was not rewritten: without a failing run, nothing could show that a new rule is better. Ten runs do not prove that no such case is left.
 
-## 13: a slow link with a slow disk (reproduced only through the simulator's relay)
+A model testing these fixes then reproduced it on 3 nodes with the `full` preset. One link had 0.1 MB/s for 20 s, and 0.2 to 4 s before the close another had instead. Four rounds ended 11.5, 6.8, 13.8 and 16.0 s
+after the deadline, at a load of about 90; the default budget is 15 s. Without the first slow link they ended after 2.2, 6.2, 3.4 and 6.1 s, at a load of 30 to 60.
+
+**Cause.** The plan omits the recovered node, and a bare majority has no reference for its stripes. So only the probes can find the new slow node.
+
+- **Fixed.** A recovery probe waited up to 5 s for its reference, which was the new slow node, and delayed that node's own check. It now waits only as long as its result needs.
+- **Open.** If the reduction saturates the slow link, three probes must each run to their timeout of 2 s, and a lost connection starts them again. Fewer or shorter probes would take a paused process for a slow node, which is 27.
+
+**Test.** `tests/deterministic/test_probe_timing.py`; the open part is expected to fail.
+
+## 13: a slow link with a slow disk (no bug of the nodes: only a starved relay of the simulator shows it)
 
 | Run | Result |
 |---|---|
 | `double-faults.toml` | Stopped by the run's own 10-minute timeout in round 9. Round 1, which has no fault, took 137 s, and round 3 took 54 s. Each of 8 rounds accepted all 14 honest deltas. |
 | The same again | **Failed** the schedule: round 4 opened 115.7 s after round 3. All 126 honest deltas were accepted, and no other check failed. |
+| The same by another model, at a load of 55 to 80 | Passed every check: 126 of 126, and at most 40.2 s between openings |
 | 5 nodes in network namespaces, 0.1 MB/s on the link of etcd's leader and on another node's disk, four times for 36 s | Passed: 70 of 70, and at most 40.3 s between openings |
 
 In the failed round, every node lost every peer, also on links without a fault, and the simulator ended the 36 s faults after 44.7 s. So its one event loop, which relays all traffic between the nodes, was starved.

@@ -12,7 +12,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.concurrency.timing import FAILURE_TIMEOUT_S, PROBE_INTERVAL_S, SLOW_NODE_EXPIRY_S
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S, MIN_REQUEST_LAG_S, PROBE_INTERVAL_S, SLOW_NODE_EXPIRY_S
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.errors import RefusalError
 from coframe.storage.blobs.layout import STRIPE_SIZE
@@ -104,7 +104,12 @@ class PeerProber:
             elif loop.time() >= self._idle_until.get(node_index, 0):
                 pass_count = self._pass_counts.pop(node_index, 0)
                 with suppress(RefusalError):
-                    result = await self._compare_nodes(node_index, references[pass_count % len(references)], pass_count)
+                    time_s = await self._measure_probe(node_index, pass_count)
+                    # The node passes if the reference takes longer, and a slow reference must not delay its own check.
+                    reference_s = await self._measure_probe(
+                        references[pass_count % len(references)], pass_count, time_s + MIN_REQUEST_LAG_S
+                    )
+                    result = self._build_comparison(node_index, time_s, reference_s)
                     if result.get_excess(RECOVERY_TIME_FACTOR) > CLEAR_EXCESS_S:
                         self._idle_until[node_index] = loop.time() + IDLE_TIME_FACTOR * min(
                             result.time_s, PROBE_INTERVAL_S
@@ -141,12 +146,12 @@ class PeerProber:
         is_timed_out = time_s >= MAX_PROBE_TIME_S > reference_s
         return Comparison(math.inf if is_timed_out else time_s - SLOW_START_ROUND_TRIPS * round_trip_s, reference_s)
 
-    async def _measure_probe(self, node_index: int, size_index: int) -> float:
+    async def _measure_probe(self, node_index: int, size_index: int, max_time_s: float = math.inf) -> float:
         """Return the duration, or the timeout if the probe reaches it."""
         size, loop = PROBE_SIZES[size_index], asyncio.get_running_loop()
         body, request = allocate_buffer(min(size, STRIPE_SIZE)), ProbeWrite() if size_index else Ping()
         body[:] = bytes(len(body))
-        timeout_s = MAX_PROBE_TIME_S if size_index else min(FAILURE_TIMEOUT_S, MAX_PROBE_TIME_S)
+        timeout_s = min(max_time_s, MAX_PROBE_TIME_S, math.inf if size_index else FAILURE_TIMEOUT_S)
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 started_at = loop.time()
