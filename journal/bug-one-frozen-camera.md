@@ -2,7 +2,7 @@
 
 **Found by:** a model testing the fixes to the site, after another tester's lead.
 
-**How it showed.** In a pool with two cameras, a default site whose second camera repeated one frame submitted. Its payload had a cosine of 0.97 with that frame's features, against a median of 0.62 for the episode's other frames. With a moving camera it was 0.13.
+**How it showed.** In a pool with two cameras, a default site whose second camera repeated one frame submitted. Its payload had a cosine of 0.96 with that frame's features, against a median of 0.63 for the episode's frames, and the best match was the adjacent frame. With a moving camera the cosine was 0.52.
 
 **Cause.** The variety check compared features, and the stem mixes all cameras into each feature.
 
