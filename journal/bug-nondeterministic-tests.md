@@ -23,3 +23,6 @@ meanwhile. They now hold a reservation. No test binds a fixed port.
 - Nodes of earlier releases, and nodes with the `slow_disk` fault, which has its own `sitecustomize`, draw random round secrets.
 - These fault tests have real deadlines, which were not changed, and can fail on an overloaded machine: both of `tests/system/test_schedule.py`,
   `test_full_disks_on_all_nodes_cost_no_site_its_place`, `test_stale_and_silent_sites_do_not_stall_the_round`, and the probes' tests in `tests/storage/blobs/test_slow_nodes.py`.
+
+**A fix that failed at first.** `fixed_challenges` also changed the validation scales of a calibration, whose cached result all tests share. A pool's gates then depended on which test ran first, and one
+test failed in a full run. It looked like a data race in the gates, but 112 repeated simulations on 16 threads and 50 calibrations were equal, and the patch alone gave the wrong value. The fixture now leaves calibrations alone.

@@ -4,7 +4,12 @@ from pathlib import Path
 
 import pytest
 
+from coframe.aggregation.assets import decode_assets
+from coframe.model.data import EpisodeSource
+from coframe.protocol.encoding import derive_bytes
+from coframe.simulation.federation import Federation, TrainingSite
 from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
+from tests.fixed_secrets.secret_patches import derive_without_record_hash
 
 
 def collect_round_draws(directory: Path) -> list[object]:
@@ -22,3 +27,13 @@ def test_two_pools_share_their_draws_only_under_the_fixture(tmp_path: Path, requ
     assert not set(collect_round_draws(tmp_path / "random-1")) & set(collect_round_draws(tmp_path / "random-2"))
     request.getfixturevalue("fixed_challenges")
     assert collect_round_draws(tmp_path / "fixed-1") == collect_round_draws(tmp_path / "fixed-2")
+
+
+def test_fixed_challenges_do_not_change_a_calibration(monkeypatch) -> None:
+    definition = create_definition(local_steps=20, quorum=1)
+    sites = [TrainingSite(EpisodeSource(decode_assets(definition.assets_bytes).validation))]
+    verdicts = []
+    for function in (derive_bytes, derive_without_record_hash):
+        monkeypatch.setattr("coframe.aggregation.gates.derive_bytes", function)
+        verdicts.append(Federation(definition, 1, 1).run_round(sites).verdicts)
+    assert verdicts[0] == verdicts[1]

@@ -12,6 +12,7 @@ from types import ModuleType, SimpleNamespace
 from typing import Any
 
 MODULES_VARIABLE = "COFRAME_TEST_PATCHED_MODULES"  # Keys of PATCHES, separated by spaces.
+SIMULATED_DELTA_ID_SIZE = 40  # Of a ``Federation``. A commitment's hash has 32 bytes.
 
 
 def derive_round_secret(byte_count: int) -> str:
@@ -26,10 +27,15 @@ def derive_site_secret(byte_count: int) -> bytes:
 
 
 def derive_without_record_hash(label: str, *parts: bytes, **options: Any) -> bytes:
-    """Omit the hashes of the round record and of the commitment, which cover random keys and ports."""
+    """Omit the hashes of the round record and of the commitment, which cover random keys and ports.
+
+    A calibration must stay as it is, because all tests share its cached result.
+    """
     from coframe.protocol.encoding import derive_bytes
 
     omitted_index = {"trace context": 0, "challenge seed": 1, "checked probes": 1, "validation scale": 1}.get(label)
+    if label in ("checked probes", "validation scale") and len(parts[1]) == SIMULATED_DELTA_ID_SIZE:
+        omitted_index = None
     return derive_bytes(label, *(part for index, part in enumerate(parts) if index != omitted_index), **options)
 
 

@@ -86,6 +86,17 @@ def test_sites_leave_a_stalled_node_only_for_a_majority_that_is_not(stalled_node
     assert group.get_impaired_nodes(includes_stalled=False) == set()
 
 
+def test_node_is_avoided_for_lack_of_an_api_worker_only_once_it_has_had_one():
+    settings = SimpleNamespace(node_index=0, node_count=3, majority=2)
+    group = peers.Peers(settings, None, SimpleNamespace(has_contact=True, is_stalled=False), None, frozenset)
+    group._replies[1], results = Heartbeat(True, False, True), []
+    for has_api_worker in (False, True, False, None, False):  # None stands for a restart.
+        reply = Heartbeat(True, False, True, has_api_worker=has_api_worker)
+        group._replies[2] = None if has_api_worker is None else reply
+        results.append(group.get_impaired_nodes(includes_stalled=False))
+    assert results == [set(), set(), {2}, set(), set()]
+
+
 def test_plan_keeps_existing_sums_and_spreads_lost_deltas():
     plan = assign_participants(list("abcdef"), {0: ["a", "b", "refused"], 2: ["b", "c", "d"]})
     assert plan == [["a", "e"], ["b", "c", "d", "f"]]

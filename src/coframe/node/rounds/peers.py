@@ -113,6 +113,7 @@ class Peers:
         self._get_suspected_nodes = get_suspected_nodes
         self._has_api_worker = has_api_worker
         self._reaches_peer_ports = reaches_peer_ports
+        self._started_nodes: set[int] = set()  # They have had an API worker since they began to answer.
         self._lagging_until: dict[int, float] = {}
         self._replied_at: dict[int, float] = {}
         self._replies: dict[int, Heartbeat | None] = {
@@ -174,12 +175,17 @@ class Peers:
         return {index: heartbeat for index, heartbeat in available.items() if index not in slow}
 
     def get_impaired_nodes(self, includes_stalled: bool) -> set[int]:
-        """Return the working nodes that cannot answer a site now, if the other working nodes are a majority."""
+        """Return the working nodes that cannot answer a site now, if the other working nodes are a majority.
+
+        A starting node refuses connections, and serves as soon as it accepts them, before any heartbeat says so.
+        """
         working = self.get_working_nodes()
+        self._started_nodes &= self.get_answering_nodes().keys()
+        self._started_nodes |= {index for index, heartbeat in working.items() if heartbeat.can_serve}
         impaired = {
             index
             for index, heartbeat in working.items()
-            if (includes_stalled and heartbeat.is_stalled) or not heartbeat.can_serve
+            if (includes_stalled and heartbeat.is_stalled) or (index in self._started_nodes and not heartbeat.can_serve)
         }
         return impaired if len(working) - len(impaired) >= self.majority else set()
 
