@@ -1,6 +1,7 @@
 """Tells a node that is restarting from one that is failing."""
 
 import asyncio
+import os
 import time
 
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, SLOW_NODE_EXPIRY_S
@@ -8,6 +9,7 @@ from coframe.node.api.node_routes import fetch_node_set_status
 from coframe.node.control import ControlClient
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.node_set import fetch_node_set
+from coframe.node.workers.worker import ROLE_CHANGE_VARIABLE
 from coframe.protocol.encoding import Message
 from coframe.protocol.errors import CoframeError
 
@@ -41,4 +43,5 @@ async def is_pool_switching(runtime: NodeRuntime) -> bool:
         return False
     if node_set.worker_generation != runtime.blobs.peers.generation:
         return True
-    return has_started_recently() and (await fetch_node_set_status(runtime)).pending_step is not None
+    is_recent = time.monotonic() - float(os.environ.get(ROLE_CHANGE_VARIABLE, "-inf")) < STARTUP_DURATION_S
+    return is_recent and (await fetch_node_set_status(runtime)).pending_step is not None

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import math
 import os
 import time
 from collections.abc import Iterator
@@ -21,7 +22,13 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import claim_data_directory, maintain_owner_files
 from coframe.node.settings import NodeSettings, is_listed, load_settings
 from coframe.node.start_checks import check_node_files, prepare_stored_state
-from coframe.node.workers.worker import LOG_LEVEL_VARIABLE, WORKER_NODE_VARIABLE, configure_process, run_until_signal
+from coframe.node.workers.worker import (
+    LOG_LEVEL_VARIABLE,
+    ROLE_CHANGE_VARIABLE,
+    WORKER_NODE_VARIABLE,
+    configure_process,
+    run_until_signal,
+)
 from coframe.protocol.errors import CoframeError
 from coframe.storage.blobs.status import delete_status_files
 
@@ -60,10 +67,13 @@ def list_worker_commands(directory: NodeDirectory, settings: NodeSettings) -> li
     ]
 
 
-async def _supervise_worker(command: list[str], settings: NodeSettings, may_serve: asyncio.Event) -> None:
+async def _supervise_worker(
+    command: list[str], settings: NodeSettings, may_serve: asyncio.Event, role_changed_at: float
+) -> None:
     # With an arena for each thread, glibc keeps about 200 MB of freed memory a node; see journal/data-path.md.
     environment = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_ARENA_MAX": "1", **os.environ}
     environment |= {WORKER_NODE_VARIABLE: str(settings.node_index), LOG_LEVEL_VARIABLE: settings.log_level}
+    environment[ROLE_CHANGE_VARIABLE] = str(role_changed_at)
     restart_delay_s = MIN_RESTART_DELAY_S
     while True:
         process = await asyncio.create_subprocess_exec(
@@ -110,12 +120,14 @@ async def _run_workers(state: SupervisorState, replica: MetadataReplica, command
         await asyncio.Event().wait()
 
     draining_commands = [["coframe.node.workers.draining_worker", str(state.directory.path)]]
+    role_changed_at = -math.inf
     while True:
         _, is_serving, is_draining = role = get_role()
         may_serve = asyncio.Event()
         role_commands = commands if is_serving else draining_commands if is_draining else []
-        workers = [_supervise_worker(command, settings, may_serve) for command in role_commands]
+        workers = [_supervise_worker(command, settings, may_serve, role_changed_at) for command in role_commands]
         await run_until_first(wait_for_other_role(role), release_workers(may_serve, is_serving), *workers)
+        role_changed_at = time.monotonic()
 
 
 async def _warn_about_certificates(directory: NodeDirectory) -> None:
