@@ -31,7 +31,7 @@ after the deadline, at a load of about 90; the default budget is 15 s. Without t
 
 **Cause.** The plan omits the recovered node, and a bare majority has no reference for its stripes. So only the probes can find the new slow node.
 
-- **Fixed.** A recovery probe waited up to 5 s for its reference, which was the new slow node, and delayed that node's own check. It now waits only as long as its result needs.
+- **Fixed.** A recovery probe waited up to 5 s for its reference, which was the new slow node, and delayed that node's own check. It now waits only as long as its result needs. The four rounds then took 8.1 to 9.6 s, at a load of 13 to 50.
 - **Open.** If the reduction saturates the slow link, three probes must each run to their timeout of 2 s, and a lost connection starts them again. Fewer or shorter probes would take a paused process for a slow node, which is 27.
 
 **Test.** `tests/deterministic/test_probe_timing.py`; the open part is expected to fail.
@@ -50,4 +50,4 @@ That workload cannot judge the schedule on a loaded machine. Release 0.3.0 was n
 
 ## 27: healthy nodes count as slow (no bug)
 
-Being slow only moves work and sites to other nodes, and only while those are a majority. No result depends on it, and a site that must leave such a node now gets its time back. It was not measured again.
+Being slow only moves work and sites to other nodes, and only while those are a majority. No revision depends on it, and a site that must leave such a node now gets its time back, as does a site that was withholding its answer there. It was not measured again.

@@ -1,10 +1,13 @@
 """Memory errors during the encoding of a stripe, and stripes that take longer than the publisher's takeover delay."""
 
 import asyncio
+import math
 from contextlib import asynccontextmanager
 
 import pytest
+from msgspec.structs import replace
 
+from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import SUM_STRIPE_PATH
 from coframe.protocol.encoding import FORMAT_VERSION
 from tests.deterministic.control import SimulatedControlClient
@@ -72,14 +75,35 @@ def run_round_with_slow_stripes(world: World, read_chunks):
     return {event.process for event in world.trace if event.name == "revision_requested"}
 
 
+async def read_slowly(data, duration_s=SLOW_STRIPE_S):
+    for offset in range(len(data)):
+        await asyncio.sleep(duration_s / len(data))
+        yield data[offset : offset + 1], True
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_slow_reduction_that_advances_gets_no_second_attempt(seed):
-    async def read_slowly(data):
-        for offset in range(len(data)):
-            await asyncio.sleep(SLOW_STRIPE_S / len(data))
-            yield data[offset : offset + 1], True
-
     assert len(run_round_with_slow_stripes(World(seed, node_count=3), read_slowly)) == 1
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_second_director_joins_an_attempt_whose_stripes_are_arriving(seed, monkeypatch):
+    world, transfer_count, build_heartbeat = World(seed, node_count=3), 0, Peers.build_heartbeat
+    first_started_at = math.inf
+
+    def read_and_count(data):
+        nonlocal transfer_count, first_started_at
+        transfer_count, first_started_at = transfer_count + 1, min(first_started_at, asyncio.get_running_loop().time())
+        return read_slowly(data, duration_s=10)
+
+    def hide_publication(peers):
+        """As when the saturated links stall the publisher's etcd member."""
+        is_visible = asyncio.get_running_loop().time() < first_started_at + 2
+        return replace(build_heartbeat(peers), is_publishing=peers.is_publishing and is_visible)
+
+    monkeypatch.setattr(Peers, "build_heartbeat", hide_publication)
+    assert len(run_round_with_slow_stripes(world, read_and_count)) > 1
+    assert transfer_count == 6
 
 
 def test_reduction_whose_stripes_stop_arriving_is_taken_over():

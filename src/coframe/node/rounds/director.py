@@ -2,12 +2,13 @@
 
 import asyncio
 import secrets
-from collections import Counter
-from collections.abc import Awaitable, Mapping, Sequence
+from collections import Counter, deque
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from itertools import combinations as list_subsets
 from typing import TypeVar
 
 import structlog
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first, start_task
 from coframe.node.control import ControlClient
@@ -19,6 +20,7 @@ from coframe.protocol.errors import IntegrityError, UnavailableError
 
 # A failed attempt makes every node rebuild a wrong sum, and a node that is out of resources name itself.
 FULL_ATTEMPT_COUNT = 3
+REMEMBERED_ATTEMPT_COUNT = 64
 
 T = TypeVar("T")
 logger = structlog.get_logger()
@@ -48,9 +50,11 @@ def select_attempt_nodes(node_indices: Sequence[int], majority: int, failure_cou
 
 
 class ReductionDirector:
-    def __init__(self, control: ControlClient, peers: Peers) -> None:
+    def __init__(self, control: ControlClient, peers: Peers, get_advancing_plan: Callable[[], Plan | None]) -> None:
         self._control = control
         self._peers = peers
+        self._get_advancing_plan = get_advancing_plan
+        self._attempt_ids: deque[str] = deque(maxlen=REMEMBERED_ATTEMPT_COUNT)  # Those that this node has directed.
         self._failures: tuple[tuple[int, list[int]], int] = (0, []), 0  # A round and its connected nodes; a count.
 
     async def restore_sums(self, active: ActiveRound, node_indices: list[int]) -> None:
@@ -80,7 +84,18 @@ class ReductionDirector:
             if needs_adjustment:
                 node_indices = sorted(await self._call_nodes(active, plan.node_indices, ADJUST_PATH, bool, plan))
             if not needs_adjustment or node_indices == plan.node_indices:
-                return await self._collect_majority(plan)
+                return await self._collect_majority(self._join_advancing_attempt(plan))
+
+    def _join_advancing_attempt(self, plan: Plan) -> Plan:
+        """Return another director's equal plan if its stripes are arriving: a second attempt would share the links.
+
+        A node joins each attempt once, because a failed one may have left a wrong stripe in a cache.
+        """
+        other = self._get_advancing_plan()
+        if other and other.attempt_id not in self._attempt_ids and other == replace(plan, attempt_id=other.attempt_id):
+            plan = other
+        self._attempt_ids.append(plan.attempt_id)
+        return plan
 
     async def _create_plan(
         self, active: ActiveRound, node_indices: list[int], accepted: Sequence[str]

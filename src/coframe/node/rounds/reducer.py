@@ -20,7 +20,7 @@ from xxhash import xxh3_64_hexdigest
 
 from coframe.aggregation.partial_sum import Stripe
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
-from coframe.concurrency.timing import FAILOVER_S
+from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 from coframe.formats import get_round_format
 from coframe.node.control import ControlClient, Handler
 from coframe.node.http_buffers import build_reply, receive_buffer, send_buffer
@@ -104,6 +104,12 @@ class Reducer:
         self._combinations: TaskCache[str, Combination] = TaskCache(1)
         self._input_errors: asyncio.Queue[IntegrityError] = asyncio.Queue()
         self.slow_stripe_progress_at = -math.inf  # The last chunk of a stripe that has taken over ``FAILOVER_S``.
+        self._advancing: tuple[Plan | None, float] = None, -math.inf  # The same for ``HEARTBEAT_INTERVAL_S``.
+
+    def get_advancing_plan(self) -> Plan | None:
+        """Return the plan whose stripes this node is still receiving, if there is one."""
+        plan, received_at = self._advancing
+        return plan if time.monotonic() - received_at < FAILURE_TIMEOUT_S else None
 
     async def raise_input_error(self) -> NoReturn:
         """End the core worker once the round's inputs are damaged in its memory. Its restart loads them again."""
@@ -191,20 +197,22 @@ class Reducer:
         if source_index == self._node_index:
             return await self._export_sum_stripe(plan, self._node_index)
         async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{self._node_index}", plan) as response:
-            return await self._receive_stripe(response)
+            return await self._receive_stripe(plan, response)
 
     async def _get_update_stripe(self, plan: Plan, source_index: int) -> UpdateStripe:
         if source_index == self._node_index:
             return await self._update_stripes.get_result(plan.attempt_id, partial(self._combine_stripe, plan))
         async with self._control.open_reply(source_index, UPDATE_STRIPE_PATH, plan) as response:
-            data, headers = await self._receive_stripe(response), response.headers
+            data, headers = await self._receive_stripe(plan, response), response.headers
         return UpdateStripe(data, int(headers[CHECKSUM_HEADER]), headers.get(DIGEST_HEADER) or xxh3_64_hexdigest(data))
 
-    async def _receive_stripe(self, response: ClientResponse) -> Bytes:
+    async def _receive_stripe(self, plan: Plan, response: ClientResponse) -> Bytes:
         started_at = time.monotonic()
 
         def record_chunk() -> None:
-            if (now := time.monotonic()) - started_at > FAILOVER_S:
+            if (now := time.monotonic()) - started_at > HEARTBEAT_INTERVAL_S:
+                self._advancing = plan, now
+            if now - started_at > FAILOVER_S:
                 self.slow_stripe_progress_at = now
 
         return await receive_buffer(response, record_chunk)

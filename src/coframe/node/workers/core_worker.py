@@ -68,9 +68,9 @@ class CoreWorker:
         )
         self._follower = RoundFollower(runtime, ledger, view, records, self.peers, wakeups.notify)
         self._opener = Opener(runtime, ledger, view, records, self.peers, wakeups.notify)
-        reduction = ReductionDirector(control, self.peers)
-        publisher = Publisher(ledger, records, reduction)
         self._reducer = Reducer(self.peers, runtime.blobs, control, self._follower)
+        reduction = ReductionDirector(control, self.peers, self._reducer.get_advancing_plan)
+        publisher = Publisher(ledger, records, reduction)
         self._controller = Controller(
             ledger,
             view,
