@@ -6,8 +6,8 @@
 
 **Cause.** The variety check compared features, and the stem mixes all cameras into each feature.
 
-**Fix.** With several cameras, each buffered frame keeps an 8 x 8 gray thumbnail for each camera, and each camera needs 16 distinct ones. The radius is in gray levels, because the public episodes have no pixels. One real episode of 9 s has over 130. A camera of one uniform color is exempt: it is a placeholder, and has no scene.
+**Fix.** With several cameras, each buffered frame keeps a 16 x 16 gray thumbnail for each camera, and each camera needs 16 distinct ones. The tolerance is in gray levels, because the public episodes have no pixels. A frame of one uniform color is not counted: it is a placeholder, and has no scene. [The first version](bug-camera-variety-thresholds.md) had two faults.
 
 **Test.** `tests/logs/test_camera_variety.py`
 
-**Cost.** 64 bytes for each camera and buffered frame. A site declines if one of its cameras sees almost no motion.
+**Cost.** 256 bytes for each camera and buffered frame. A site declines if one of its cameras sees almost no motion.

@@ -5,7 +5,7 @@ from contextlib import closing, nullcontext
 import numpy as np
 import pytest
 
-from coframe.model.variety import InsufficientVarietyError
+from coframe.model.variety import InsufficientVarietyError, check_camera_variety, compute_thumbnails
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.logs import LogOptions, open_logs, read_public_data
@@ -24,7 +24,9 @@ NOISE = np.random.default_rng(0).integers(0, 2, (120, *FRAME.shape), np.uint8)
         pytest.param(lambda frames: frames, False, id="moving"),
         pytest.param(lambda frames: np.concatenate([[FRAME] * 80, frames[80:]]), False, id="often_idle"),
         pytest.param(np.zeros_like, False, id="placeholder"),
+        pytest.param(lambda frames: np.concatenate([0 * frames[:60], frames[60:]]), False, id="placeholder_and_moving"),
         pytest.param(lambda frames: np.stack([FRAME] * len(frames)), True, id="frozen"),
+        pytest.param(lambda _: np.stack([0 * FRAME] * 60 + [FRAME] * 60), True, id="placeholder_and_frozen"),
         pytest.param(lambda _: FRAME + NOISE, True, id="frozen_with_noise"),
     ],
 )
@@ -39,3 +41,11 @@ def test_moving_camera_does_not_hide_a_frozen_one(tmp_path, edit_frames, is_decl
         logs.select_stem(stem)
         with pytest.raises(InsufficientVarietyError, match="wrist' is 1,") if is_declined else nullcontext():
             logs.sample_transitions(1024, b"seed")
+
+
+def test_small_moving_object_before_a_static_background_is_varied():
+    """The object is one pixel of the default stem's 16 x 16, with a contrast of 12 levels, at one of 40 positions."""
+    generator = np.random.default_rng(0)
+    frames = np.tile(generator.integers(0, 200, (16, 16, 3), np.uint8), (400, 1, 1, 1))
+    frames[np.arange(400), generator.integers(4, 9, 400), generator.integers(4, 12, 400)] += 12
+    check_camera_variety(compute_thumbnails(frames[None]), ["room"], generator)

@@ -242,7 +242,7 @@ def build_tiling_model(repeat_count):
 
 
 def test_encoder_with_a_tensor_of_a_terabyte_is_refused_before_it_runs():
-    with pytest.raises(EncoderError):
+    with pytest.raises(EncoderError, match="the encoder fails on an input"):
         IsolatedEncoder(build_tiling_model(1 << 15), (8, 8)).load()
 
 

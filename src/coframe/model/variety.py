@@ -24,8 +24,10 @@ _FRAME_DISTANCE_FRACTION = 1 / 16
 # example with a probability below 1e-6.
 _VARIED_SHARE = 0.2
 _SAMPLE_SIZE = 1024
-_THUMBNAIL_SIDE = 8
-_THUMBNAIL_SQUARED_RADIUS = 32  # In gray levels, over all cells. It covers rounding and the noise that the means leave.
+_THUMBNAIL_SIDE = 16
+# Two thumbnails are equal if no cell differs by more gray levels. In a sum over the cells, the noise of a static
+# background would outweigh a robot that covers few of them.
+_THUMBNAIL_TOLERANCE = 4
 
 
 class InsufficientVarietyError(CoframeError):
@@ -39,12 +41,15 @@ class Variety(NamedTuple):
     action_count: float
 
 
+def _compute_effective_count(is_equal: NDArray[np.bool_]) -> float:
+    """Return the largest n such that _VARIED_SHARE of the examples each equal at most 1/n of the examples."""
+    return 1 / float(np.quantile(is_equal.mean(axis=1), _VARIED_SHARE, method="higher"))
+
+
 def _count_distinct_rows(rows: Int16Array, squared_radius: float) -> float:
-    """Return the largest n such that _VARIED_SHARE of `rows` each have at most 1/n of `rows` within the radius."""
     sample = rows[:: -(-len(rows) // _SAMPLE_SIZE)].astype(np.float64)  # Sums of int16 products are exact.
     norms = np.square(sample).sum(axis=1)
-    neighbor_shares = (norms[:, None] + norms - 2 * sample @ sample.T <= squared_radius).mean(axis=1)
-    return 1 / float(np.quantile(neighbor_shares, _VARIED_SHARE, method="higher"))
+    return _compute_effective_count(norms[:, None] + norms - 2 * sample @ sample.T <= squared_radius)
 
 
 def measure_variety(transitions: Transitions, public_episodes: Episodes) -> Variety:
@@ -89,16 +94,21 @@ def compute_thumbnails(frames: NDArray[np.uint8]) -> NDArray[np.int8]:
     return np.ascontiguousarray(levels.swapaxes(0, 1), np.int8)
 
 
-def check_camera_variety(thumbnails: NDArray[np.int8], camera_names: Sequence[str]) -> None:
+def check_camera_variety(
+    thumbnails: NDArray[np.int8], camera_names: Sequence[str], generator: np.random.Generator
+) -> None:
     """Raise `InsufficientVarietyError` if one camera of `thumbnails` [example, camera, cell] has too few frames.
 
     The stem mixes the cameras, so in the features a moving camera hides a frozen one.
     """
-    for name, rows in zip(camera_names, thumbnails.swapaxes(0, 1).astype(np.int16), strict=True):
-        is_uniform = np.square(rows, dtype=np.int32).sum(axis=1) <= _THUMBNAIL_SQUARED_RADIUS
-        if is_uniform.mean() >= _VARIED_SHARE:  # A placeholder for an absent camera discloses no scene.
+    sample = generator.choice(thumbnails, min(len(thumbnails), _SAMPLE_SIZE), replace=False)
+    for name, all_rows in zip(camera_names, sample.swapaxes(0, 1).astype(np.int16), strict=True):
+        # A uniform frame is a placeholder for an absent camera. It discloses no scene, and hides no other frame.
+        rows = all_rows[np.abs(all_rows).max(axis=1) > _THUMBNAIL_TOLERANCE]
+        if len(rows) < _VARIED_SHARE * len(all_rows):
             continue
-        if (count := _count_distinct_rows(rows, _THUMBNAIL_SQUARED_RADIUS)) < MIN_DISTINCT_FRAME_COUNT:
+        is_equal = np.array([np.abs(rows - row).max(axis=1) <= _THUMBNAIL_TOLERANCE for row in rows])
+        if (count := _compute_effective_count(is_equal)) < MIN_DISTINCT_FRAME_COUNT:
             raise InsufficientVarietyError(
                 f"the logs have too little variety: the effective number of distinct frames of camera {name!r} is "
                 f"{int(count)}, expected at least {MIN_DISTINCT_FRAME_COUNT}; a delta and its audit would disclose "

@@ -152,7 +152,7 @@ class LogSource:
         with self._buffer_lock:
             thumbnails = self._buffer.get_thumbnails()
         if thumbnails is not None:
-            check_camera_variety(create_generator(seed).permutation(thumbnails), self.logs.selected_cameras)
+            check_camera_variety(thumbnails, self.logs.selected_cameras, create_generator(seed))
 
     def sample_buffered(self, max_count: int, seed: bytes) -> Transitions:
         """Return up to `max_count` distinct transitions, and leave the refills to `sample_transitions`."""
