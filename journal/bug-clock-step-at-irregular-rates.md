@@ -10,4 +10,4 @@
 
 **Test.** `tests/logs/test_bag_faults.py::test_clock_step_at_a_lower_frame_rate_is_found`, `tests/logs/test_bag_faults.py::test_late_message_at_an_irregular_rate_is_not_a_clock_step`
 
-**Cost.** Missed steps of 1.2 to 3 periods rose from 200 to 296 of 2,400. All are in irregular topics, where such a step looks like a late message. It reorders a few frames.
+**Cost.** Missed steps of 1.2 to 3 periods rose from 200 to 296 of 2,400. All are in irregular topics, where such a step looks like a late message. It reorders a few frames. [A line through the times](bug-short-clock-step-among-irregular-frames.md) finds most of them.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/logs/test_changed_logs.py::test_episodes_with_equal_starts_are_not_copies`
 
-**Cost.** The file of sides has 9 keys for each episode. The first start after the upgrade reads two frames of every episode. With the other fixes of the readers, 5,000 HDF5 episodes took 34 CPU-seconds at the first start, against 9, and 0.5 at a restart, against 0.2 (one run each).
+**Cost.** The file of sides has 10 keys for each episode. The first start after the upgrade reads two frames of every episode. With the other fixes of the readers, 5,000 HDF5 episodes took 34 CPU-seconds at the first start, against 9, and 0.5 at a restart, against 0.2 (one run each).

@@ -148,3 +148,14 @@ def read_frame_ids(path, expected_frames=None, **options):
             np.testing.assert_array_equal(clip.frames[0], expected_frames[frame_ids])
         read_ids.update(starts.tolist(), ends.tolist())
     return read_ids
+
+
+def count_corrupt_vp9_frames(directory, seed, jitter_periods):
+    """Read a topic that changes its rate twice and loses 30% of its messages."""
+    generator, (packets, frames) = np.random.default_rng(seed), encode_stream("vp9", 260)
+    times = np.cumsum(np.repeat([1.5, 1, 1.5], [80, 100, 80])) + jitter_periods * generator.uniform(-1, 1, 260)
+    deliveries = [(index, 0) for index in np.flatnonzero(generator.random(260) > 0.3)]
+    bag_writers.write_mcap(directory, list_video_messages("vp9", packets, (40 * times).tolist(), deliveries))
+    logs, intact_frames = open_logs(directory), set(map(bytes, frames))
+    episodes = (logs.read_frames(episode, 0, episode.frame_count, FRAME_SIZE)[0] for episode in logs.episodes)
+    return sum(bytes(frame) not in intact_frames for episode in episodes for frame in episode)

@@ -1,15 +1,23 @@
 """Bags with clock steps, duplicate or lost video messages, and unusual layouts."""
 
+import io
+import struct
+from unittest.mock import Mock
+
 import av
 import numpy as np
 import pytest
+from PIL import Image
 
 from coframe.site.logs import LogError, open_logs
-from coframe.site.logs.ros.av1 import OrderHints, has_sequence_header
+from coframe.site.logs.images import decode_image
+from coframe.site.logs.ros.av1 import OrderHints, _SequenceHeader, has_sequence_header
 from coframe.site.logs.ros.camera import _convert_video_frame, convert_raw_image
+from coframe.site.logs.ros.clock import find_repeated_intervals
 from tests.logs import bag_writers
 from tests.logs.indexed_writers import (
     BAG_WRITERS,
+    count_corrupt_vp9_frames,
     encode_stream,
     list_image_messages,
     list_video_messages,
@@ -119,7 +127,14 @@ def test_single_channel_video_is_read_from_its_luma_plane(tmp_path, encoding, ce
 
 @pytest.mark.parametrize(
     ("height", "width", "padded_height", "padded_width"),
-    [(600, 800, 608, 800), (1080, 1920, 1088, 1920), (600, 600, 600, 608), (308, 410, 320, 416)],
+    [
+        (600, 800, 608, 800),
+        (1080, 1920, 1088, 1920),
+        (600, 600, 600, 608),
+        (308, 410, 320, 416),
+        (480, 640, 484, 640),
+        (96, 120, 128, 128),
+    ],
 )
 def test_padded_image_is_not_sheared(height, width, padded_height, padded_width):
     pixels = np.tile(np.random.default_rng(0).integers(0, 256, (width, 3), np.uint8), (height, 1, 1))
@@ -175,3 +190,66 @@ def test_late_message_at_an_irregular_rate_is_not_a_clock_step(tmp_path, times_m
         order[[index, index + 1]] = index + 1, index
     write_unsorted_bag(tmp_path, list_image_messages(order, times_ms[order].tolist()))
     assert open_logs(tmp_path).episodes.frame_counts.tolist() == [300]
+
+
+IRREGULAR_TIMES = {  # In frame periods.
+    "jitter": np.arange(120) + np.random.default_rng(3).uniform(-0.45, 0.45, 120),
+    "pairs": np.arange(120) // 2 * 2 + np.arange(120) % 2 * 0.02,
+    "bursts": np.array([index if index % 30 > 5 else index // 30 * 30 + 5 + index % 30 / 100 for index in range(120)]),
+}
+
+
+@pytest.mark.parametrize("pattern", IRREGULAR_TIMES)
+@pytest.mark.parametrize("step_periods", [1.3, 1.7, 2.6])
+def test_short_clock_step_among_irregular_frames_is_found(pattern, step_periods):
+    topic = Mock(iterate_messages=lambda *_: [Mock()])
+    for start in range(45, 75):
+        times = (33e6 * (IRREGULAR_TIMES[pattern] - step_periods * (np.arange(120) >= start))).astype(np.int64)
+        assert bool(find_repeated_intervals(topic, times, True)) == (np.diff(times) < 0).any(), start
+
+
+@pytest.mark.parametrize("pattern", IRREGULAR_TIMES)
+@pytest.mark.parametrize("delay_count", [1, 3, 12])
+def test_late_message_among_irregular_frames_is_no_clock_step_at_any_index(pattern, delay_count):
+    topic, times = Mock(iterate_messages=lambda *_: [Mock()]), (33e6 * IRREGULAR_TIMES[pattern]).astype(np.int64)
+    for index in range(45, 75):
+        stored_times = np.insert(np.delete(times, index), index + delay_count, times[index])
+        assert not find_repeated_intervals(topic, stored_times, True), index
+
+
+def test_frequent_vp9_losses_between_rate_changes_yield_no_corrupt_frame(tmp_path):
+    assert count_corrupt_vp9_frames(tmp_path, seed=91, jitter_periods=0.1) == 0
+
+
+def test_av1_keyframe_that_an_overlay_frame_shows_is_no_gap():
+    def build_frame(frame_type, is_shown, order_hint):
+        flag_count = 2 if frame_type == 0 and is_shown else 3 + (not is_shown)
+        bits = f"0{frame_type:02b}{is_shown:b}{'0' * flag_count}{order_hint:07b}".ljust(16, "0")
+        return b"\x32\x02" + int(bits, 2).to_bytes(2)
+
+    def detect_gaps(packets):
+        hints = OrderHints()
+        hints._sequence = _SequenceHeader(0, 0, 0, 7)
+        return list(map(hints.detect_gap, packets))
+
+    start = [build_frame(0, True, 0), build_frame(1, True, 1), build_frame(1, True, 2)]
+    overlay = build_frame(0, False, 0) + build_frame(1, True, 0)
+    assert detect_gaps([*start, overlay, build_frame(1, True, 1), build_frame(1, True, 3)]) == [False] * 5 + [True]
+
+
+@pytest.mark.parametrize(("luma_height", "chroma_height"), [(1080, 540), (1088, 544), (1088, 540), (1080, 544)])
+def test_nv12_planes_can_be_padded_separately(luma_height, chroma_height):
+    rows = np.random.default_rng(0).integers(0, 256, (1620, 16), np.uint8)
+    luma = np.pad(rows[:1080], ((0, luma_height - 1080), (0, 0)))
+    padded = np.vstack([luma, np.pad(rows[1080:], ((0, chroma_height - 540), (0, 0)))])
+    actual, expected = (
+        convert_raw_image(bag_writers.build_raw_image(item, "nv12", height=1080)) for item in (padded, rows)
+    )
+    np.testing.assert_array_equal(actual, expected)
+
+
+def test_exif_orientation_is_applied_despite_an_invalid_tag():
+    tags = struct.pack("<HHHI4sHHI4sI", 2, 274, 3, 1, b"\6", 282, 2, 3, b"72", 0)  # XResolution is a string.
+    pixels, file = create_moving_frames(1)[0], io.BytesIO()
+    Image.fromarray(np.rot90(pixels)).save(file, "PNG", exif=b"Exif\0\0II*\0\x08\0\0\0" + tags)
+    np.testing.assert_array_equal(decode_image(file.getvalue()), pixels)

@@ -139,3 +139,53 @@ def test_logs_with_only_held_out_episodes_raise_a_log_error(tmp_path):
     write_legacy_sides(tmp_path, {"demo_0"})
     with pytest.raises(LogError, match="no episode to train on"):
         open_source(tmp_path)
+
+
+def test_renumbered_episodes_with_other_pixels_and_an_idle_end_keep_their_sides(tmp_path):
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 20, frame_count=90)
+    with h5py.File(path, "a") as file:
+        for episode in file["data"].values():
+            episode["actions"][70:] = 0
+    expected_names = {f"demo_{int(name.removeprefix('demo_')) + 1}" for name in list_held_out_names(tmp_path)}
+    with h5py.File(path, "a") as file:
+        for index in reversed(range(20)):
+            file[f"data/demo_{index}/obs/top_image"][:] ^= 1
+            file.move(f"data/demo_{index}", f"data/demo_{index + 1}")
+    assert list_held_out_names(tmp_path) == expected_names
+
+
+def write_paused_bags(directory):
+    """Each bag has three parts of 10 frames, 500 ms apart."""
+    for bag_index in range(10):
+        times_ms = [10**6 * bag_index + 100 * index + 400 * (index // 10) for index in range(30)]
+        messages = list_image_messages(range(30 * bag_index, 30 * bag_index + 30), times_ms)
+        write_mcap(directory / "logs", messages, f"run{bag_index}")
+    return ("linear.x", "linear.y", "linear.z")
+
+
+def test_parts_of_a_held_out_bag_stay_held_out_without_its_first_part(tmp_path):
+    fields = write_paused_bags(tmp_path)
+    write_legacy_sides(tmp_path, {"run3"})
+    options = LogOptions(action_field=fields, maximum_gap_ms=300, episodes=("*:1", "*:2"))
+    assert list_held_out_names(tmp_path, logs=options) == {"run3:1", "run3:2"}
+
+
+def test_parts_of_a_bag_keep_its_side_when_an_option_splits_it(tmp_path):
+    fields = write_paused_bags(tmp_path)
+    names = list_held_out_names(tmp_path, logs=LogOptions(action_field=fields))
+    actual_names = list_held_out_names(tmp_path, logs=LogOptions(action_field=fields, maximum_gap_ms=300))
+    assert len(names) == 2 and actual_names == {f"{name}:{index}" for name in names for index in range(3)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unrelated episodes share the key of an idle start")
+def test_renamed_episode_with_an_idle_start_that_returns_after_the_upgrade_stays_held_out(tmp_path):
+    write_random_logs(path := tmp_path / "later.hdf5", 1, seed=1)
+    with h5py.File(path, "a") as file:
+        (episode := file["data/demo_0"])["actions"][:16] = 0
+        parts = episode["actions"][:16].tobytes(), episode["obs/top_image"][0].tobytes()
+    keys = np.array([episode_keys._derive_key("episode content", *parts)], np.uint64)
+    (tmp_path / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save({"held_out": keys, "training": keys[:0]}))
+    write_random_logs(tmp_path / "logs/a.hdf5", 1)
+    list_held_out_names(tmp_path)
+    path.rename(tmp_path / "logs/later.hdf5")
+    assert list_held_out_names(tmp_path) == {"demo_0"}

@@ -185,3 +185,12 @@ def test_surplus_frames_after_the_last_range_are_noted(tmp_path):
     write_v3_file(tmp_path, 0, FIRST_FILE, surplus_count=3)
     [note] = open_logs(tmp_path).findings.notes
     assert "lasts 2.100 s, but its last episode ends at 2.000 s" in note
+
+
+def test_subsampled_shared_video_is_read_after_its_last_episode_was_deleted(tmp_path):
+    ranges = {index: {"from_timestamp": index, "to_timestamp": index + 1} for index in range(3)}
+    write_v3_file(tmp_path, 0, {index: range(60 * index, 60 * index + 60, 2) for index in range(3)}, ranges)
+    write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(range(240)), rate=60)
+    logs = open_logs(tmp_path)
+    frames = np.concatenate([logs.read_frames(episode, 0, 30, FRAME_SIZE)[0] for episode in logs.episodes])
+    assert decode_frame_ids(frames).tolist() == list(range(0, 180, 2))

@@ -20,10 +20,15 @@ from coframe.site.logs import (
 from tests.logs import bag_writers, writers
 from tests.logs.indexed_writers import (
     CAMERA,
+    FPS,
+    FRAME_SIZE,
+    count_corrupt_vp9_frames,
     draw_frames,
     encode_stream,
+    list_image_messages,
     list_video_messages,
     read_frame_ids,
+    write_unsorted_bag,
     write_v2_episode,
     write_v3_file,
     write_video,
@@ -118,3 +123,57 @@ def test_regular_vp9_losses_throughout_a_topic_are_found(tmp_path):
     logs = open_logs(tmp_path)
     actual = logs.read_frames(logs.episodes[0], 0, logs.episodes[0].frame_count, frames.shape[1:3])[0]
     assert set(map(bytes, actual)) <= set(map(bytes, frames))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video with a surplus end")
+def test_surplus_frames_inside_a_shared_video_are_found(tmp_path):
+    write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
+    write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(np.insert(np.arange(90), 30, [999] * 3)))
+    read_frame_ids(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video at twice the rate")
+def test_video_with_a_doubled_rate_and_a_surplus_frame_for_each_row_is_not_subsampled(tmp_path):
+    write_v2_episode(tmp_path, 0, range(30), video_ids=range(60), rate=2 * FPS)
+    read_frame_ids(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of rows that start at one period")
+def test_rows_without_the_first_one_are_read_from_a_video_with_a_surplus_end(tmp_path):
+    write_v2_episode(tmp_path, 0, range(1, 30), np.arange(1, 30) / FPS, range(40))
+    assert read_frame_ids(tmp_path) == set(range(1, 30))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="AVI stores no presentation times for H.264")
+def test_h264_with_b_frames_in_an_avi_file_is_read(tmp_path):
+    write_v2_episode(tmp_path, 0, range(60))
+    with av.open(str(tmp_path / f"videos/{CAMERA}/0.mp4"), "w", format="avi") as container:
+        stream = container.add_stream("libx264", FPS, {"x264-params": "bframes=2:b-adapt=0:scenecut=0:threads=1"})
+        stream.codec_context.height, stream.codec_context.width = FRAME_SIZE
+        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in draw_frames(range(60))), None):
+            container.mux(stream.encode(frame))
+    assert read_frame_ids(tmp_path) == set(range(60))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VP9 has no counter, and jitter hides a lost message")
+def test_frequent_vp9_losses_with_rate_changes_and_jitter_are_found(tmp_path):
+    assert count_corrupt_vp9_frames(tmp_path, seed=53, jitter_periods=0.25) == 0
+
+
+def count_unreadable_episodes(directory, frame_ids, times_ms):
+    """The bag ends with a separate intact episode."""
+    messages = list_image_messages([*frame_ids, 1000, 1001], [*times_ms, 60_000, 60_040])
+    write_unsorted_bag(directory, messages)
+    return len(open_logs(directory).unreadable)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of a message that is written late")
+def test_short_clock_step_next_to_lost_frames_is_found(tmp_path):
+    frame_ids = np.delete(np.arange(60), [30, 33])
+    assert count_unreadable_episodes(tmp_path, frame_ids, (40 * frame_ids - 82 * (frame_ids >= 32)).tolist()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of a short clock step")
+def test_late_message_during_a_brief_rise_of_the_frame_rate_is_read(tmp_path):
+    times_ms, frame_ids = np.cumsum(np.repeat([80, 40, 80], [30, 4, 30])), np.r_[:31, 32, 31, 33:64]
+    assert count_unreadable_episodes(tmp_path, frame_ids, times_ms[frame_ids].tolist()) == 0

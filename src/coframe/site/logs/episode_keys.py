@@ -43,6 +43,7 @@ class ContentKeys(NamedTuple):
     actions: int  # Of those actions alone.
     start: int  # Of the first frame and 16 actions, which distinct episodes can share. Release 0.3.0 stored this.
     has_varied_start: bool
+    has_varied_actions: bool
 
 
 CONTENT_KEYS_TYPE = np.dtype([(name, np.uint64) for name in ContentKeys._fields])
@@ -52,7 +53,7 @@ def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> ContentKey
     reader, frames = episode.source.reader, range(episode.frame_count)
     images: list[Frame] = []
     if not frames:
-        return ContentKeys(episode_id, episode_id, episode_id, False)
+        return ContentKeys(episode_id, episode_id, episode_id, False, False)
     try:
         actions = first_actions = reader.read_vectors(episode.location, frames[:_HASHED_ROW_COUNT]).actions
         reader.read_images(episode.location, 0, [frames[:1]], images.append)
@@ -67,7 +68,9 @@ def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> ContentKey
         reader.read_images(episode.location, 0, [frames[len(actions) - 1 : len(actions)]], images.append)
     prefix_key = _derive_key("episode prefix", actions.tobytes(), *(image.tobytes() for image in images))
     has_varied_start = len(np.unique(first_actions, axis=0)) == len(first_actions)
-    return ContentKeys(prefix_key, _derive_key("episode actions", actions.tobytes()), start_key, has_varied_start)
+    has_varied_actions = len(np.unique(actions, axis=0)) >= _MIN_DISTINCT_ROW_COUNT
+    actions_key = _derive_key("episode actions", actions.tobytes())
+    return ContentKeys(prefix_key, actions_key, start_key, has_varied_start, has_varied_actions)
 
 
 def _compute_ending_key(episode: IndexedEpisode, content_key: int) -> int:

@@ -27,6 +27,7 @@ class EpisodeSource(NamedTuple):
     reader: EpisodeReader
     action_names: tuple[str, ...]
     state_names: tuple[str, ...]
+    recording_name: str  # A part of each episode's id.
 
 
 class IndexedEpisode(NamedTuple):
@@ -42,6 +43,11 @@ def _derive_episode_id(recording_name: str, episode_name: str) -> int:
     episode_name = episode_name.removesuffix(":0")  # A growing bag's first episode gets this suffix with the second.
     digest = derive_bytes("logged episode", os.fsencode(recording_name), os.fsencode(episode_name), length=8)
     return int.from_bytes(digest, "little")
+
+
+def derive_first_part_id(episode: IndexedEpisode) -> int:
+    """Return the id of the first episode of the bag that has `episode`, which is also that of an undivided bag."""
+    return _derive_episode_id(episode.source.recording_name, episode.name.rpartition(":")[0] or episode.name)
 
 
 def _load_record(descriptor: int, offset: int) -> Any:
@@ -68,15 +74,13 @@ class EpisodeFile:
         self._file.write(len(data).to_bytes(_LENGTH_SIZE, "little") + data)
         return offset
 
-    def append_episodes(
-        self, source: EpisodeSource, episodes: Sequence[LogEpisode], recording_name: str
-    ) -> NDArray[np.void]:
+    def append_episodes(self, source: EpisodeSource, episodes: Sequence[LogEpisode]) -> NDArray[np.void]:
         """Return a row of ROW_TYPE for each episode."""
         source_offset = self._append_record(source)
         rows = (
             (
                 self._append_record((source_offset, *episode)),
-                _derive_episode_id(recording_name, episode.name),
+                _derive_episode_id(source.recording_name, episode.name),
                 episode.frame_count,
                 episode.frame_period_s or np.nan,
             )

@@ -17,7 +17,7 @@ from coframe.site.logs.episode_keys import (
     compute_ending_keys,
     compute_version_keys,
 )
-from coframe.site.logs.episode_table import EpisodeTable
+from coframe.site.logs.episode_table import EpisodeTable, derive_first_part_id
 from coframe.site.logs.reader import LogError
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
@@ -97,8 +97,11 @@ class HeldOutSplit:
             ending_keys[is_read] = compute_ending_keys(episodes[is_read], content_keys[is_read])
             look_up_sides(content_keys)
             look_up_sides(content["start"], is_legacy | (content["has_varied_start"] > 0))
-            # Scripted episodes share their actions, so an ending never assigns an episode to the training side.
-            assign_sides(False, np.isin(ending_keys, np.setdiff1d(held_out_keys, training_keys)))
+            # Scripted episodes share their actions, so those alone never assign an episode to the training side.
+            action_keys = ending_keys, np.where(content["has_varied_actions"], content["actions"], content_keys)
+            for keys in action_keys:
+                assign_sides(False, np.isin(keys, np.setdiff1d(held_out_keys, training_keys)))
+            has_training_actions = np.isin(action_keys, np.setdiff1d(training_keys, held_out_keys)).any(axis=0)
             # Under its old name, an episode is also recognized after it has grown, or was cut or encoded again.
             parts = content["start"], content["actions"], ending_keys
             named_keys = [combine_keys("named content", ids, keys) for keys in parts]
@@ -107,13 +110,21 @@ class HeldOutSplit:
             # The name alone decides only if its content was last read in another way, or if it is held out.
             read_ids, is_unrecognized = combine_keys("id as read", ids, reading_key), is_new.copy()
             is_read_anew, is_training_id = ~np.isin(read_ids, stored_keys), np.isin(ids, training_keys)
-            assign_sides(is_read_anew & is_training_id, np.isin(ids, held_out_keys) & (is_read_anew | ~is_training_id))
+            is_decisive_id = is_read_anew | ~(is_training_id | has_training_actions)
+            assign_sides(is_read_anew & is_training_id, np.isin(ids, held_out_keys) & is_decisive_id)
             if is_legacy:
                 _assign_bag_parts(episodes, is_unrecognized, is_assigned & ~is_new, is_new, is_held_out)
+            # A bag that is read in another way can have further parts, and its first part can be left out.
+            first_ids = ids.copy()
+            first_ids[is_new] = np.fromiter(map(derive_first_part_id, episodes[is_new]), np.uint64)
+            is_new_part = (first_ids != ids) & ~np.isin(combine_keys("id as read", first_ids, reading_key), stored_keys)
+            assign_sides(*(is_new_part & np.isin(first_ids, keys) for keys in (training_keys, held_out_keys)))
             assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             self._hold_out_new(ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
-            keys = np.stack([version_keys, read_version_keys, content_keys, ending_keys, *named_keys, ids, read_ids], 1)
+            keys = np.stack(
+                [version_keys, read_version_keys, content_keys, *action_keys, *named_keys, ids, read_ids], 1
+            )
             sides = {
                 "training": np.union1d(training_keys, keys[is_read & ~is_held_out]),
                 "held_out": np.union1d(held_out_keys, keys[is_read & is_held_out]),

@@ -15,6 +15,8 @@ def decode_image(data: bytes) -> Frame:
     with Image.open(io.BytesIO(data), formats=("JPEG", "PNG", "WEBP")) as image:
         if image.mode.startswith("I"):  # Pillow would clip each value at 255.
             raise ValueError("the image has one 16-bit channel, as a depth map does, expected 8-bit color or gray")
+        image.getexif()  # Pillow caches the tags.
+        image.info.pop("exif", None)  # Otherwise `exif_transpose` serializes them again, and fails on an invalid one.
         return np.asarray(ImageOps.exif_transpose(image).convert("RGB"))
 
 

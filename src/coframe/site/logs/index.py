@@ -182,12 +182,12 @@ class _IndexBuilder:
                 recording.states.names,
             )
             group = self._groups.setdefault(key, _Group(replace(recording, reader=None, episodes=[])))
-            source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names)
             # The name stays the same if the logs move, or if the path changes from a recording to its directory.
             name = (
                 self._path.absolute().name if recording.path == self._path else recording.path.relative_to(self._path)
             )
-            group.rows += self._file.append_episodes(source, episodes, str(name)).tobytes()
+            source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names, str(name))
+            group.rows += self._file.append_episodes(source, episodes).tobytes()
             group.recording_count += 1
 
     def _is_compatible(self, recording: Recording, reference: Recording) -> bool:

@@ -170,6 +170,10 @@ class VideoAligner:
             abs(self._starts[-1] + self._counts[-1] / self._fps + offset - times[-1] - period_s) > 1 / self._fps
         )
         has_other_end &= not abs(self._stops[-1] + offset - times[-1] - period_s) <= period_s
+        # A subsampled video can outlast its ranges, as after the deletion of its last episode.
+        stride, surplus_s = 1 / (period_s * self._fps), times[-1] + period_s - self._stops[-1] - offset
+        is_subsampled = stride > _GAP_PERIODS and abs(stride - round(stride)) < _ROUNDING_TOLERANCE
+        has_other_end &= not (is_subsampled and 0 <= surplus_s < self._stops[-1] / 2)
         if (
             not has_known_origin
             or (

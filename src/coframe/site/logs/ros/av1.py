@@ -84,13 +84,17 @@ class OrderHints:
 
     def detect_gap(self, packet: bytes) -> bool:
         """Return whether a frame is missing before `packet`. The decoder judges invalid ones."""
-        has_gap = False
+        has_gap, keyframe_hint = False, None
         with suppress(ValueError, IndexError):
             for unit_type, bits in _split_units(packet):
                 if unit_type == _SEQUENCE_HEADER:
                     self._sequence = _read_sequence_header(bits)
                 elif unit_type in (_FRAME_HEADER, _FRAME) and self._sequence and self._sequence.order_hint_width:
                     header = _read_frame_header(bits, self._sequence)
+                    if header and header[0]:
+                        keyframe_hint = header[2]
+                    elif header and header[1] and header[2] == keyframe_hint:
+                        header = True, True, header[2]  # libaom shows a filtered keyframe through an overlay frame.
                     has_gap |= self._add_frame(header, 1 << self._sequence.order_hint_width)
         return has_gap
 

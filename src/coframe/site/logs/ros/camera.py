@@ -40,14 +40,9 @@ def _split_rows(data: bytes, height: int, row_size: int, step: int) -> NDArray[n
     """Return [height, row_size]. Drivers pad the rows, the height or both, and `step` can omit the rows' padding."""
     pixels, step = np.frombuffer(data, np.uint8), max(step, row_size)
     strides = {len(data) // height} if len(data) % height == 0 and len(data) >= height * row_size else set()
-    if len(data) > height * step and len(data) % step == 0:
-        # Only a usual alignment makes a padded height more likely than padded rows.
-        is_aligned = any(len(data) // step == height + -height % alignment for alignment in _ALIGNMENTS)
-        strides = strides | {step} if is_aligned or not strides else strides
-    for row_alignment, alignment in product(_ALIGNMENTS, repeat=2):
-        for stride in (step + -step % row_alignment, step + -step % (3 * row_alignment)) if not strides else ():
-            if len(data) == stride * (height + -height % alignment):
-                strides.add(stride)
+    if len(data) > height * step:
+        aligned_steps = (step + -step % (size * alignment) for size, alignment in product((1, 3), _ALIGNMENTS))
+        strides.update(item for item in (step, *aligned_steps) if len(data) % item == 0 and len(data) >= height * item)
     if not strides:
         raise ValueError(f"the image has {len(data)} bytes, expected height {height} times step {step}")
     candidates = [pixels[: height * stride].reshape(height, stride)[:, :row_size] for stride in sorted(strides)]
@@ -57,6 +52,19 @@ def _split_rows(data: bytes, height: int, row_size: int, step: int) -> NDArray[n
     return min(candidates, key=lambda rows: int(np.abs(rows[2:].astype(np.int16) - rows[:-2]).sum()))
 
 
+def _find_chroma_start(row_count: int, height: int) -> int:
+    """Publishers disagree on whether `height` includes the rows of the chroma plane. Each plane can be padded."""
+    chroma_height = (height + 1) // 2
+    luma_heights, chroma_heights = (
+        {size + -size % alignment for alignment in (1, *_ALIGNMENTS)} for size in (height, chroma_height)
+    )
+    if row_count <= height + chroma_height or row_count * 2 / 3 in luma_heights:
+        return row_count * 2 // 3
+    if len(starts := [start for start in luma_heights if row_count - start in chroma_heights]) != 1:
+        raise ValueError(f"the image has {row_count} rows, expected one layout of aligned planes for height {height}")
+    return starts[0]
+
+
 def _convert_yuv(data: bytes, encoding: str, height: int, width: int, step: int) -> Frame:
     is_planar = encoding.startswith("nv")
     row_size = width if is_planar else 2 * width
@@ -64,8 +72,7 @@ def _convert_yuv(data: bytes, encoding: str, height: int, width: int, step: int)
         if len(data) % (step := max(step, row_size)) or len(data) < height * step:
             raise ValueError(f"the image has {len(data)} bytes, expected at least {height} whole rows of step {step}")
         rows = np.frombuffer(data, np.uint8).reshape(-1, step)[:, :row_size]
-        # Publishers disagree on whether `height` includes the rows of the chroma plane. Each plane can be padded.
-        chroma_start = len(rows) * 2 // 3
+        chroma_start = _find_chroma_start(len(rows), height)
         height = min(height, chroma_start)
         planes = [rows[:height], rows[chroma_start : chroma_start + (height + 1) // 2]]
     else:

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coframe.site.logs.reader import LogError
 from coframe.site.logs.ros.bag import Topic
@@ -15,6 +16,15 @@ _COMPARED_COPY_COUNT = 8
 _LOCAL_MESSAGE_COUNT = 16
 _MIN_LONG_STEP_COUNT = 3
 _MAX_BURST_PERIODS = 0.1  # The longest interval between messages that arrive together.
+_PHASE_MESSAGE_COUNT = 48  # On each side of a fall.
+_MIN_PHASE_MESSAGE_COUNT = 4
+_MIN_PHASE_STEP_PERIODS = 0.6
+_MIN_DOUBLED_RATE_COUNT = 6  # Two stretches that share more messages can fit one line of twice the rate.
+_MAX_PHASE_ERROR_PERIODS = 0.6
+_MAX_JITTER_PHASE_PERIODS = 0.3
+_NEGLIGIBLE_PERIODS = 0.05
+_MAX_JITTER_CORRELATION = 0.3
+_MAX_JITTER_DEVIATIONS = 4  # In median absolute deviations.
 
 
 def is_stored_unordered(times: Times) -> bool:
@@ -74,6 +84,38 @@ def _has_surplus(sorted_times: Times, late_times: Times, rate: _Rate) -> bool:
     return shared_count > 0 and surplus_count >= max(_MIN_SURPLUS_COUNT, shared_count / 4)
 
 
+def _select_undelayed(times: Times, indices: NDArray[np.intp], start: int) -> NDArray[np.intp]:
+    """Return `indices` without the messages that a stall delayed beyond the jitter on their side of `start`."""
+    lag = min(_LOCAL_MESSAGE_COUNT // 2, len(indices) // 2)
+    period = float(np.median((times[indices[lag:]] - times[indices[:-lag]]) / (indices[lag:] - indices[:-lag])))
+    delays = times[indices] - times[start] - period * (indices - start)
+    for is_on_side in (indices < start, indices >= start):
+        delays[is_on_side] -= np.median(delays[is_on_side])
+    max_delay = max(_MAX_JITTER_DEVIATIONS * float(np.median(np.abs(delays))), _NEGLIGIBLE_PERIODS * period)
+    return np.asarray(indices[delays <= max_delay])
+
+
+def _measure_phase_step(times: Times, start: int) -> float | None:
+    """Return by how many periods the messages from `start` on are earlier than the preceding ones predict.
+
+    Jitter hides a short step from the adjacent intervals, but not from a line through many messages. Returns None
+    if the sorted times do not scatter independently around such a line, as after a loss or a change of rate.
+    """
+    indices = np.arange(max(0, start - _PHASE_MESSAGE_COUNT), min(len(times), start + _PHASE_MESSAGE_COUNT))
+    indices = indices[np.abs(indices - start + 0.5) > 2]  # Sorting mixes the two stretches here.
+    if min((indices < start).sum(), (indices >= start).sum()) < _MIN_PHASE_MESSAGE_COUNT:
+        return None
+    indices = _select_undelayed(times, indices, start)
+    design = np.stack([np.ones(len(indices)), indices - start, indices < start], axis=1)
+    offsets = (times[indices] - times[start]).astype(np.float64)
+    _, period, step = coefficients = np.linalg.lstsq(design, offsets, rcond=None)[0]
+    errors = offsets - design @ coefficients
+    is_correlated = errors[1:] @ errors[:-1] > _MAX_JITTER_CORRELATION * (errors @ errors)
+    if errors.std() >= (_NEGLIGIBLE_PERIODS if is_correlated else _MAX_PHASE_ERROR_PERIODS) * period:
+        return None
+    return float(step / period)
+
+
 def _are_copies(topic: Topic, times: Times) -> bool:
     """Whether the messages at `times` repeat others, as latched ones do in each file of a split bag."""
     try:
@@ -100,11 +142,16 @@ def find_repeated_intervals(topic: Topic, times: Times, is_camera: bool) -> list
         if not is_camera and (len(late_times) < 2 or times[start - 1] - times[start] < _MIN_SIGNAL_STEP_NS):
             continue
         rate = (_estimate_local_rate(times, sorted_times, start) if is_camera else None) or topic_rate
-        if _is_within_burst(times, start, rate.period):
+        phase_step = _measure_phase_step(sorted_times, start) if is_camera else None
+        has_phase_step = phase_step is not None and phase_step > _MIN_PHASE_STEP_PERIODS
+        has_equal_phase = phase_step is not None and abs(phase_step) < _MAX_JITTER_PHASE_PERIODS
+        if has_equal_phase and len(late_times) < _MIN_DOUBLED_RATE_COUNT:
+            continue
+        if not has_phase_step and _is_within_burst(times, start, rate.period):
             continue
         # Bursts shorten a local period, so a fall of several periods is also judged by the whole topic's rate.
         rates = (rate, topic_rate) if len(late_times) >= _MIN_LONG_STEP_COUNT else (rate,)
-        has_surplus = any(_has_surplus(sorted_times, late_times, item) for item in rates)
+        has_surplus = has_phase_step or any(_has_surplus(sorted_times, late_times, item) for item in rates)
         if has_surplus and not _are_copies(topic, late_times):
             intervals.append((int(late_times[0]), int(late_times[-1])))
     return intervals

@@ -23,6 +23,7 @@ _LOCAL_INTERVAL_COUNT = 8
 _MAX_DUPLICATE_DISTANCE = 256  # In messages.
 _MAX_FALLING_STAMP_SHARE = 0.1  # With B-frames, more of them fall.
 _MIN_REGULAR_GOP_COUNT = 3
+_MIN_FREQUENT_LOSS_COUNT = 2
 _RATE_TOLERANCE = 0.1  # Jitter alone changes a local period by less than this share.
 
 
@@ -94,6 +95,19 @@ def _can_be_decimated(stamps: Times, full_period: float, is_slow: NDArray[np.boo
     return abs(ratio - round(ratio)) < _RATE_TOLERANCE * ratio and math.gcd(round(ratio), len(stamps)) == 1
 
 
+def _find_masked_losses(stamps: Times, gops: NDArray[np.intp], is_lost: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Frequent losses inflate the local period, so a GOP with several is also judged by its shortest intervals."""
+    is_masked, intervals = np.zeros(len(stamps), bool), np.diff(stamps, prepend=stamps[0])
+    for gop in np.unique(gops[is_lost]):
+        start, stop = np.searchsorted(gops, [gop, gop + 1]).tolist()
+        window = slice(max(0, start - _LOCAL_INTERVAL_COUNT), stop + _LOCAL_INTERVAL_COUNT)
+        is_positive = intervals[window] > 0
+        if (is_lost[window] & is_positive).sum() >= _MIN_FREQUENT_LOSS_COUNT:
+            period = np.quantile(intervals[window][is_positive], 0.25)
+            is_masked[start:stop] = intervals[start:stop] > _LOSS_PERIODS * period
+    return is_masked
+
+
 def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """`flags` [message, 2] has whether each message is a keyframe, and whether its header shows a gap."""
     (is_keyframe, has_gap), (is_lost, is_slow) = flags.T, _find_long_intervals(stamps)
@@ -112,6 +126,8 @@ def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.
             messages = slice(*np.searchsorted(gops, [gop, gop + 1]))
             is_uncertain[gop] = full_period <= 0 or _can_be_decimated(stamps[messages], full_period, is_slow[messages])
     is_lost |= is_slow & is_uncertain[gops]
+    if codec == "vp9":
+        is_lost |= _find_masked_losses(stamps, gops, is_lost)
     if codec == "vp9" and not has_stamps and usual_count >= max(_MIN_REGULAR_GOP_COUNT, 0.7 * full_rate_sizes.total()):
         is_irregular = (sizes != usual_size) & ~is_slow_gop  # The packets of VP9 have no counter.
         is_irregular[-1] &= sizes[-1] > usual_size
