@@ -7,7 +7,7 @@ import h5py
 import numpy as np
 import pytest
 
-from coframe.site.logs import LogOptions, open_logs
+from coframe.site.logs import LogError, LogOptions, open_logs
 from coframe.site.logs.disk_cache import DiskCache
 from tests.logs import writers
 from tests.logs.indexed_writers import draw_frames, read_frame_ids
@@ -97,3 +97,40 @@ def test_virtual_dataset_needs_a_source_for_each_row(tmp_path, row_count, expect
         file.create_virtual_dataset("data/demo_0/obs/top", layout)
         file["data/demo_0/actions"] = np.arange(10.0)
     assert read_frame_ids(tmp_path) == expected_ids
+
+
+def write_source_file(path, frames):
+    with h5py.File(path, "w") as file:
+        file["data/demo_0/obs/cam"] = frames
+        file["data"].attrs["macros_image_convention"] = "opengl"
+
+
+def write_virtual_images(file, key, shape, selections):
+    layout, source = h5py.VirtualLayout(shape, np.uint8), h5py.VirtualSource("0.part", "data/demo_0/obs/cam", shape)
+    for selection in selections:
+        layout[selection] = source[selection]
+    file.create_virtual_dataset(key, layout)
+
+
+@pytest.mark.parametrize("linked_key", ["obs", "obs/cam", None])
+def test_linked_images_have_the_row_order_of_their_own_file(tmp_path, linked_key):
+    frames = np.random.default_rng(0).integers(0, 256, (6, 8, 8, 3), np.uint8)
+    write_source_file(tmp_path / "0.part", frames[:, ::-1])
+    with h5py.File(tmp_path / "merged.hdf5", "w") as file:
+        file["data/demo_0/actions"] = np.ones((6, 1))
+        if linked_key:
+            file[f"data/demo_0/{linked_key}"] = h5py.ExternalLink("0.part", f"data/demo_0/{linked_key}")
+        else:
+            write_virtual_images(file, "data/demo_0/obs/cam", frames.shape, [np.s_[0::2], np.s_[1::2]])
+    logs = open_logs(tmp_path)
+    np.testing.assert_array_equal(logs.read_frames(logs.episodes[0], 0, 6, (8, 8))[0], frames)
+
+
+@pytest.mark.parametrize(("row_count", "selections"), [(4, [np.s_[:6]]), (6, [np.s_[0::2], np.s_[5:]])])
+def test_virtual_dataset_with_a_short_source_or_skipped_rows_is_left_out(tmp_path, row_count, selections):
+    write_source_file(tmp_path / "0.part", np.ones((row_count, 8, 8, 3), np.uint8))
+    with h5py.File(tmp_path / "merged.hdf5", "w") as file:
+        file["data/demo_0/actions"] = np.ones((6, 1))
+        write_virtual_images(file, "data/demo_0/obs/cam", (6, 8, 8, 3), selections)
+    with pytest.raises(LogError, match="the virtual dataset"):
+        open_logs(tmp_path)

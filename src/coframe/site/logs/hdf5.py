@@ -4,6 +4,7 @@ import json
 import math
 from collections import ChainMap
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -137,14 +138,14 @@ def _find_groups(path: Path, file: h5py.File) -> tuple[str, str, Mapping[str, h5
     )
 
 
-def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], image_key: str) -> h5py.Group | None:
-    """Return the first episode with observations. One with a dangling link would lack keys that the others have."""
+def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], image_key: str) -> str | None:
+    """Return the name of the first episode with observations. One with a dangling link would lack some keys."""
     fallback = None
-    for group in map(groups.get, names):
-        if isinstance(group, h5py.Group) and isinstance(images := group.get(image_key), h5py.Group):
+    for name in names:
+        if isinstance(group := groups.get(name), h5py.Group) and isinstance(images := group.get(image_key), h5py.Group):
             if all(parent.get(key) is not None for parent in (group, images) for key in parent):
-                return group
-            fallback = fallback or group
+                return name
+            fallback = fallback or name
     return fallback
 
 
@@ -169,6 +170,15 @@ def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
     return _Conventions(_read_frame_rate(attributes), "bddl_file_name" in attributes, is_bottom_up)
 
 
+def _apply_source_convention(conventions: _Conventions, owner: h5py.Group, key: str) -> _Conventions:
+    """Images that a link or a virtual dataset at `key` leads to have the row order of their own file."""
+    for path in list_linked_files(owner.file, [key])[0] if "macros_image_convention" not in owner.attrs else ():
+        with suppress(OSError, ValueError), open_file(path) as source:  # External storage is not an HDF5 file.
+            if _read_conventions(source.get("data")).is_bottom_up:
+                return conventions._replace(is_bottom_up=True)
+    return conventions
+
+
 def _limit_metadata_cache(file: h5py.File) -> None:
     """Indexing visits each group once. The default cache would keep about 12 kB for each."""
     config = file.id.get_mdc_config()
@@ -183,15 +193,18 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         _limit_metadata_cache(file)
         format_name, image_key, groups = _find_groups(path, file)
         names = sorted(groups, key=build_sort_key)
-        first = _choose_example(groups, names, image_key)
-        if first is None:
+        if (first_name := _choose_example(groups, names, image_key)) is None:
             raise LogError(f"{path} has no group data/demo_N/obs, expected camera observations")
+        first = groups[first_name]
         # The attributes of an episode that an external link leads to are in its own file.
         owner = file if format_name == "aloha" else file["data"]
         conventions = _read_conventions(owner, first.file.get("data"))
         format_name = "libero" if conventions.is_libero and format_name != "aloha" else format_name
         cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]
         recording = Recording(path, format_name, cameras, choose_cameras(path, options, cameras, allow_any_camera))
+        camera_key = f"{image_key}/{recording.cameras[0]}"
+        if format_name != "aloha":
+            conventions = _apply_source_convention(conventions, owner, f"/data/{first_name}/{camera_key}")
 
         def iterate_episode_values(key: str) -> Iterator[Values]:
             datasets = (group.get(key, ()) for group in map(groups.get, names) if isinstance(group, h5py.Group))
@@ -227,10 +240,11 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
                     if problem:
                         raise LogError(f"{path}: episode {name}: {problem}")
                     frame_count = reader.count_frames(group := file[group_name])
-                    if group.file != first.file and (
-                        (other := _read_conventions(owner, group.file.get("data"))) != conventions
-                    ):
-                        raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
+                    if recording.linked_paths and format_name != "aloha":
+                        other = _read_conventions(owner, group.file.get("data"))
+                        other = _apply_source_convention(other, owner, f"{group_name}/{camera_key}")
+                        if other != conventions:
+                            raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
                 location = _Location(group_name, tuple(sorted(linked_paths)))
                 recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, location))
             except LogError as error:

@@ -1,7 +1,9 @@
 """The files that hold the datasets of an HDF5 file: through external links, virtual datasets and external storage."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import h5py
 import numpy as np
@@ -32,8 +34,18 @@ def _count_unmapped_rows(dataset: h5py.Dataset) -> int:
             first, last = source.vspace.get_select_bounds()
         except (RuntimeError, TypeError, ValueError):  # An unlimited or empty selection has no bounds.
             return 0
-        is_mapped[first[0] : last[0] + 1] = True
+        is_hyperslab = source.vspace.get_select_type() == h5py.h5s.SEL_HYPERSLABS
+        for block_first, block_last in source.vspace.get_select_hyper_blocklist() if is_hyperslab else [(first, last)]:
+            is_mapped[int(block_first[0]) : int(block_last[0]) + 1] = True
     return int((~is_mapped).sum())
+
+
+def _count_required_rows(source: Any) -> int:
+    """Return the number of rows that a virtual mapping selects from its source, or 0 if it has no bounds."""
+    with suppress(RuntimeError, TypeError, ValueError):  # An unlimited or empty selection has no bounds.
+        if source.src_space.get_select_type() == h5py.h5s.SEL_HYPERSLABS:
+            return int(source.src_space.get_select_bounds()[1][0]) + 1
+    return 0
 
 
 def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None:
@@ -56,9 +68,11 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None
         paths.add(path)
         try:  # HDF5 would return the fill value for an absent source.
             with open_file(path) as source_file:
-                source_file[source.dset_name]
+                row_count = (source_file[source.dset_name].shape or (1,))[0]
         except (OSError, KeyError):
             return f"the virtual dataset {item.name} needs {source.dset_name} of {path}, which cannot be opened"
+        if row_count < (required_count := _count_required_rows(source)):
+            return f"the virtual dataset {item.name} needs {required_count} rows of {path}, which has {row_count}"
     if item.is_virtual and (row_count := _count_unmapped_rows(item)):
         return f"the virtual dataset {item.name} has no source for {row_count} of its {len(item)} rows"
     return None
