@@ -8,8 +8,14 @@
 - **Test:** `tests/node/test_catch_up.py`, in virtual time. The slow transfers fail without the extension, and stalled or restarting ones still time out.
 - **Cost:** the node holds the cluster lock during the transfer, so another node's rejoin waits for it. A transfer that stalls after a time T is given up after 60 s + 2T.
 
-## What remains
+## A new cluster sent its log again and again
 
-A pool with fewer than about 6,000 log entries sends its log in place of a snapshot. With 30 MB in such a log and a link of 8 Mbit/s, one of five runs rejoined, in 32 s. The others
-did not within their 70 s or 330 s. In three of them we counted 68 MB on the link while the database stayed below 7 MB, so etcd probably sends the same entries again. We did not confirm that,
-and have no deterministic test. It should end once the leader has compacted its log.
+- **How it showed:** with 30 MB of records in a new cluster and a link of 8 Mbit/s, one of five runs rejoined. In three of the others, 68 MB crossed the link while the database stayed below 7 MB.
+  Every recovery from a lost quorum starts a new cluster, and imports all records into its log.
+- **Cause:** until its first snapshot, after 1,000 entries, the leader sends a new member the log. While it searches for the end of that member's log, Raft repeats up to 1 MB of entries at every heartbeat.
+  That the copies cause the stall fits the byte counts, but we did not trace the messages.
+- **Fix:** if the database has 512 KiB or more, `node/etcd/log_padding.py` first appends entries without an effect until the members have taken that snapshot. The leader then sends the database once.
+  All four runs at 8 Mbit/s then rejoined, in 35 s or 36 s, and one at 2.5 Mbit/s in 115 s.
+- **Test:** `tests/node/cluster/test_rejoin_transfer.py`. A model testing the fixes to the rejoin wrote it and the fix.
+- **Cost:** up to 1,050 empty writes, once for each cluster. The node gives them up after 30 s or an error, and then gets the log as before.
+- **Not measured:** a pool that writes megabytes of metadata during the transfer. Those entries still follow as a log.

@@ -30,6 +30,7 @@ from coframe.node.etcd.guard import (
     list_founding_members,
     select_founders,
 )
+from coframe.node.etcd.log_padding import pad_log
 from coframe.node.etcd.log_store import EpochFile, LogContent, LogStore, StoredLog, fetch_epoch
 from coframe.node.etcd.membership import plan_rejoin
 from coframe.node.etcd.process import EtcdProcess, EtcdVersionError, build_member_options, run_etcd
@@ -285,6 +286,7 @@ class EtcdMember:
             await stop_pool_on_rollback(store, self._settings.node_index, report_round, REJOIN_REMEDY)
             if not state.adopt_node_set(await fetch_node_set(store)):
                 plan_changes(await fetch_voter_urls(gateway), statuses)  # A node that cannot join takes no lock.
+                await pad_log(gateway)
             # A member change that has timed out can still commit, so after an error the others wait for the expiry.
             await resources.enter_async_context(changes.lock.hold(releases_after_error=False))
             if state.adopt_node_set(await fetch_node_set(store)) or state.node_set != node_set:

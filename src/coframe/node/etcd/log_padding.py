@@ -1,0 +1,34 @@
+"""Makes the leader of a new cluster send a rejoining member a snapshot in place of its whole log.
+
+While a leader searches for the end of a member's log, it repeats up to 1 MB of entries at every heartbeat. On a slow
+link those copies queue faster than they drain. A snapshot is sent once.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from coframe.concurrency.tasks import map_concurrently
+from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
+from coframe.node.etcd.quorum import PROBE_REQUEST
+from coframe.protocol.errors import UnavailableError
+from coframe.storage.metadata.gateway import EtcdGateway
+
+MIN_DATABASE_BYTES = 512 << 10  # The log of a smaller database needs few heartbeats to arrive.
+TARGET_ENTRY_COUNT = SNAPSHOT_ENTRY_COUNT + 50  # etcd discards entry 1 in the background, after its first snapshot.
+CONCURRENT_WRITE_COUNT = 32
+PADDING_TIMEOUT_S = 30.0
+EMPTY_WRITE = {"success": [{"request_delete_range": PROBE_REQUEST}]}  # The key is absent, so the revision stays.
+
+
+async def pad_log(gateway: EtcdGateway) -> None:
+    """Append entries without an effect until every member has taken a snapshot. A failure only ends the padding."""
+
+    async def append_entry(_: int) -> None:
+        await gateway.call_once("kv/txn", EMPTY_WRITE)
+
+    with suppress(UnavailableError, TimeoutError):
+        async with asyncio.timeout(PADDING_TIMEOUT_S):
+            status = await gateway.call_once("maintenance/status", {})
+            if int(status["dbSize"]) >= MIN_DATABASE_BYTES:
+                indices = range(int(status["raftIndex"]), TARGET_ENTRY_COUNT)
+                await map_concurrently(append_entry, indices, CONCURRENT_WRITE_COUNT)
