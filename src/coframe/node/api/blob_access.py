@@ -33,7 +33,8 @@ async def authorize_read(context: ApiContext, member: Member, blob: BlobRef) -> 
     if blob.round_number > state.ended_round_number:
         message = f"the blobs of round {blob.round_number} are unreadable until it has ended"
         raise RefusalError(Reason.FORBIDDEN, message)
-    if member.role != Role.SITE:
+    # A node with stalled metadata still reaches the other nodes' blobs, and may have missed a revocation.
+    if member.role != Role.SITE and (await context.membership.fetch_current_member(member)).role != Role.SITE:
         return
     if blob.round_number == 0:
         is_readable = await _is_public_pool_blob(context, blob)
@@ -58,8 +59,11 @@ async def is_retired(context: ApiContext, state: RoundState) -> bool:
 
 async def _is_readable_round_blob(context: ApiContext, state: RoundState, member: Member, blob: BlobRef) -> bool:
     ended = await context.records.get_ended_round(state, blob.round_number)
+    if blob in ended.report.list_weight_blobs():
+        return True
+    await context.membership.fetch_current_member(member)
     own_submission = ended.submissions.get(member.name)
-    if blob in (*ended.report.list_weight_blobs(), *(own_submission.list_blobs() if own_submission else ())):
+    if own_submission is not None and blob in own_submission.list_blobs():
         return True
     config = await context.records.get_config(ended.report.record.config)
     return config.has_open_deltas and (blob == ended.result.report or blob in ended.submitted_blobs)

@@ -70,6 +70,10 @@ class Membership:
             member = await self._ledger.find_member(public_key)
         return _require_key(member, public_key, admits_revoked)
 
+    async def fetch_current_member(self, caller: Member) -> Member:
+        """Authenticate ``caller`` again by a linearizable read, which needs a quorum."""
+        return _require_key(await self._ledger.get_member(caller.name), caller.public_key, admits_revoked=False)
+
     async def redeem_invitation(self, token: str, public_key: str) -> Member:
         """Bind ``public_key`` to the invited member. Repeating the call with the same key is harmless."""
         invitation_hash = hash_bytes(bytes.fromhex(token))
