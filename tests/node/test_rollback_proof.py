@@ -51,3 +51,10 @@ async def test_a_second_record_of_the_newest_round_stops_a_pool_unless_a_restore
     assert await stop_pool_on_proof(store, "a", replace(state.record, secret_hash="2" * 64), None) != is_restored
     assert (await store.get(READ_ONLY_KEY) is None) == is_restored
     assert await stop_pool_on_proof(store, "a", states[1].record, None)
+
+
+async def test_a_later_head_stops_a_pool_that_has_passed_the_round_of_the_record(store, states):
+    await store.transact({}, {STATE_KEY: encode_message(states[1])})
+    assert not await stop_pool_on_proof(store, "a", states[0].record, states[0].head)
+    assert await stop_pool_on_proof(store, "a", states[0].record, replace(states[0].head, number=1, round_number=1))
+    assert await store.get(READ_ONLY_KEY) is not None

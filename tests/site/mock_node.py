@@ -17,6 +17,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import KeyCertificate, KeyChange, Member
 from coframe.protocol.nodes import hash_node_urls
 from coframe.protocol.releases import RELEASE, RELEASE_HEADER
+from coframe.protocol.rollback import RollbackProof
 from coframe.protocol.rounds import Commitment, Receipt, Refusal
 from coframe.protocol.signatures import Signed
 from coframe.storage.clock import get_unix_time_ms
@@ -45,7 +46,8 @@ class MockNode:
         self.targets: list[str] = []
         self.node_urls: list[str] | None = None  # None imitates a node without that endpoint.
         self.error_reports: list[Signed[ErrorReport]] | None = []  # None imitates a node without that endpoint.
-        # Awaited with the name of each point in a request: commitment, upload, saved, answer, outcome, download.
+        self.rollback_proofs: list[RollbackProof] = []
+        # Awaited with the name of each point in a request, such as commitment, upload, saved, answer or outcome.
         self.on_point: Callable[[str, web.Request], Awaitable[None]] | None = None
 
     async def start(self) -> None:
@@ -67,6 +69,7 @@ class MockNode:
                 web.post("/v1/rounds/{round}/proof", self._get_proof),
                 web.get("/v1/checkpoint", self._reply_null),
                 web.get("/v1/round", self._get_round),
+                web.post("/v1/rollback", self._receive_rollback_proof),
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/node-urls", self._get_node_urls),
                 web.get("/v1/time", self._get_time),
@@ -153,6 +156,11 @@ class MockNode:
             return build_reply(Refusal(Reason.NOT_FOUND, "there is no endpoint"), 404)
         self.error_reports.append(decode_message(await request.read(), Signed[ErrorReport]))
         return build_reply(None)
+
+    async def _receive_rollback_proof(self, request: web.Request) -> web.Response:
+        self.rollback_proofs.append(decode_message(await request.read(), RollbackProof))
+        await self._pass_point("rollback", request)
+        return build_reply(False)
 
     async def _join_pool(self, request: web.Request) -> web.Response:
         decode_message(await request.read(), JoinRequest)

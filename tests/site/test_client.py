@@ -213,6 +213,40 @@ async def test_site_does_not_train_on_a_parent_older_than_its_head(pool, create_
     assert read_state(tmp_path).head.message.number == 2
 
 
+@pytest.mark.parametrize("is_in_round", [False, True])
+async def test_site_sends_its_head_to_a_pool_that_has_skipped_rounds_since_a_rollback(
+    pool, nodes, create_site, is_in_round
+):
+    pool.publish_revisions(2)
+    head = pool.revisions[2]
+    async with create_site() as site:
+        await follow_round(site)
+        rewind_pool(pool, 2)
+        pool.open_round()
+        pool.end_round(is_published=False)
+        with pytest.raises(ForkError, match="round 3 continues from revision 1"):
+            await (site.apply_outcome(await site.wait_for_outcome(3)) if is_in_round else site.wait_for_round())
+    assert [proof.head.message for node in nodes for proof in node.rollback_proofs] == [head]
+
+
+async def test_fork_stops_the_site_although_no_node_answers_its_rollback_proof(pool, nodes, create_site, monkeypatch):
+    monkeypatch.setattr(follower, "FORK_REPORT_TIMEOUT_S", 0.1)
+
+    async def block_proof(name, _):
+        if name == "rollback":
+            await asyncio.Event().wait()
+
+    for node in nodes:
+        node.on_point = block_proof
+    pool.publish_revisions(2)
+    async with create_site() as site:
+        await follow_round(site)
+        rewind_pool(pool, 2)
+        pool.open_round()
+        with pytest.raises(ForkError):
+            await site.wait_for_round()
+
+
 @pytest.fixture(params=[2, 3])
 def version(request, pool):
     config = create_open_config(pool.config.model, pool.config.recipe, format_version=request.param)

@@ -1,7 +1,8 @@
 """The read-only half of a site: it follows rounds and keeps the verified weights of the newest revision."""
 
 import asyncio
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -20,7 +21,7 @@ from coframe.protocol.signatures import Signed
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.checkpoint_file import remove_checkpoint, update_checkpoint
 from coframe.site.credentials import Credentials, save_node_urls
-from coframe.site.evidence import Evidence, Violation, save_evidence
+from coframe.site.evidence import Evidence, ForkError, Violation, save_evidence
 from coframe.site.options import SiteOptions
 from coframe.site.state import SiteStore
 from coframe.site.transport import PoolClient
@@ -28,6 +29,7 @@ from coframe.site.weights import WeightsFile
 
 ROSTER_COPY_COUNT = 32  # This many sites keep a checkpoint up to date, for a pool that is restored from a backup.
 MIN_WAIT_MS = 1  # A request with a wait is answered without a metadata read.
+FORK_REPORT_TIMEOUT_S = 10.0
 
 logger = structlog.get_logger()
 
@@ -97,7 +99,8 @@ class PoolFollower:
                 break
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
         record = status.record.message
-        await self.chain.follow_record(status.record)
+        async with self._report_fork():
+            await self.chain.follow_record(status.record)
         await self.chain.save_head(record=status.record)
         # An ended round's addresses may be older than those that the site has learned since.
         if status.phase != "ended" and self.pool.connection.adopt_node_urls(record.node_urls or ()):
@@ -124,6 +127,16 @@ class PoolFollower:
             with suppress(RefusalError):  # A node of an earlier release has no such endpoint.
                 if await self.pool.request("POST", ROLLBACK_PATH, bool, RollbackProof(state.record, state.head)):
                     logger.error("the pool has gone back before this round", round=state.record.message.round_number)
+
+    @asynccontextmanager
+    async def _report_fork(self) -> AsyncIterator[None]:
+        """Send the proof on a ``ForkError``: a pool can pass the site's round in skipped rounds, and lack its head."""
+        try:
+            yield
+        except ForkError:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._report_rollback(None), FORK_REPORT_TIMEOUT_S)
+            raise
 
     async def _update_checkpoint(self) -> None:
         try:
@@ -191,7 +204,8 @@ class PoolFollower:
 
         After a skipped round it keeps the weights that it has, because the next round may start from other ones.
         """
-        await self.chain.follow_result(outcome.result, outcome.revision)
+        async with self._report_fork():
+            await self.chain.follow_result(outcome.result, outcome.revision)
         saving = asyncio.create_task(self.chain.save_head())
         try:
             if outcome.revision is not None:

@@ -19,7 +19,7 @@ from coframe.node.start_checks import prepare_stored_state
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.storage.metadata.sqlite import SqliteStore
-from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_until
+from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log, wait_until
 from tests.node.cluster.test_damaged_metadata import make_unreadable
 from tests.node.cluster.test_foreign_disks import VOLUMES, delete_owner_files
 
@@ -79,6 +79,15 @@ async def test_a_running_restored_node_claims_a_directory_that_was_created_again
         delete_owner_files(directory.path)
         await wait_until(lambda: asyncio.to_thread(has_owner_files, directory))
     claim_data_directory(directory, 0)
+
+
+async def test_a_node_logs_that_the_checksums_are_complete_although_an_earlier_step_added_them(pool_path):
+    async with MetadataCluster(pool_path, 1) as cluster:  # A single node adds them before it serves.
+        await wait_for_log(cluster, 0, "metadata_checksums_complete")
+        await cluster.stop()
+        cluster.get_log_path(0).unlink()
+        cluster.start()
+        await wait_for_log(cluster, 0, "metadata_checksums_complete")
 
 
 def test_a_restored_node_ignores_the_node_set_of_a_surviving_machine(directory):
