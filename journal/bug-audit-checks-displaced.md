@@ -10,4 +10,4 @@
 
 **Test.** `tests/audit/test_coverage.py`
 
-**Cost.** 0.1 to 0.5 s for a change of the recipe or the audit. `small` accepts 200 gradient checks for each layer, and refuses 300.
+**Cost.** 0.1 to 0.5 s for a change of the recipe or the audit. `small` accepts 200 gradient checks for each layer, and refuses 300. More than 8,192 gradient checks are refused without a plan, because 30,000 cells for each layer took 2.1 GB in an API worker. In format version 2, the default counts are refused for a network without hidden layers at most step counts up to 128.

@@ -39,6 +39,12 @@ def test_counts_that_displace_other_checks_are_refused(model, step_count, counts
         check_audit_coverage(build_config(model, step_count, **counts))
 
 
+@pytest.mark.parametrize("name", ["min_cells_per_layer", "block_check_count"])
+def test_huge_count_is_refused_without_drawing_a_plan(name):
+    with pytest.raises(ConfigError, match="gradient checks, expected at most 8192"):
+        check_audit_coverage(build_config(MODEL_PRESETS["small"], 500, **{name: 10_000}))
+
+
 def test_pool_init_refuses_such_counts():
     with pytest.raises(ConfigError, match="exceed its seed trees"):
         build_definition(PoolPlan(audit={"min_gradient_checks_per_layer": 2000}), lambda *_: None)

@@ -8,7 +8,7 @@ import numpy as np
 from coframe.audit import plan, step_sample
 from coframe.audit.base_plan import BasePlan
 from coframe.audit.bounds import COLUMN_DETECTION, compute_column_bound
-from coframe.audit.challenge import Challenge
+from coframe.audit.challenge import Challenge, count_scattered_cells
 from coframe.audit.version2 import plan as version2_plan
 from coframe.protocol.audit_policy import CheckCounts
 from coframe.protocol.config_files import ConfigError
@@ -19,6 +19,7 @@ from coframe.protocol.pool_config import PoolConfig
 MIN_BOUNDED_STEP_COUNT = 4  # `compute_column_bound` holds from this many steps on.
 MAX_SAMPLED_STEP_COUNT = 256  # Further steps reuse the same trees.
 SAMPLE_COUNT = 8
+MAX_GRADIENT_CHECK_COUNT = 8192  # The default makes about 350. It bounds the memory and time of the sampled plans.
 DROPPED_SHARE_TOLERANCE = 0.01
 SPIKE_PROBABILITY_TOLERANCE = 0.001
 
@@ -30,10 +31,20 @@ def check_audit_coverage(config: PoolConfig) -> None:
     """
     if not isinstance(config.audit, CheckCounts):
         return
+    policy = config.audit
+    check_count = policy.block_check_count + sum(
+        max(cell_count, policy.min_gradient_checks_per_layer)
+        for cell_count in count_scattered_cells(config.model, policy)
+    )
+    if check_count > MAX_GRADIENT_CHECK_COUNT:
+        raise ConfigError(
+            f"[audit] gives {check_count} gradient checks, expected at most {MAX_GRADIENT_CHECK_COUNT}, because they "
+            "can exceed its seed trees"
+        )
     recipe = Recipe(min(config.recipe.local_steps, MAX_SAMPLED_STEP_COUNT))
     shortfalls: dict[str, float] = {}
     for index in range(SAMPLE_COUNT):
-        for kind, shortfall in _measure_shortfalls(*_draw_plan(config.model, recipe, config.audit, index)):
+        for kind, shortfall in _measure_shortfalls(*_draw_plan(config.model, recipe, policy, index)):
             shortfalls[kind] = shortfalls.get(kind, 0.0) + shortfall / SAMPLE_COUNT
             if shortfalls[kind] > 1:
                 raise ConfigError(
