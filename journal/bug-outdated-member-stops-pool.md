@@ -1,6 +1,6 @@
 # One damaged member let an honest site stop the pool
 
-**IDs:** check-metadata 1. **Found by:** a model testing the fixes to the metadata store. No release has the bug.
+**IDs:** second-pass metadata 1. **Found by:** a model testing the fixes to the metadata store. No release has the bug.
 
 **How it showed.** After one changed bit in `settings`, a follower missed the opening of a round. In the second before it was replaced, a site showed it that round's record through `POST /v1/rollback`. The whole pool became read-only until the site was revoked.
 

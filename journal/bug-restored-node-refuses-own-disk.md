@@ -1,6 +1,6 @@
 # A restored node refused a directory that it had written
 
-**IDs:** check-metadata 3. **Found by:** a model testing the fixes to the metadata store. No release has the bug.
+**IDs:** second-pass metadata 3. **Found by:** a model testing the fixes to the metadata store. No release has the bug.
 
 **How it showed.** `data/etcd` was deleted under a running node of a restored pool, as one of its log messages advises. The node took part in the next recovery, but exited at its next start, and called the directory one from before the restore.
 

@@ -1,6 +1,6 @@
 # Skipped rounds hid a rollback from the pool
 
-**IDs:** check-late3 1. **Found by:** a model testing the fixes to the rollback proof.
+**IDs:** third-pass metadata 1. **Found by:** a model testing the fixes to the rollback proof.
 
 **How it showed.** A node started from a snapshot and skipped rounds 2 and 3. A site that held revision 2 then connected, saved evidence of a fork and exited. The pool went on, and issued revision 2 again.
 

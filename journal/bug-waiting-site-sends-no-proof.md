@@ -1,6 +1,6 @@
 # A site in a round did not report a pool that had gone back
 
-**IDs:** check-metadata 2. **Found by:** a model testing the fixes to the metadata store.
+**IDs:** second-pass metadata 2. **Found by:** a model testing the fixes to the metadata store.
 
 **How it showed.** A node started from a snapshot while a site that held revision 2 waited for the end of round 3. The site was connected for a minute, and the pool then issued revision 2 again.
 
