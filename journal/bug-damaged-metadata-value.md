@@ -14,4 +14,4 @@ Rejected: checksums under separate keys, which an old node would not update; and
 
 **Test.** `tests/node/test_metadata_checksums.py`, `tests/node/cluster/test_damaged_metadata.py`, `tests/node/cluster/test_damage_sweep.py`, `tests/release/test_rolling_upgrade.py`
 
-**Cost.** A format change: 12 bytes a value, and no return to an earlier release. Pinning and saving a delta each read `round` once more. A rejoin reads the leader's whole database once. With one node of three down, damage on a second stops the pool until the first returns. Damage from before the conversion is found only by comparison. Not timed.
+**Cost.** A format change: 12 bytes a value, and no return to an earlier release. Pinning and saving a delta each read `round` once more. A rejoin reads the leader's whole database once. With one node of three down, damage on a second stops the pool until the first returns. Damage from before the conversion is found only by comparison, and by the cross-checks of the chain, the member keys and the open round's secret. A model testing the fixes showed that a damaged secret got a valid checksum; `test_a_damaged_secret_of_the_open_round_is_found_without_a_checksum` covers that. Not timed.

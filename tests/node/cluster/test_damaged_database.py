@@ -12,6 +12,7 @@ from coframe.node.state import ledger
 from coframe.node.state.record_checks import check_records
 from coframe.protocol.encoding import encode_message, hash_message
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.rounds import hash_round_secret
 from coframe.storage.metadata.gateway import EtcdGateway
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.release import vectors
@@ -115,3 +116,11 @@ def test_changed_hash_or_key_contradicts_the_other_records(damaged_text):
     check_records(records)
     with pytest.raises(IntegrityError, match="the stored"):
         check_records({key: value.replace(damaged_text.encode(), b"f" * 64) for key, value in records.items()})
+
+
+def test_a_damaged_secret_of_the_open_round_is_found_without_a_checksum():
+    record = replace(vectors.RECORD_2, secret_hash=hash_round_secret("1" * 64))
+    state = ledger.RoundState("open", vectors.GENESIS, record, "1" * 64)
+    check_records({ledger.STATE_KEY: encode_message(state)})
+    with pytest.raises(IntegrityError, match="the stored secret"):
+        check_records({ledger.STATE_KEY: encode_message(replace(state, secret="3" + "1" * 63))})
