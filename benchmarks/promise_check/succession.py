@@ -16,7 +16,7 @@ def derive_start(previous: Json | None, record: Json) -> tuple[int, int, Json | 
     best, revision = previous["best_revision"], previous["revision"]
     reverts_to_best = "review" in previous and previous["review"]["history"]["reverts_to_best"]
     base = best if reverts_to_best else record["parent_revision"]
-    has_momentum = revision is not None and (revision["number"], previous["version"], record["version"]) == (base, 3, 3)
+    has_momentum = revision is not None and revision["number"] == base and previous["version"] >= 3
     return base, best, revision["update"] if has_momentum else None
 
 

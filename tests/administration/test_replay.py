@@ -10,11 +10,9 @@ from pathlib import Path
 
 import psutil
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.alignment import generate_frame
-from coframe.formats import get_round_format
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import decode_message, encode_message, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
@@ -24,7 +22,6 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import MANIFEST_NAME, Bundle, BundleManifest, get_blob_path
-from coframe.replay.history_checks import check_succession
 from coframe.replay.pool_history import PoolHistory, list_genesis_blobs
 from coframe.replay.round_replay import _check_quorum
 from coframe.replay.verification import ReplaySummary, replay_bundle
@@ -274,23 +271,6 @@ def test_signed_but_wrong_report_is_named(pool: LivePool, expected: str) -> None
     forgery = Forgery(pool, round_number)
     with pytest.raises(IntegrityError, match=f"^round {round_number}: .*{expected}"):
         forgery.replay_report(forge_report(forgery))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a round record of format 3 does not say that it follows a revert"
-)
-@pytest.mark.parametrize("dropped", ["momentum", "gate history"])
-def test_round_that_drops_what_it_carries_over_without_a_revert_fails(pool: LivePool, dropped: str) -> None:
-    previous, report = (replace(Forgery(pool, number).report, version=3) for number in (1, 2))
-    record = replace(report.record, version=3, best_revision=1, previous_update=previous.revision.update)
-    history = GateHistory(report.get_private_record().get_history().penalties, rate_halving_count=1)
-    previous = replace(previous, best_revision=1, review=replace(previous.review, history=history))
-    report = replace(report, record=replace(record, history=history), penalties=history.penalties)
-    standings = get_round_format(3).records.update_standings(previous.standings, 2, report.submissions)
-    check_succession(report := replace(report, standings=standings), previous)
-    changes = {"previous_update": UNSET} if dropped == "momentum" else {"history": GateHistory(history.penalties)}
-    with pytest.raises(IntegrityError):
-        check_succession(replace(report, record=replace(report.record, **changes)), previous)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the quorum of format 3 counts deltas, not weight")

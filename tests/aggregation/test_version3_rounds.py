@@ -175,14 +175,13 @@ def test_momentum_needs_enough_weight_and_revisions(context, site_count, parent_
 
 
 def test_no_momentum_after_a_skip_revert_or_upgrade(context):
-    report, record = replace(build_report(4, {}), version=3), replace(context.record, base_revision=4)
+    revision, record = replace(build_report(4, {}).revision, version=3), replace(context.record, base_revision=4)
     select_update = VERSION_3_COMBINING.select_previous_update
-    assert select_update(report, record) == report.revision.update
-    assert select_update(report, replace(record, base_revision=2)) is UNSET
-    assert select_update(replace(report, metrics=replace(report.metrics, halving_count=1)), record) is not UNSET
-    for changes in ({"revision": None}, {"version": 2}):
-        assert select_update(replace(report, **changes), record) is UNSET
-    assert VERSION_2_COMBINING.select_previous_update(replace(report, version=2), replace(record, version=2)) is UNSET
+    assert select_update(revision, record) == select_update(revision, replace(record, version=4)) == revision.update
+    assert select_update(revision, replace(record, base_revision=2)) is UNSET
+    for published in (None, replace(revision, version=2)):
+        assert select_update(published, record) is UNSET
+    assert VERSION_2_COMBINING.select_previous_update(replace(revision, version=2), replace(record, version=2)) is UNSET
 
 
 def test_withheld_episodes_decide_the_result_and_no_verdict(definition, sites, context):

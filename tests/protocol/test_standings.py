@@ -1,22 +1,41 @@
+from functools import cache
+
+import pytest
+
 from coframe.formats import get_round_format
 from coframe.protocol.errors import Reason
-from coframe.protocol.members import Member
-from coframe.protocol.rounds import Commitment, Refusal, Submission, Verdict
+from coframe.protocol.members import Member, Standing
+from coframe.protocol.rounds import Commitment, Refusal, ReportSummary, Submission, Verdict
 from coframe.protocol.signatures import SigningKey
-from coframe.protocol.standings import is_suspended
+from coframe.protocol.standings import EXCUSAL_INTERVAL_ROUNDS, ROUND_TIMEOUT_ALLOWANCE, is_suspended
 
 MEMBER = Member("site")
 
 
-def apply_verdicts(reasons_by_round, version=2):
-    standings = {}
+@cache
+def create_submission(name, reason):
+    commitment = SigningKey(bytes(32)).sign_message(Commitment(1, "0" * 64, 0, name, "0" * 64, 1, "0" * 64))
+    return Submission(commitment, (), Verdict(reason and Refusal(reason, "")), 0)
+
+
+def apply_verdicts(reasons_by_round, version=2, other_reasons=()):
+    """``other_reasons`` has the verdict of each other site, which is the same in every round."""
+    standings, others = {}, [create_submission(f"other{index}", reason) for index, reason in enumerate(other_reasons)]
     for round_number, reason in reasons_by_round.items():
-        commitment = SigningKey(bytes(32)).sign_message(
-            Commitment(round_number, "0" * 64, 0, "site", "0" * 64, 1, "0" * 64)
-        )
-        submission = Submission(commitment, (), Verdict(reason and Refusal(reason, "")), 0)
-        standings = get_round_format(version).records.update_standings(standings, round_number, [submission])
+        submissions = [*others, create_submission("site", reason)]
+        standings = get_round_format(version).records.update_standings(standings, round_number, submissions)
     return standings.get("site")
+
+
+def count_withheld_answers(version, choose_reason, round_count=10_000):
+    """Count the refused deltas of a site that submits whenever it is not suspended."""
+    standings, draw_count, rules = {}, 0, get_round_format(version).records
+    for number in range(1, round_count + 1):
+        if not is_suspended(MEMBER, standing := standings.get("site"), number):
+            reason = choose_reason(standing or Standing(), number)
+            submissions = [create_submission("other", None), create_submission("site", reason)]
+            standings, draw_count = rules.update_standings(standings, number, submissions), draw_count + bool(reason)
+    return draw_count
 
 
 def list_suspended_rounds(standing, member=MEMBER):
@@ -67,3 +86,54 @@ def test_reinstatement_lifts_only_earlier_offenses():
 
 def test_forged_probe_embedding_suspends_from_version_3():
     assert apply_verdicts({1: Reason.PROBE_MISMATCH}, 3) == apply_verdicts({1: Reason.AUDIT_FAILED}, 3)
+
+
+def test_round_timeouts_count_as_abandoned_audits_after_the_allowance():
+    verdicts = dict.fromkeys(range(1, ROUND_TIMEOUT_ALLOWANCE + 1), Reason.ROUND_TIMEOUT)
+    assert apply_verdicts(verdicts, 4, [None]) == Standing(timeouts_expire_round=1 + 16 * 96)
+    verdicts |= {17: Reason.ROUND_TIMEOUT, 18: None}
+    assert list_suspended_rounds(apply_verdicts(verdicts, 4, [None])) == []
+    assert list_suspended_rounds(apply_verdicts(verdicts | {19: Reason.ROUND_TIMEOUT}, 4, [None])) == [20, 21, 22, 23]
+
+
+def test_round_timeouts_within_the_allowance_leave_the_first_offense_excused():
+    assert apply_verdicts({1: Reason.ROUND_TIMEOUT, 2: Reason.AUDIT_TIMEOUT}, 4, [None]).suspension_count == 0
+
+
+def test_daily_round_timeout_is_never_an_offense():
+    verdicts = dict.fromkeys(range(1, 20_000, EXCUSAL_INTERVAL_ROUNDS), Reason.ROUND_TIMEOUT)
+    assert apply_verdicts(verdicts, 4, [None]).last_offense_round == 0
+
+
+@pytest.mark.parametrize("other_reasons", [[], [None, Reason.ROUND_TIMEOUT], [Reason.EVALUATION_FAILED]])
+def test_round_timeout_is_free_if_the_round_accepts_less_than_half_of_its_deltas(other_reasons):
+    assert apply_verdicts(dict.fromkeys(range(1, 100), Reason.ROUND_TIMEOUT), 4, other_reasons) is None
+
+
+@pytest.mark.parametrize("accepted_count", [1, 2])
+def test_summary_gives_a_site_the_standing_of_the_whole_report(accepted_count):
+    reasons = [None] * accepted_count + [Reason.ROUND_TIMEOUT] * (3 - accepted_count)
+    summary, submissions = ReportSummary("0" * 64, 4, accepted_count), [create_submission("site", Reason.ROUND_TIMEOUT)]
+    standings = get_round_format(4).records.update_standings({}, 1, submissions, summary)
+    assert standings.get("site") == apply_verdicts({1: Reason.ROUND_TIMEOUT}, 4, reasons)
+    assert bool(standings) == (accepted_count == 2)
+
+
+def time_out_within_allowance(standing, round_number):
+    is_free = (standing.timeouts_expire_round or 0) - round_number <= 15 * EXCUSAL_INTERVAL_ROUNDS
+    return Reason.ROUND_TIMEOUT if is_free else None
+
+
+@pytest.mark.parametrize(
+    "choose_reason",
+    [
+        lambda *_: Reason.ROUND_TIMEOUT,
+        lambda _, number: Reason.ROUND_TIMEOUT if number % 10 == 0 else None,
+        lambda _, number: Reason.ROUND_TIMEOUT if number % 16 else Reason.AUDIT_TIMEOUT,
+        time_out_within_allowance,
+    ],
+    ids=["always", "between accepted deltas", "between offenses", "within the allowance"],
+)
+def test_withheld_answers_are_bounded(choose_reason):
+    """docs/threat-model.md allows 120 within the allowance and 16 excused offenses. 12 suspensions last longer."""
+    assert ROUND_TIMEOUT_ALLOWANCE < count_withheld_answers(4, choose_reason) <= 120 + 16 + 12

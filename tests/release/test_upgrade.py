@@ -117,22 +117,22 @@ async def test_upgrade_continues_the_chain_through_an_abort_and_a_revert(pool):
         with pytest.raises(CoframeError, match="Sites that have reported no release: site"):
             await pool.run_command("upgrade")
         await pool.upgrade()
-        assert "already has format version 3" in await pool.run_command("upgrade")
-        with expect_refusal(Reason.CONFLICT, "version is 1, but it is fixed at 3"):
+        assert "already has format version 4" in await pool.run_command("upgrade")
+        with expect_refusal(Reason.CONFLICT, "version is 1, but it is fixed at 4"):
             await pool.administrator.put_settings(old_settings)
         poll_as_release = partial(pool.site.pool.request, "GET", "/v1/round?after=0&wait_ms=0", RoundStatus)
         assert (await poll_as_release()).record.message.version == 1
         old_head = pool.site.get_head()
         await pool.open_round(3)
         with expect_refusal(
-            Reason.CONFLICT, f"version 3, but .* reads up to version 1; upgrade Coframe on the site .*{RELEASE}"
+            Reason.CONFLICT, f"version 4, but .* reads up to version 1; upgrade Coframe on the site .*{RELEASE}"
         ):
             await poll_as_release()
         await pool.run_command("abort")
         heads = [await pool.publish_round(4), await pool.publish_round(5)]
         await pool.run_command("revert", 1)
         heads.append(await pool.publish_round(6))
-        assert [(head.number, head.base_revision, head.version) for head in heads] == [(3, 2, 3), (4, 3, 3), (5, 1, 3)]
+        assert [(head.number, head.base_revision, head.version) for head in heads] == [(3, 2, 4), (4, 3, 4), (5, 1, 4)]
         assert all(head.weights.size > old_head.weights.size for head in heads)
 
         for number, is_converted in ((3, True), (4, False)):
@@ -165,7 +165,7 @@ async def test_restore_across_an_upgrade(pool, is_upgrade_in_backup):
             await pool.upgrade_format()  # The checkpoint has the gates.
         await attempt_reconciliation(pool.administrator)
         head = await pool.publish_round(old_head.round_number + 1)
-        assert (head.number, head.base_revision, head.version) == (old_head.number + 1, old_head.number, 3)
+        assert (head.number, head.base_revision, head.version) == (old_head.number + 1, old_head.number, 4)
         for directory in ("site", "pool/admin"):
             assert (
                 len(await pool.run_replay("-c", pool.directory / directory, "--allow-lost-rounds")) == head.number + 1
@@ -205,7 +205,7 @@ async def test_site_that_is_upgraded_during_its_audit_is_not_penalized(pool):
         assert "No new round opens" in await pool.run_command("status")
         await pool.run_command("pause")
         await pool.upgrade()
-        assert (await pool.publish_round(3)).version == 3
+        assert (await pool.publish_round(3)).version == 4
         assert len(await pool.run_replay("-c", pool.directory / "pool" / "admin")) == 3
 
 
@@ -233,7 +233,7 @@ async def test_forced_upgrade_names_the_sites_that_it_shuts_out(tmp_path):
                 await pool.run_command("upgrade", *options)
         assert "Nothing was changed" in await pool.run_command("upgrade", "--dry-run", "--force")
         assert json.loads(await pool.run_command("upgrade", "--force", "--json")) == {
-            "version": 3,
+            "version": 4,
             "is_changed": True,
             "outdated_nodes": {},
             "outdated_sites": {"site": None},
@@ -262,7 +262,7 @@ async def test_archive_and_backup_of_the_first_release_open_whole(pool):
         assert await report_head(pool.site.pool, pool.directory / "site")
         await attempt_reconciliation(pool.administrator)
         await pool.upgrade()
-        assert (await pool.publish_round(3)).version == 3
+        assert (await pool.publish_round(3)).version == 4
         assert tuple(await pool.run_replay("-c", admin_directory))[:3] == REVISION_HASHES["v1"]
 
 
@@ -347,6 +347,6 @@ async def test_backup_of_the_previous_release_is_restored_and_upgraded(tmp_path)
             await attempt_reconciliation(client)
             await pool.upgrade()
             old_head = pool.site.get_head()
-            assert (await pool.publish_round(3)).version == 3
+            assert (await pool.publish_round(3)).version == 4
             assert (await client.get_round()).record.message.base_weights == old_head.weights
             assert tuple(await pool.run_replay("-c", admin_directory))[:3] == REVISION_HASHES["v2"]

@@ -27,8 +27,8 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.gate_config import GateConfig, GateHistory, RoundMetrics, RoundReview
 from coframe.protocol.model_config import ModelConfig, Recipe
-from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import RoundRecord, RoundReport, Verdict
+from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
+from coframe.protocol.rounds import Revision, RoundRecord, Verdict
 
 Weights = NDArray[np.int32]
 Verdicts = Mapping[str, Verdict]
@@ -65,12 +65,14 @@ class CombiningRules:
     def apply_update(self, base_weights: Weights, update: Bytes) -> Weights:
         return self.update_codec.apply_update(base_weights, update)
 
-    def select_previous_update(self, previous: RoundReport | None, record: RoundRecord) -> BlobRef | UnsetType:
-        """Return ``record.previous_update`` for a round that no administrator's revert starts."""
-        if previous is None or previous.revision is None:
+    def select_previous_update(self, published: Revision | None, record: RoundRecord) -> BlobRef | UnsetType:
+        """Return ``record.previous_update`` for a round that no administrator's revert starts.
+
+        ``published`` is the revision of the previous round, or None if that round was skipped or lost.
+        """
+        if published is None or not has_same_config_layout(published.version, record.version):
             return UNSET
-        is_continued = previous.revision.number == record.base_revision and previous.version == record.version
-        return (is_continued and self.has_momentum and previous.revision.update) or UNSET
+        return (published.number == record.base_revision and self.has_momentum and published.update) or UNSET
 
     def review_result(
         self, limits: GateConfig, deltas_review: RoundReview | UnsetType, metrics: RoundMetrics | None

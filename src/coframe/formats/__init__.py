@@ -4,10 +4,11 @@ from coframe.formats.round_format import RoundFormat
 from coframe.formats.version1.definition import VERSION_1
 from coframe.formats.version2 import VERSION_2
 from coframe.formats.version3 import VERSION_3
+from coframe.formats.version4 import VERSION_4
 
 __all__ = ["RoundFormat", "get_round_format"]
 
-_FORMATS: dict[int, RoundFormat] = {entry.version: entry for entry in (VERSION_1, VERSION_2, VERSION_3)}
+_FORMATS: dict[int, RoundFormat] = {entry.version: entry for entry in (VERSION_1, VERSION_2, VERSION_3, VERSION_4)}
 
 
 def get_round_format(version: int) -> RoundFormat:

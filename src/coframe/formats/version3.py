@@ -16,7 +16,9 @@ def check_config(config: PoolConfig) -> None:
     check_model(config)
     check_gates(config.gates)
     if (steps := config.recipe.warmup_steps or 0) != WARMUP_STEPS:
-        raise ConfigError(f"recipe.warmup_steps is {steps}, but format version 3 requires {WARMUP_STEPS}")
+        raise ConfigError(
+            f"recipe.warmup_steps is {steps}, but format version {config.version} requires {WARMUP_STEPS}"
+        )
 
 
 VERSION_3 = RoundFormat(

@@ -73,9 +73,14 @@ class AuditPolicy(CheckCounts, frozen=True, kw_only=True):
     version: ClassVar[int] = 3
 
 
-AUDIT_POLICY_TYPES: dict[int, type[Message]] = {1: Version1AuditPolicy, 2: Version2AuditPolicy, 3: AuditPolicy}
-"""By format version."""
-# For tests of the protocol around the audit. `convert_audit_policy` accepts it in versions 2 and 3.
+AUDIT_POLICY_TYPES: dict[int, type[Message]] = {
+    1: Version1AuditPolicy,
+    2: Version2AuditPolicy,
+    3: AuditPolicy,
+    4: AuditPolicy,
+}
+"""By format version. Version 4 has the audit of version 3."""
+# For tests of the protocol around the audit. `convert_audit_policy` accepts it from version 2 on.
 MINIMAL_AUDIT_POLICY = dict.fromkeys(CheckCounts.__struct_fields__, 2)
 
 

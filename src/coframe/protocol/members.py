@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message
+from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, derive_bytes, encode_message
 
 MemberName = Annotated[str, msgspec.Meta(min_length=1, max_length=128, pattern=r"^[^\x00-\x1f\x7f-\x9f]+\Z")]
 Salt = Annotated[str, msgspec.Meta(min_length=64)]
@@ -106,9 +106,11 @@ class Roster(Message, frozen=True):
 
 
 class Standing(Message, frozen=True):
-    """The audit history of a site that has failed or abandoned an audit."""
+    """The audit history of a site that has failed an audit or left one unanswered."""
 
     suspension_count: Count = 0
     abandoned_count: Count = 0
     last_offense_round: Count = 0
     suspended_until_round: Count = 0  # The last round that the site may not join.
+    # Version 4. The round from which the site's whole allowance of ``round_timeout`` verdicts is available again.
+    timeouts_expire_round: PositiveCount | UnsetType = UNSET

@@ -12,8 +12,14 @@ from coframe.protocol.gate_config import GateConfig
 from coframe.protocol.model_config import ModelConfig, Recipe
 
 DeltaAccess = Literal["restricted", "open"]
+CONFIG_LAYOUT_VERSION = 3  # From this format version on, an upgrade changes only ``PoolConfig.version``.
 DEFAULT_QUORUM = 3
 DEFAULT_QUORUM_PERCENT = 50  # See journal/default-quorum.md.
+
+
+def has_same_config_layout(version: int, other_version: int) -> bool:
+    """Return whether an upgrade between the two format versions keeps every setting, the assets and the momentum."""
+    return min(version, CONFIG_LAYOUT_VERSION) == min(other_version, CONFIG_LAYOUT_VERSION)
 
 
 class RoundPolicy(Message, frozen=True):

@@ -10,10 +10,16 @@ import msgspec
 
 from coframe.protocol.audit_policy import AUDIT_POLICY_TYPES
 from coframe.protocol.config_files import ConfigError, convert_config
-from coframe.protocol.encoding import FORMAT_VERSION, MAX_INTEGER
+from coframe.protocol.encoding import MAX_INTEGER
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.model_config import DeltaEncoding
-from coframe.protocol.pool_config import DEFAULT_QUORUM_PERCENT, DeltaAccess, PoolConfig
+from coframe.protocol.pool_config import (
+    CONFIG_LAYOUT_VERSION,
+    DEFAULT_QUORUM_PERCENT,
+    DeltaAccess,
+    PoolConfig,
+    has_same_config_layout,
+)
 
 MAX_TIMEOUT_S = 10**9  # Nodes add a round's timeouts to the Unix time, and print the sum as a date.
 
@@ -135,7 +141,7 @@ def apply_sources(config: PoolConfig, sources: Sequence[tuple[dict[str, Any], st
     for name, (value, source) in values.items():
         setting = _SETTINGS_BY_NAME[name]
         if _read_setting(config, setting) is None and not setting.choices:
-            remedy = "; run `coframe pool upgrade` first" if config.version < FORMAT_VERSION else ""
+            remedy = "; run `coframe pool upgrade` first" if config.version < CONFIG_LAYOUT_VERSION else ""
             raise ConfigError(f"{source}: this pool of format version {config.version} has no {name}{remedy}")
         is_unlimited = value == math.inf and name.endswith(("_limit", "_norm", "_width"))
         try:
@@ -155,7 +161,7 @@ def _check_file_version(content: Mapping[str, Any], config: PoolConfig, source: 
     if removed_keys := content.get("audit", {}).keys() - config.audit.__struct_fields__:
         versions = (key for key, policy in AUDIT_POLICY_TYPES.items() if removed_keys & {*policy.__struct_fields__})
         version = min(versions)
-    if version < config.version:
+    if version < config.version and not has_same_config_layout(version, config.version):
         remedy = (
             "Save the present values with `coframe pool configure > FILE` and repeat your changes there, or delete "
             "format_version, [gates] and [audit] from the file"

@@ -4,21 +4,28 @@ import dataclasses
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import derive_bytes, encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryIndex, EntryProof
-from coframe.protocol.errors import Reason
 from coframe.protocol.hash_tree import HashTree
 from coframe.protocol.members import Roster, Standing
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
-from coframe.protocol.rounds import Commitment, Revision, RoundRecord, RoundReport, RoundResult, Submission
+from coframe.protocol.rounds import (
+    Commitment,
+    ReportSummary,
+    Revision,
+    RoundRecord,
+    RoundReport,
+    RoundResult,
+    Submission,
+)
 from coframe.protocol.signatures import SigningKey
-from coframe.protocol.standings import update_standings
+from coframe.protocol.standings import VERSION_3_FORGERY_REASONS, update_standings, update_standings_with_timeouts
 
 # A restricted blob is padded to a multiple of this many bytes times its number of sites plus PADDING_SITE_MARGIN.
 # Its size is public, and would otherwise tell the total length of the names, and so which site is absent.
@@ -29,17 +36,29 @@ PADDING_SITE_MARGIN = 16
 SaltedT = TypeVar("SaltedT", Roster, RoundReport)
 
 
+class StandingsRule(Protocol):
+    def __call__(
+        self,
+        standings: Mapping[str, Standing],
+        round_number: int,
+        submissions: Sequence[Submission],
+        summary: ReportSummary | UnsetType = UNSET,
+    ) -> dict[str, Standing]:
+        """``summary`` gives the round's counts if ``submissions`` holds only some of its saved deltas."""
+
+
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class RecordRules:
     """The part of a ``RoundFormat`` that builds and reads records, reports and results."""
 
-    update_standings: Callable[[Mapping[str, Standing], int, Iterable[Submission]], dict[str, Standing]]
+    update_standings: StandingsRule
     combine_commitment_hashes: Callable[[Sequence[str]], str]  # From the sorted hashes to ``Revision.accepted_hash``.
     index_type: type[ReportIndex] | type[EntryIndex]
     proof_type: type[ReportProof] | type[EntryProof]
     has_review: bool  # Whether a report has the review and the refused attempts.
     has_summary: bool  # Whether a result has the roots and counts that a proof needs.
     hides_sites: bool  # Whether the record holds no name, and the roster and the report are salted and padded.
+    records_reverts: bool = False  # Whether a record has ``is_revert`` and ``base_age``, and a revision has ``age``.
 
     def build_roster(self, public_keys: dict[str, str], pool_key: SigningKey) -> Roster:
         """The same keys give the same roster, so it is stored and copied only when it changes."""
@@ -52,6 +71,17 @@ class RecordRules:
     def redact_record(self, record: RoundRecord) -> RoundRecord:
         """Return the record to sign, from one with the round's penalties."""
         return record.with_penalties({}) if self.hides_sites else record
+
+    def record_revert(self, record: RoundRecord, parent: Revision, revert_target: Revision | None) -> RoundRecord:
+        """Return ``record`` with ``is_revert`` and ``base_age``. ``revert_target`` is None in an ordinary round."""
+        if not self.records_reverts:
+            return replace(record, is_revert=UNSET, base_age=UNSET)
+        age = (revert_target or parent).get_age()
+        return replace(
+            record,
+            is_revert=UNSET if revert_target is None else True,
+            base_age=UNSET if age == parent.number else age,
+        )
 
     def complete_report(self, report: RoundReport, penalties: dict[str, int]) -> RoundReport:
         """Return the report to store. ``penalties`` are those that applied in its round."""
@@ -79,6 +109,7 @@ class RecordRules:
             weights=weights,
             update=update,
             version=record.version,
+            age=UNSET if record.base_age is UNSET else record.base_age + 1,
         )
 
     def build_result(self, report: RoundReport, report_blob: BlobRef, head: Revision) -> RoundResult:
@@ -109,11 +140,14 @@ VERSION_2_RECORDS = RecordRules(
     hides_sites=False,
 )
 VERSION_3_RECORDS = RecordRules(
-    update_standings=partial(update_standings, forgery_reasons=(Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH)),
+    update_standings=partial(update_standings, forgery_reasons=VERSION_3_FORGERY_REASONS),
     combine_commitment_hashes=_compute_root,
     index_type=EntryIndex,
     proof_type=EntryProof,
     has_review=True,
     has_summary=True,
     hides_sites=True,
+)
+VERSION_4_RECORDS = dataclasses.replace(
+    VERSION_3_RECORDS, update_standings=update_standings_with_timeouts, records_reverts=True
 )

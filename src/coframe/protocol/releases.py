@@ -3,7 +3,7 @@
 import re
 
 RELEASE = "0.4.0"
-FORMAT_RELEASE = "0.3.0"  # The first that trains the newest format version.
+FORMAT_RELEASES = {2: "0.2.0", 3: "0.3.0", 4: "0.4.0"}  # The first that trains each format version.
 RELEASE_HEADER = "Coframe-Release"  # On every request of a client, and on every reply of a node.
 UNREPORTED_RELEASES = {1: "0.1.0", 2: "0.2.0"}  # The releases that send no such header, by their format version.
 UPGRADE_ADVICE = f"in release {RELEASE}; upgrade Coframe on this machine"  # Follows the expected version.

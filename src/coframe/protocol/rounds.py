@@ -28,6 +28,11 @@ class Revision(Message, frozen=True):
     weights: BlobRef  # Little-endian int32 master weights.
     update: BlobRef | None  # None in the genesis.
     version: RoundVersion = 1
+    age: PositiveCount | UnsetType = UNSET  # Version 4. UNSET if it equals ``number``.
+
+    def get_age(self) -> int:
+        """Return ``number``, less the revisions that administrators' reverts of format version 4 have discarded."""
+        return self.number if self.age is UNSET else self.age
 
 
 class RoundRecord(Message, frozen=True):
@@ -50,6 +55,12 @@ class RoundRecord(Message, frozen=True):
     node_urls: tuple[str, ...] | UnsetType = UNSET  # The pool's API addresses when the round opened.
     history: GateHistory | UnsetType = UNSET
     previous_update: BlobRef | UnsetType = UNSET  # Version 3. The update that gives this round's momentum, if any.
+    is_revert: Literal[True] | UnsetType = UNSET  # Version 4. The round serves ``PoolSettings.revert_to``.
+    base_age: Count | UnsetType = UNSET  # Version 4. UNSET if it equals ``parent_revision``.
+
+    def get_base_age(self) -> int:
+        """Return the age that sets the outer rate: the target's in an administrator's revert, or else the parent's."""
+        return self.parent_revision if self.base_age is UNSET else self.base_age
 
     def get_history(self) -> GateHistory:
         return GateHistory() if self.history is UNSET else self.history

@@ -1,10 +1,13 @@
 """Suspension for failed and abandoned audits. Without it a forger gets a new challenge in every round."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
+
+from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.protocol.errors import Reason
 from coframe.protocol.members import Member, Standing
-from coframe.protocol.rounds import Submission
+from coframe.protocol.rounds import ReportSummary, Submission, select_accepted
 
 FIRST_SUSPENSION_ROUNDS = 4
 MAX_SUSPENSION_DOUBLINGS = 14  # 65,536 rounds: about two years.
@@ -12,6 +15,10 @@ MAX_SUSPENSION_DOUBLINGS = 14  # 65,536 rounds: about two years.
 # follows the last offense by more than this many rounds. The interval doubles with each abandonment, up to 8 days.
 EXCUSAL_INTERVAL_ROUNDS = 96
 MAX_EXCUSAL_DOUBLINGS = 3
+# A site can also cause the delay that ends its audit in ``round_timeout``. Format version 4 excuses this many of those,
+# and one more for each EXCUSAL_INTERVAL_ROUNDS.
+ROUND_TIMEOUT_ALLOWANCE = 16
+VERSION_3_FORGERY_REASONS = (Reason.AUDIT_FAILED, Reason.PROBE_MISMATCH)
 
 AbandonmentRule = Callable[[Standing, int], tuple[bool, int]]
 """From a standing and the rounds since its last offense: whether an abandonment is excused, and how many count."""
@@ -19,17 +26,20 @@ AbandonmentRule = Callable[[Standing, int], tuple[bool, int]]
 
 def excuse_rare_abandonment(standing: Standing, elapsed_rounds: int) -> tuple[bool, int]:
     interval = EXCUSAL_INTERVAL_ROUNDS << min(max(standing.abandoned_count - 1, 0), MAX_EXCUSAL_DOUBLINGS)
-    return standing == Standing() or elapsed_rounds > interval, standing.abandoned_count
+    is_first_offense = replace(standing, timeouts_expire_round=UNSET) == Standing()
+    return is_first_offense or elapsed_rounds > interval, standing.abandoned_count
 
 
 def update_standings(
     standings: Mapping[str, Standing],
     round_number: int,
-    submissions: Iterable[Submission],
+    submissions: Sequence[Submission],
+    summary: ReportSummary | UnsetType = UNSET,
+    *,
     forgery_reasons: Collection[Reason] = (Reason.AUDIT_FAILED,),
     excuse_abandonment: AbandonmentRule = excuse_rare_abandonment,
 ) -> dict[str, Standing]:
-    """Return the standings after the verdicts of round ``round_number``."""
+    """Return the standings after the verdicts of round ``round_number``. They do not depend on ``summary``."""
     updated = dict(standings)
     for submission in submissions:
         refusal, participant = submission.verdict.refusal, submission.commitment.message.participant
@@ -39,15 +49,46 @@ def update_standings(
     return updated
 
 
+def update_standings_with_timeouts(
+    standings: Mapping[str, Standing],
+    round_number: int,
+    submissions: Sequence[Submission],
+    summary: ReportSummary | UnsetType = UNSET,
+) -> dict[str, Standing]:
+    """Also charge each ``round_timeout`` to its site's allowance, if the round accepted at least half of its deltas."""
+    updated = update_standings(standings, round_number, submissions, forgery_reasons=VERSION_3_FORGERY_REASONS)
+    if summary is UNSET:
+        accepted_count, saved_count = len(select_accepted(submissions)), len(submissions)
+    else:
+        accepted_count, saved_count = summary.accepted_count, summary.submission_count
+    if 2 * accepted_count < saved_count:  # Nothing shows that the nodes could complete the audits.
+        return updated
+    for submission in submissions:
+        if (refusal := submission.verdict.refusal) is not None and refusal.reason == Reason.ROUND_TIMEOUT:
+            standing = standings.get(submission.participant, Standing())
+            updated[submission.participant] = _record_round_timeout(standing, round_number)
+    return updated
+
+
+def _record_round_timeout(standing: Standing, round_number: int) -> Standing:
+    """A token bucket, which only time refills. If it is empty, the verdict counts as ``audit_timeout`` does."""
+    expire_round = max(standing.timeouts_expire_round or 0, round_number) + EXCUSAL_INTERVAL_ROUNDS
+    if expire_round - round_number <= ROUND_TIMEOUT_ALLOWANCE * EXCUSAL_INTERVAL_ROUNDS:
+        return replace(standing, timeouts_expire_round=expire_round)
+    return _record_offense(standing, round_number, True, excuse_rare_abandonment)
+
+
 def _record_offense(
     standing: Standing, round_number: int, is_abandoned: bool, excuse_abandonment: AbandonmentRule
 ) -> Standing:
     is_excusable, abandoned_count = excuse_abandonment(standing, round_number - standing.last_offense_round)
-    abandoned_count += is_abandoned
+    standing = replace(standing, abandoned_count=abandoned_count + is_abandoned, last_offense_round=round_number)
     if is_abandoned and is_excusable:
-        return Standing(standing.suspension_count, abandoned_count, round_number, standing.suspended_until_round)
+        return standing
     duration = FIRST_SUSPENSION_ROUNDS << min(standing.suspension_count, MAX_SUSPENSION_DOUBLINGS)
-    return Standing(standing.suspension_count + 1, abandoned_count, round_number, round_number + duration)
+    return replace(
+        standing, suspension_count=standing.suspension_count + 1, suspended_until_round=round_number + duration
+    )
 
 
 def is_suspended(member: Member, standing: Standing | None, round_number: int) -> bool:

@@ -101,6 +101,35 @@ def check_record(
         require_equal("the quorum", record.quorum, config.rounds.quorum)
     require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
     require_equal("the record's version", record.version, config.version)
+    _check_revert(record, parent, _get_revision(history, record.base_revision))
+
+
+def _check_revert(record: RoundRecord, parent: Revision, base: Revision) -> None:
+    """Check the base and its age against ``is_revert``, which needs no earlier report."""
+    rules = get_round_format(record.version).records
+    require_equal("the round record", record, rules.record_revert(record, parent, base if record.is_revert else None))
+    history = record.get_history()
+    if record.is_revert:
+        require_equal("the best revision in an administrator's revert", record.best_revision, base.number)
+        require_equal("the history of the gates in an administrator's revert", history, GateHistory(history.penalties))
+        require_equal("the previous update in an administrator's revert", record.previous_update, UNSET)
+    elif rules.records_reverts:
+        expected_base = record.best_revision if history.reverts_to_best else parent.number
+        require_equal("the base revision without an administrator's revert", base.number, expected_base)
+
+
+def may_serve_revert(record: RoundRecord) -> bool:
+    """Before format version 4, a record does not say so, and any round whose base is its best revision may."""
+    if get_round_format(record.version).records.records_reverts:
+        return bool(record.is_revert)
+    return record.best_revision == record.base_revision
+
+
+def check_previous_update(record: RoundRecord, published: Revision | None) -> None:
+    """``published`` is the revision of the previous round, if any. An administrator's revert drops the momentum."""
+    if record.previous_update is not UNSET or not may_serve_revert(record):
+        expected = get_round_format(record.version).combining.select_previous_update(published, record)
+        require_equal("the previous update", record.previous_update, expected)
 
 
 def check_report(history: PoolHistory, result: RoundResult, report: RoundReport, config: PoolConfig) -> None:
@@ -120,7 +149,9 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
     require_equal("the result", result, rules.build_result(report, result.report, head))
 
 
-def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
+def check_succession(
+    history: PoolHistory, report: RoundReport, previous: RoundReport | None, config: PoolConfig
+) -> None:
     """Check what a round carries over. ``previous`` is None for the first round of the history."""
     record = report.record
     if previous is None and record.round_number > 1:
@@ -128,13 +159,16 @@ def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
     # A revert, whose target may be the parent, also resets the best revision to that target.
     if record.base_revision != record.parent_revision:
         require_equal("the best revision after a revert", record.best_revision, record.base_revision)
-    elif record.best_revision != record.base_revision:
-        require_equal("the best revision", record.best_revision, previous.best_revision if previous else 0)
+    if not may_serve_revert(record):
+        best = _get_revision(history, previous.best_revision if previous else 0)
+        # The base replaces the best revision if either has the model of format version 1.
+        has_old_model = any(
+            needs_conversion(item, config) for item in (best, _get_revision(history, record.base_revision))
+        )
+        if not (has_old_model and record.best_revision == record.base_revision):
+            require_equal("the best revision", record.best_revision, best.number)
     _check_gate_history(report.get_private_record(), previous)
-    # An administrator's revert drops the momentum.
-    if record.previous_update is not UNSET or record.best_revision != record.base_revision:
-        expected_update = get_round_format(record.version).combining.select_previous_update(previous, record)
-        require_equal("the previous update", record.previous_update, expected_update)
+    check_previous_update(record, previous.revision if previous else None)
     standings = get_round_format(record.version).records.update_standings(
         previous.standings if previous else {}, record.round_number, report.submissions
     )
@@ -144,7 +178,7 @@ def check_succession(report: RoundReport, previous: RoundReport | None) -> None:
 
 def _check_gate_history(record: RoundRecord, previous: RoundReport | None) -> None:
     actual, expected = record.get_history(), previous.get_next_history() if previous else GateHistory()
-    if record.best_revision == record.base_revision and actual == GateHistory(expected.penalties):
+    if may_serve_revert(record) and actual == GateHistory(expected.penalties):
         return  # An administrator's revert keeps only the penalties.
     require_equal("the history of the gates", actual, expected)
     if previous is not None and actual.reverts_to_best:

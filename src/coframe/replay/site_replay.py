@@ -13,6 +13,7 @@ from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.rounds import Receipt, RoundReport, RoundResult
 from coframe.replay.history_checks import (
     check_chain,
+    check_previous_update,
     check_record,
     check_report,
     is_blob_missing,
@@ -123,6 +124,9 @@ class SiteReplay:
         record, entry = extract.record, extract.entry
         config = await recomputer.read_message(record.config, PoolConfig)
         check_record(history, result, record, extract.secret, config)
+        if self._previous is not None:  # The previous round is known not to be lost.
+            parent = history.revisions[record.parent_revision].message
+            check_previous_update(record, parent if parent.round_number == record.round_number - 1 else None)
         submission_count = self._check_counts(result, extract)
         receipt = self._receipts.get(result.round_number)
         if receipt is not None and (entry is None or not entry.submission.matches_receipt(receipt)):
@@ -186,8 +190,8 @@ class SiteReplay:
         if self._previous is not None and (previous := self._previous.entry) is not None:
             require_equal("the site's penalty", entry.penalty, previous.next_penalty)
             standings = {self._name: previous.standing} if previous.standing else {}
-            expected = rules.update_standings(standings, result.round_number, [submission]).get(self._name)
-            require_equal("the site's standing", entry.standing, expected)
+            expected = rules.update_standings(standings, result.round_number, [submission], result.summary)
+            require_equal("the site's standing", entry.standing, expected.get(self._name))
 
     async def _recompute_own_verdict(self, recomputer: Recomputer, extract: ReportExtract, entry: SiteEntry) -> None:
         record = extract.record.with_penalties({self._name: entry.penalty} if entry.penalty else {})

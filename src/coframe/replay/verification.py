@@ -183,7 +183,7 @@ async def _check_records(
     roster = await recomputer.read_message(report.record.roster, Roster)
     config = await recomputer.read_message(report.record.config, PoolConfig)
     check_report(history, result, report, config)
-    check_succession(report, previous)
+    check_succession(history, report, previous, config)
     check_commitments(report, roster)
     require_equal("the quorum", report.record.quorum, config.rounds.compute_quorum(len(roster.public_keys)))
     if not is_round_aborted(report):

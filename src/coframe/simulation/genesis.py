@@ -234,7 +234,7 @@ def create_pool_definition(
     """
     withholds_episodes = get_round_format(format_version).combining.withholds_episodes
     if withheld is not None and not withholds_episodes:
-        raise CoframeError(f"format version {format_version} has no withheld validation episodes, expected version 3")
+        raise CoframeError(f"format version {format_version} has no withheld validation episodes, expected 3 or later")
     requested = create_open_config(model, recipe, b"", format_version, max(site_count, round_policy.quorum))
     request = _Request(
         requested.model,

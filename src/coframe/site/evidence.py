@@ -2,12 +2,11 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import Literal
 
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.protocol.encoding import Message, encode_message, hash_message
+from coframe.protocol.encoding import Message, RoundVersion, encode_message, hash_message
 from coframe.protocol.entry_proofs import EntryProof
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.report_proofs import ReportProof
@@ -37,7 +36,7 @@ class Evidence(Message, frozen=True):
     receipt: Signed[Receipt] | None = None
     result: Signed[RoundResult] | None = None
     report: RoundReport | None = None  # Only in files of earlier releases.
-    version: Literal[1, 2, 3] = 1
+    version: RoundVersion = 1
     proof: ReportProof | UnsetType = UNSET  # Version 2, in place of ``report``.
     entry_proof: EntryProof | UnsetType = UNSET  # Version 3, in place of ``report``.
 

@@ -12,7 +12,7 @@ from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Roster
-from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.releases import describe_mismatch
 from coframe.protocol.rounds import Revision, RoundRecord
 from coframe.site.transport import PoolClient
@@ -70,7 +70,7 @@ class PoolCache:
             if error.reason not in (Reason.NOT_FOUND, Reason.FORBIDDEN):
                 raise
             config = (await self.get_next_terms(pool)).config
-            if config.version != revision.version:  # Only an upgrade changes the model and the assets.
+            if not has_same_config_layout(config.version, revision.version):
                 raise
             return config
 

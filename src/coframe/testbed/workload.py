@@ -155,7 +155,7 @@ class PoolSpec(Table, frozen=True, kw_only=True):
     challenge_timeout_s: PositiveSeconds | None = None  # Default: deadline_s, from 15 to 60.
     interval_s: Seconds | UnsetType = UNSET  # Default: 0, which opens a round once every site holds the revision.
     delta_encoding: DeltaEncoding | UnsetType = UNSET  # Default: that of a new pool.
-    format_version: Literal[2, 3] | UnsetType = UNSET  # Default: that of a new pool.
+    format_version: Literal[2, 3, 4] | UnsetType = UNSET  # Default: that of a new pool.
     tls: bool = True
     genesis_seed: Count = 1
     node: dict[str, Any] = {}  # Node settings that replace the defaults.

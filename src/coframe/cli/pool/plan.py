@@ -40,7 +40,7 @@ class PoolPlan(Message, frozen=True):
     logs: LogOptions = msgspec.field(default_factory=LogOptions)  # How to read both kinds of logs.
     site_count: PositiveCount | None = None
     seed: Count = 1
-    format_version: Literal[2, 3] | None = None  # Sites of release 0.2.0 can join only a pool of version 2.
+    format_version: Literal[2, 3, 4] | None = None  # Sites of release 0.2.0 need version 2, and those of 0.3.0 2 or 3.
     delta_access: DeltaAccess = "restricted"
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
     # The tables of ``pool configure``, which ``apply_changes`` validates.

@@ -14,42 +14,51 @@ from coframe.cli.pool.upgrade_check import OutdatedPrograms, find_outdated_progr
 from coframe.cli.progress import show_stages
 from coframe.formats.budget import compute_round_budget
 from coframe.protocol.api import PoolSettings
-from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
 from coframe.protocol.errors import CoframeError
-from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.releases import FORMAT_RELEASE
+from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
+from coframe.protocol.releases import FORMAT_RELEASES
 from coframe.simulation.upgrade import derive_upgrade
 from coframe.site.transport import PoolClient
 
 
 def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: bool) -> None:
-    async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, OutdatedPrograms]:
+    async def inspect_pool(client: PoolClient) -> tuple[PoolConfig, RoundVersion, OutdatedPrograms]:
         config = await client.download_message((await client.get_settings()).config, PoolConfig)
-        return config, OutdatedPrograms() if config.version == FORMAT_VERSION else await find_outdated_programs(client)
+        if config.version == FORMAT_VERSION:
+            return config, FORMAT_VERSION, OutdatedPrograms()
+        version = await _fetch_target_version(client)
+        return config, version, await find_outdated_programs(client, version)
 
-    previous, outdated = run_with_client(credentials, inspect_pool)
-    is_refused = outdated.is_blocking and not is_forced
-    is_changed = previous.version < FORMAT_VERSION and not (is_refused or is_dry_run)
-    config = _store_upgrade(credentials) if is_changed else previous
+    previous, version, outdated = run_with_client(credentials, inspect_pool)
+    is_refused = outdated.has_running_nodes or (outdated.is_blocking and not is_forced)
+    is_changed = previous.version < version and not (is_refused or is_dry_run)
+    config = _store_upgrade(credentials, version) if is_changed else previous
     if as_json:
         summary = {"version": config.version, "is_changed": is_changed}
         print_json(summary | {f"outdated_{name}": value for name, value in asdict(outdated).items()})
     if is_refused:
+        alternative = "" if outdated.has_running_nodes else ", or pass --force to shut them out until then"
         raise CoframeError(
-            f"the pool stays at format version {previous.version}, because version {FORMAT_VERSION} needs release "
-            f"{FORMAT_RELEASE} or later on these machines. Upgrade Coframe on them, or pass --force to shut them out "
-            "until then.\n" + "\n".join(outdated.describe_programs())
+            f"the pool stays at format version {previous.version}, because version {version} needs release "
+            f"{FORMAT_RELEASES[version]} or later on these machines. Upgrade Coframe on them{alternative}.\n"
+            + "\n".join(outdated.describe_programs())
         )
     if not as_json:
-        click.echo("\n".join(_describe_result(previous, config, outdated)))
+        click.echo("\n".join(_describe_result(previous, config, version, outdated)))
 
 
-def _store_upgrade(credentials: Path) -> PoolConfig:
+async def _fetch_target_version(client: PoolClient) -> RoundVersion:
+    """A restored pool repeats the upgrade that it lost, because its checkpoint has the settings of that version."""
+    return FORMAT_VERSION
+
+
+def _store_upgrade(credentials: Path, version: RoundVersion) -> PoolConfig:
     configs: list[PoolConfig] = []
 
     async def set_upgraded_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
         configs.append(config := await client.download_message(settings.config, PoolConfig))
-        if config.version == FORMAT_VERSION:
+        if config.version >= version:
             return settings
         assets = bytes(await client.download_blob(config.assets))
         # A restore may have lost the head's weights; the next round then starts from ``revert_to``.
@@ -57,7 +66,9 @@ def _store_upgrade(credentials: Path) -> PoolConfig:
         weights = np.frombuffer(await client.download_blob(base.weights), np.int32)
         site_count = sum(member.is_active_site for member in await client.list_members())
         with show_stages() as on_progress:
-            definition = await asyncio.to_thread(derive_upgrade, config, assets, weights, on_progress, site_count)
+            definition = await asyncio.to_thread(
+                derive_upgrade, config, assets, weights, on_progress, site_count, version
+            )
         if definition.config.assets != config.assets:
             await client.put_assets(definition.assets_bytes)
         configs.append(definition.config)
@@ -67,15 +78,18 @@ def _store_upgrade(credentials: Path) -> PoolConfig:
     return configs[-1]
 
 
-def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: OutdatedPrograms) -> list[str]:
+def _describe_result(previous: PoolConfig, config: PoolConfig, version: int, outdated: OutdatedPrograms) -> list[str]:
     if previous.version == FORMAT_VERSION:
         return [f"The pool already has format version {FORMAT_VERSION}."]
-    if config.version < FORMAT_VERSION:
-        lines = [f"The pool can go from format version {previous.version} to {FORMAT_VERSION}. Nothing was changed."]
+    announcement = f"The next round has format version {config.version}. A round that is open now ends as usual."
+    if config.version < version:
+        lines = [f"The pool can go from format version {previous.version} to {version}. Nothing was changed."]
+    elif has_same_config_layout(previous.version, config.version):
+        lines = [announcement, "It keeps the weights, the momentum, the standings and every setting."]
     else:
         deadline_ms = compute_round_budget(config).deadline_ms
         lines = [
-            f"The next round has format version {FORMAT_VERSION}. A round that is open now ends as usual.",
+            announcement,
             "It keeps the weights, the limits of the gates and the audit's counts."
             if config.model == previous.model
             else "It converts the weights to a new model, which must learn the dynamics again. The gates are "
@@ -88,6 +102,7 @@ def _describe_result(previous: PoolConfig, config: PoolConfig, outdated: Outdate
             "`coframe pool configure --validation-logs PATH`.",
         ]
     if programs := outdated.describe_programs():
-        lines.append(f"These machines take no part in such rounds until they run release {FORMAT_RELEASE} or later:")
+        release = FORMAT_RELEASES[version]
+        lines.append(f"These machines take no part in such rounds until they run release {release} or later:")
         lines += programs
     return lines

@@ -1,13 +1,12 @@
-"""Finds the nodes and sites that the newest format version would shut out."""
+"""Finds the nodes and sites that a format version would shut out."""
 
 from collections import defaultdict
 
 from msgspec import Struct
 
-from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
-from coframe.protocol.releases import FORMAT_RELEASE, describe_mismatch, get_release_order
+from coframe.protocol.releases import FORMAT_RELEASES, describe_mismatch, get_release_order
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
 from coframe.site.transport import PoolClient
@@ -26,6 +25,11 @@ class OutdatedPrograms(Struct, frozen=True):
     def is_blocking(self) -> bool:
         return bool(self.nodes or self.sites)
 
+    @property
+    def has_running_nodes(self) -> bool:
+        """Such a node could decode no later round, so not even ``--force`` upgrades the pool."""
+        return any(self.nodes.values())
+
     def describe_programs(self) -> list[str]:
         """Return one line for each kind of machine and release. It names all, since each needs an upgrade."""
         names = defaultdict(list)
@@ -40,24 +44,22 @@ class OutdatedPrograms(Struct, frozen=True):
         return [f"  {kind} {condition}: {', '.join(group)}" for (kind, condition), group in names.items()]
 
 
-async def find_outdated_programs(client: PoolClient) -> OutdatedPrograms:
+async def find_outdated_programs(client: PoolClient, version: int) -> OutdatedPrograms:
     status = await client.request("GET", STATUS_PATH, PoolStatus)
     if status.format_version is None:
         url = client.connection.node_urls[client.connection.node_index]
         raise CoframeError(
-            f"the node that answered, {url}, cannot store format version {FORMAT_VERSION}{describe_mismatch(None)}"
+            f"the node that answered, {url}, cannot store format version {version}{describe_mismatch(None)}"
         )
     nodes = {
         node.index: node.release
         for node in status.nodes
-        if node.release is None or get_release_order(node.release) < get_release_order(FORMAT_RELEASE)
+        if node.release is None or get_release_order(node.release) < get_release_order(FORMAT_RELEASES[version])
     }
     sites = {
         member.name: member.release
         for member in await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus])
-        if member.role == Role.SITE
-        and member.state in ENROLLED_STATES
-        and (member.format_version or 0) < FORMAT_VERSION
+        if member.role == Role.SITE and member.state in ENROLLED_STATES and (member.format_version or 0) < version
     }
     idle_names = await _select_idle_sites(client, status, set(sites))
     return OutdatedPrograms(

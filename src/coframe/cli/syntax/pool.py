@@ -272,7 +272,7 @@ _ROUND_COMMANDS = (
         "Continue the pool under the newest format version. First install this release on all nodes and sites.",
         _CREDENTIALS_OPTION,
         Option(["--dry-run", "is_dry_run"], is_flag=True, help="Only check the releases of the nodes and sites."),
-        Option(["--force", "is_forced"], is_flag=True, help="Upgrade although it shuts out older nodes or sites."),
+        Option(["--force", "is_forced"], is_flag=True, help="Upgrade in spite of older sites or stopped nodes."),
         JSON_OPTION,
     ),
 )

@@ -151,7 +151,7 @@ async def _validate_config(call: Call, config: PoolConfig) -> None:
     current = await call.context.records.get_config((await call.context.ledger.get_settings()).config)
     try:
         get_round_format(config.version).check_config(config)
-        if (config.version, config.audit, config.recipe) != (current.version, current.audit, current.recipe):
+        if (config.audit, config.recipe) != (current.audit, current.recipe):  # Each audit has its own policy type.
             await asyncio.to_thread(check_audit_coverage, config)
         if config.withheld:  # Every round would fail to load a missing or unfit blob.
             episodes = decode_withheld_episodes(await call.context.runtime.blobs.get(config.withheld))

@@ -171,8 +171,11 @@ class Opener:
             history=history,
         )
         record = await self._converter.convert_record(rules.redact_record(record), config, base, best)
-        if not (is_revert := settings.revert_to is not None):
-            previous_update = get_round_format(config.version).combining.select_previous_update(report, record)
+        is_revert = settings.revert_to is not None
+        record = rules.record_revert(record, state.head, base if is_revert else None)
+        if not is_revert:
+            published = report.revision if report else None
+            previous_update = get_round_format(config.version).combining.select_previous_update(published, record)
             record = replace(record, previous_update=previous_update)
         opened = RoundState("open", state.head, record, secret, get_unix_time_ms(), is_revert, state.result)
         if not await self._ledger.open_round(state, opened, settings):
