@@ -1,6 +1,6 @@
 """Requests every route and every stored blob as a site and without credentials, and searches the replies.
 
-The pool runs rounds of version 2 and, after `pool upgrade`, of version 3. They have penalties, a failed audit, a
+The pool runs rounds of version 2 and, after `pool upgrade`, of version 4. They have penalties, a failed audit, a
 suspension and absences.
 """
 
@@ -165,12 +165,12 @@ def snapshots(pool: LivePool) -> dict[str, Snapshot]:
     pool.run_command("revoke", OBSERVER)
     run_round("y-absent", OBSERVER)
     pool.run_command("reinstate", OBSERVER)
-    return snapshots | {"version 3": take_snapshot(pool, reports)}
+    return snapshots | {"version 4": take_snapshot(pool, reports)}
 
 
 def test_rounds_have_something_to_hide(snapshots: dict[str, Snapshot]) -> None:
-    _, second, third, fourth = reports = snapshots["version 3"].reports
-    assert [report.version for report in reports] == [2, 2, 3, 3]
+    _, second, third, fourth = reports = snapshots["version 4"].reports
+    assert [report.version for report in reports] == [2, 2, 4, 4]
     assert set(COPIERS) <= second.record.history.penalties.keys() and set(COPIERS) <= third.penalties.keys()
     assert "b-forger" in fourth.standings
     assert OBSERVER not in {submission.participant for submission in fourth.submissions}
@@ -185,7 +185,7 @@ def test_version_2_pool_discloses_only_what_its_sites_need(snapshots: dict[str, 
     assert snapshot.find_leaks() == {"GET /v1/round", f"GET {roster_target}"}
 
 
-@pytest.mark.parametrize("stage", ["upgraded", "version 3"])
+@pytest.mark.parametrize("stage", ["upgraded", "version 4"])
 def test_no_reply_names_another_site_after_the_upgrade(snapshots: dict[str, Snapshot], stage: str) -> None:
     snapshot = snapshots[stage]
     assert snapshot.find_leaks() == set()
@@ -196,7 +196,7 @@ def test_no_reply_names_another_site_after_the_upgrade(snapshots: dict[str, Snap
 
 
 def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Snapshot]) -> None:
-    snapshot = snapshots["version 3"]
+    snapshot = snapshots["version 4"]
     assert not [request for request, body in snapshot.replies.items() if b"total_weight" in body]
     assert b'"weight"' not in b"".join(body for request, body in snapshot.replies.items() if "/rounds/4/" in request)
     third, fourth = (
@@ -208,7 +208,7 @@ def test_no_reply_has_a_weight_total_or_links_two_rounds(snapshots: dict[str, Sn
     assert {token for token in third & fourth if token not in public} == set()
 
 
-@pytest.mark.parametrize("stage", ["version 2", "version 3"])
+@pytest.mark.parametrize("stage", ["version 2", "version 4"])
 def test_no_reply_has_an_error_report(pool: LivePool, snapshots: dict[str, Snapshot], stage: str) -> None:
     reports = pool.call_api(lambda client: client.request("GET", ERROR_REPORTS_PATH, list[Signed[ErrorReport]]))
     assert {signed.message.site for signed in reports} == {OBSERVER, *OTHER_SITES}
@@ -220,7 +220,7 @@ def test_no_reply_has_an_error_report(pool: LivePool, snapshots: dict[str, Snaps
 
 def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
     credentials, replies = pool.sites[OBSERVER].pool.credentials, []
-    roster = snapshots["version 3"].reports[0].record.roster
+    roster = snapshots["version 4"].reports[0].record.roster
     for digest in (roster.digest, "0" * 64):
         target = format_blob_target(BlobRef(roster.kind, 0, digest, roster.size))
         header = build_authorization(
@@ -233,7 +233,7 @@ def test_refusal_does_not_tell_whether_a_roster_exists(pool: LivePool, snapshots
 
 def test_roster_index_is_not_the_rank_of_the_name(pool: LivePool, snapshots: dict[str, Snapshot]) -> None:
     ranks, indices = [], []
-    for report in snapshots["version 3"].reports[::2]:
+    for report in snapshots["version 4"].reports[::2]:
         roster = pool.call_api(lambda client, blob=report.record.roster: client.download_message(blob, Roster))
         for rank, name in enumerate(sorted(roster.public_keys.keys() - {"y-absent"})):
             entry = pool.run_coroutine(pool.sites[name].pool.get_roster_entry(report.record.round_number))
@@ -246,6 +246,6 @@ def test_roster_index_is_not_the_rank_of_the_name(pool: LivePool, snapshots: dic
 def test_site_replays_both_versions_from_its_extracts(
     pool: LivePool, snapshots: dict[str, Snapshot], name: str
 ) -> None:
-    head_hash = hash_message(snapshots["version 3"].reports[-1].revision)
+    head_hash = hash_message(snapshots["version 4"].reports[-1].revision)
     for directory in (pool.sites[name].store.directory, *([pool.admin_directory] * (name == OBSERVER))):
         assert f"Head hash: {head_hash}" in invoke_command("replay", "--credentials", directory, "--threads=1")

@@ -56,7 +56,7 @@ def test_upgrade_from_version_2_keeps_the_weights_and_the_chosen_settings(vector
     config = replace(config, gates=replace(config.gates, residual_limit=123), rounds=rounds, delta_access="open")
     weights = initialize_weights(config.model, 1)
     upgraded = derive_upgrade(config, assets_bytes, weights.copy())
-    get_round_format(3).check_config(actual := upgraded.config)
+    get_round_format(4).check_config(actual := upgraded.config)
     assert np.array_equal(upgraded.genesis_weights, weights)
     assert (actual.model, actual.assets, actual.rounds, actual.delta_access) == (
         config.model,
@@ -64,7 +64,7 @@ def test_upgrade_from_version_2_keeps_the_weights_and_the_chosen_settings(vector
         rounds,
         "open",
     )
-    assert (actual.version, actual.gates.residual_limit, actual.recipe.delta_encoding) == (3, 123, "exact")
+    assert (actual.version, actual.gates.residual_limit, actual.recipe.delta_encoding) == (4, 123, "exact")
     config = replace(config, rounds=RoundPolicy(7, deadline_ms=600_000, extension_ms=60_000))
     assert derive_upgrade(config, assets_bytes, weights).config.rounds == RoundPolicy(7)
 
