@@ -21,7 +21,7 @@ from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.ownership import claim_data_directory
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords
-from coframe.node.state.reconciliation import RESTORE_KEY, RestoreState
+from coframe.node.state.reconciliation import RestoreState
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError
@@ -74,7 +74,7 @@ def build_initial_records(backup: Backup, recovered: Collection[Member], adminis
     messages: dict[str, Message] = {
         ledger.STATE_KEY: ledger.RoundState("ended", head, record, result=result),
         ledger.SETTINGS_KEY: manifest.settings,
-        RESTORE_KEY: RestoreState(
+        ledger.RESTORE_KEY: RestoreState(
             secrets.token_hex(32),
             manifest.opened_round,
             head,

@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from coframe.protocol.encoding import Count, Digest, Message
 from coframe.protocol.members import MemberName, Roster
 from coframe.protocol.rounds import Revision, RoundRecord
@@ -42,6 +44,9 @@ class RestoreProgress(Message, frozen=True):
     is_roster_outdated: bool = False  # Neither a roster nor a checkpoint gives the members of the newest round.
     checkpoint_round: Count = 0  # The newest round that had opened at the newest checkpoint.
     other_administrators: tuple[MemberName, ...] = ()  # They may have made revocations that no checkpoint has.
+    lost_version: Count | None = None  # The format version of a ``pool upgrade`` that must be repeated.
+    # Set after ``--trust-disk``: whether no member knows a later round or revision than the nodes' disks.
+    are_disks_current: bool | UnsetType = UNSET
 
     @property
     def members_round(self) -> int:

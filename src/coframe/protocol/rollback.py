@@ -7,12 +7,13 @@ from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord
 from coframe.protocol.signatures import Signed
 
 ROLLBACK_PATH = "/v1/rollback"
+START_CHECK_HEADER = "Coframe-Start-Check"  # On each reply while the pool awaits the sites' messages: the check's ID.
 
 
 class RollbackProof(Message, frozen=True):
     """The newest messages that the pool has signed for one site."""
 
-    record: Signed[RoundRecord]
+    record: Signed[RoundRecord] | None
     head: Signed[Revision] | None
     version: Literal[1] = 1
 

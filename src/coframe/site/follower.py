@@ -18,6 +18,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof, is_record_ahead
 from coframe.protocol.rounds import ZERO_DIGEST, Revision, RoundRecord
 from coframe.protocol.signatures import Signed
+from coframe.site.background import LatestJobRunner
 from coframe.site.chain import LAGGING_NODE_DELAY_S, ChainFollower
 from coframe.site.checkpoint_file import remove_checkpoint, update_checkpoint
 from coframe.site.credentials import Credentials, save_node_urls
@@ -67,6 +68,9 @@ class PoolFollower:
         self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
         self._checkpoint_update: asyncio.Task[None] | None = None
         self._last_round = self.store.state.last_committed_round
+        self._start_check_id: str | None = None
+        self._start_check_answers = LatestJobRunner("the pool's start check was not answered")
+        self.pool.connection.on_start_check = self._answer_start_check
         if options.rank is not None:
             self.pool.connection.select_node(options.rank)
 
@@ -79,6 +83,8 @@ class PoolFollower:
 
     async def close(self) -> None:
         await self._cancel_checkpoint_update()
+        self.pool.connection.on_start_check = None
+        self._start_check_answers.cancel_jobs()
         await self.pool.close()
         self.store.close()
 
@@ -125,8 +131,24 @@ class PoolFollower:
         state = self.store.state
         if state.record is not None and is_record_ahead(state.record.message, current.message if current else None):
             with suppress(RefusalError):  # A node of an earlier release has no such endpoint.
-                if await self.pool.request("POST", ROLLBACK_PATH, bool, RollbackProof(state.record, state.head)):
-                    logger.error("the pool has gone back before this round", round=state.record.message.round_number)
+                await self._send_proof(ROLLBACK_PATH)
+
+    async def _send_proof(self, target: str) -> None:
+        record, head = self.store.state.record, self.chain.head
+        if await self.pool.request("POST", target, bool, RollbackProof(record, head)):
+            logger.error("the pool has gone back before this round", round=record and record.message.round_number)
+
+    def _answer_start_check(self, check_id: str) -> None:
+        async def send_answer() -> None:
+            try:
+                await self._send_proof(f"{ROLLBACK_PATH}?check={check_id}")
+            except RefusalError:
+                self._start_check_id = None  # The next reply that names the check causes another attempt.
+                raise
+
+        if check_id != self._start_check_id:
+            self._start_check_id = check_id
+            self._start_check_answers.submit_job(send_answer)
 
     @asynccontextmanager
     async def _report_fork(self) -> AsyncIterator[None]:

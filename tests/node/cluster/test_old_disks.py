@@ -8,12 +8,17 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.node.state.ledger import READ_ONLY_KEY
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
 from coframe.site import follower
+from coframe.site.evidence import load_evidence
+from coframe.site.node_addresses import follow_node_urls
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
-from tests.node.cluster.test_recovery import B, C, commit_then_roll_back
+from tests.node.cluster.test_recovery import A, B, C, commit_then_roll_back
+from tests.node.cluster.test_restore import open_next_round, report_heads, run_command
 from tests.node.cluster.training_pool import TrainingPool
+
+IGNORE_SOCKETS = shutil.ignore_patterns("*.sock:0")
 
 
 @pytest.mark.parametrize("is_in_round", [False, True])
@@ -59,7 +64,69 @@ async def test_a_site_stops_a_pool_that_has_started_from_a_snapshot(pool_path, m
         await wait_until(lambda: has_round(2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool does not wait for the sites' proofs")
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_a_pool_from_snapshots_opens_no_round_before_a_running_site_has_answered(pool_path, node_count):
+    async with TrainingPool(pool_path, node_count, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await cluster.stop()
+        snapshot_path = shutil.copytree(pool_path, pool_path.with_name("snapshot"), ignore=IGNORE_SOCKETS)
+        cluster.start()
+        await pool.run_round(2)
+        await cluster.stop()
+        shutil.rmtree(pool_path)
+        snapshot_path.rename(pool_path)
+        cluster.start()
+        await pool.allow_rounds(2)
+        assert (await pool.administrator.get_round(1, 1500)).record.message.round_number == 1
+
+        # The one request of a daemon that is training.
+        poller = asyncio.create_task(follow_node_urls(pool.sites["a"].pool, pool.sites["a"].store.directory))
+        try:
+            await wait_for_log(cluster, 0, "the pool is read-only: a site holds a signed round 2")
+        finally:
+            poller.cancel()
+            await asyncio.wait([poller])
+        assert (await pool.administrator.get_round()).record.message.round_number == 1
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_the_override_publishes_nothing_before_the_reconciliation(pool_path, is_rolled_back):
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await open_next_round(pool, 1)
+        site, administrator = pool.sites["a"], pool.administrator
+        submission = await site.prepare_submission(await site.wait_for_round())
+        status = await site.submit(submission)
+        if is_rolled_back:
+            await cluster.stop()
+            snapshot_path = shutil.copytree(pool_path, pool_path.with_name("snapshot"), ignore=IGNORE_SOCKETS)
+            cluster.start()
+            await pool.run_round(1)
+            await pool.run_round(2)
+        published = await administrator.list_revisions()
+        await cluster.stop()
+        if is_rolled_back:
+            shutil.rmtree(pool_path)
+            snapshot_path.rename(pool_path)
+        for node_index in (A, B):
+            cluster.start_node(node_index, arguments=["--trust-disk"])
+
+        if not is_rolled_back:
+            await site.answer_audit(submission, status)
+            assert await administrator.get_outcome(1, 3000) is None
+        with pytest.raises(CoframeError, match="sites 'a' have not reported"):
+            await run_command(pool_path, "reconcile", "--wait-s", 0)
+        await report_heads(pool, "a")
+        output = await run_command(pool_path, "reconcile")
+        assert ("nothing is lost" in output) != is_rolled_back
+        assert (await administrator.list_revisions())[: len(published)] == published
+        [entry] = await pool.run_round(3 if is_rolled_back else 1)
+        assert entry.revision == len(published)
+        assert is_rolled_back or entry.receipt == status.receipt
+        assert not load_evidence(site.store.directory)
+
+
 async def test_the_override_on_a_rolled_back_disk_opens_no_round_on_an_old_state(pool_path):
     async with MetadataCluster(pool_path, 3) as cluster:
         await commit_then_roll_back(cluster)
@@ -69,7 +136,7 @@ async def test_the_override_on_a_rolled_back_disk_opens_no_round_on_an_old_state
         assert await cluster.read_record(B, "chain/7") or await cluster.read_record(B, READ_ONLY_KEY)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool does not wait for the sites' proofs")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an absent site or node has the later records")
 async def test_a_snapshot_from_before_a_growth_opens_no_round_on_an_old_state(pool_path):
     async with MetadataCluster(pool_path, 1) as cluster:
         await wait_for_log(cluster, 0, "node_serving")

@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 import click
+from msgspec import UNSET
 
 from coframe.admin.reconciliation import attempt_reconciliation, format_names
 from coframe.cli.client import run_with_checkpoint
@@ -51,11 +52,22 @@ def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json
         click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
 
 
+def _print_revoked_names(names: list[str]) -> None:
+    if names:
+        click.echo(f"These members are revoked: {format_names(names)}. `pool reinstate` those that you trust.")
+
+
 def _print_summary(progress: RestoreProgress, revoked_names: list[str]) -> None:
-    click.echo(f"The backup ended at revision {progress.backup_revision}; the head is {progress.head_revision}.")
+    if progress.are_disks_current:
+        click.echo(
+            f"No member knows a later round than the nodes, so nothing is lost; the head is {progress.head_revision}."
+        )
+        _print_revoked_names(revoked_names)
+        return
+    source = "backup" if progress.are_disks_current is UNSET else "nodes' disks"
+    click.echo(f"The {source} ended at revision {progress.backup_revision}; the head is {progress.head_revision}.")
     if progress.round_number > progress.backup_round:
         click.echo(f"The reports of rounds {progress.backup_round + 1} to {progress.round_number} are lost.")
     click.echo(f"The members and their suspensions are those of round {progress.members_round}.")
-    if revoked_names:
-        click.echo(f"These members are revoked: {format_names(revoked_names)}. `pool reinstate` those that you trust.")
+    _print_revoked_names(revoked_names)
     click.echo(f"Round {progress.round_number + 1} starts from the weights of revision {progress.weights_revision}.")

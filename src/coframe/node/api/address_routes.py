@@ -1,6 +1,5 @@
 """Tells running sites the nodes' addresses as soon as they change, and judges which of them the sites know."""
 
-import asyncio
 import time
 from collections.abc import Collection
 
@@ -10,7 +9,6 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.state.known_addresses import read_known_urls, record_known_urls
 from coframe.node.state.node_set import fetch_node_set
 from coframe.node.state.site_releases import read_site_releases
-from coframe.protocol.api import MAX_WAIT_MS
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.nodes import NODE_URLS_PATH, hash_node_urls
@@ -29,7 +27,7 @@ async def get_node_urls(call: Call, member: Member) -> tuple[str, ...]:
     if call.request.query.get("known") == hash_node_urls(urls):
         if node_set is not None and member.role == Role.SITE:
             await record_known_urls(runtime.metadata, member.name, urls)
-        await asyncio.sleep(min(call.get_count("wait_ms", 0), MAX_WAIT_MS) / 1000)
+        await call.context.start_check.wait_for_new_check(call.get_wait_time_s())
     return urls
 
 

@@ -28,6 +28,7 @@ from coframe.node.state.membership import build_caller_condition
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
+from coframe.protocol.rollback import START_CHECK_HEADER
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
 from coframe.storage.metadata.write_conditions import require_for_writes
@@ -105,6 +106,12 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 roles = " or ".join(sorted(route.roles))
                 message = f"{route.method} {route.path} needs the role {roles}, but {member.name!r} is {member.role}"
                 raise RefusalError(Reason.FORBIDDEN, message)
+            if (
+                "wait_ms" in request.query
+                and member.is_active_site
+                and context.start_check.claim_notification(member.name)
+            ):
+                call = replace(call, max_wait_ms=0)
             reply = await route.handler(replace(call, check_caller=authenticate_caller), member)
             return reply if isinstance(reply, web.StreamResponse) else build_reply(reply)
 
@@ -123,8 +130,12 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
             raise UnavailableError(failure)
         return web.Response(text="ready\n")
 
+    async def add_start_check_header(_: web.Request, response: web.StreamResponse) -> None:
+        if (check_id := context.start_check.check_id) is not None:
+            response.headers[START_CHECK_HEADER] = check_id
+
     application = web.Application(middlewares=[create_pause_middleware(), translate_errors])
-    application.on_response_prepare.extend((close_bypassed_connection, add_release_header))
+    application.on_response_prepare.extend((close_bypassed_connection, add_release_header, add_start_check_header))
     application.add_routes(
         web.route(route.method, route.path, partial(handle_route, route)) for route in (*ROUTES, *extra_routes)
     )

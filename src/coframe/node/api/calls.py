@@ -34,6 +34,7 @@ class Call:
     public_key: str
     body_hash: str | None
     check_caller: Callable[[], Awaitable[object]] | None = None  # Raises if the key has lost its access.
+    max_wait_ms: int = MAX_WAIT_MS
 
     def get_count(self, name: str, default: int | None = None) -> int:
         """Return the path or query parameter ``name`` as a non-negative integer."""
@@ -45,9 +46,12 @@ class Call:
             raise RefusalError(Reason.MALFORMED_REQUEST, message)
         return int(text)
 
+    def get_wait_time_s(self) -> float:
+        return min(self.get_count("wait_ms", 0), self.max_wait_ms) / 1000
+
     async def wait_until(self, predicate: Callable[[], bool]) -> None:
         """Long-poll the round state for up to ``wait_ms``. A node that is cut off sends the caller elsewhere."""
-        view, timeout_s = self.context.view, min(self.get_count("wait_ms", 0), MAX_WAIT_MS) / 1000
+        view, timeout_s = self.context.view, self.get_wait_time_s()
         if not await view.changes.wait_until(lambda: predicate() or not view.has_contact, timeout_s) or not predicate():
             view.require_contact()
 

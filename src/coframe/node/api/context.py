@@ -14,6 +14,7 @@ from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
 from coframe.node.state.round_view import RoundView
 from coframe.node.state.site_releases import ReleaseRecorder
+from coframe.node.state.start_check import StartCheck
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.entry_proofs import EntryIndex
@@ -40,6 +41,10 @@ class ApiContext:
     checkpoints: TaskCache[str, EncryptedCheckpoint] = field(default_factory=lambda: TaskCache(1))
     roster_indices: TaskCache[BlobRef, dict[str, int]] = field(default_factory=lambda: TaskCache(2))
     report_indices: TaskCache[int, ReportIndex | EntryIndex] = field(default_factory=lambda: TaskCache(2))
+
+    @cached_property
+    def start_check(self) -> StartCheck:
+        return StartCheck(self.runtime.metadata)
 
     @cached_property
     def releases(self) -> ReleaseRecorder:

@@ -156,9 +156,9 @@ async def check_settings_change(call: Call, settings: PoolSettings) -> None:
     if settings.last_round is not None and (settings.last_round != current.last_round or "pause" in call.request.query):
         if replace(settings, last_round=current.last_round) == current:
             return
-    elif replace(settings, config=current.config) == current and await reconciliation.find_lost_version(state):
+    elif replace(settings, config=current.config) == current:
         versions = [(await context.records.get_config(item.config)).version for item in (current, settings)]
-        if versions[1] > versions[0]:
+        if versions[0] < versions[1] <= (await reconciliation.find_lost_version(state) or 0):
             return
     await require_reconciled_pool(call, "change the settings, other than by a pause or a lost upgrade,")
 

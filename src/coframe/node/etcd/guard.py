@@ -78,10 +78,15 @@ def has_override(node_set: NodeSet, statuses: Statuses) -> bool:
     return {bool(status.trusts_disk) for status in voters if status and status.state == "waiting"} == {True}
 
 
+def list_missing_logs(node_set: NodeSet, statuses: Statuses) -> list[int]:
+    """Return the unreachable nodes that may have the only current log."""
+    excused = _list_excused_nodes(node_set, statuses)
+    return [index for index, status in enumerate(statuses) if status is None and index not in excused]
+
+
 def _list_awaited_nodes(node_set: NodeSet, statuses: Statuses) -> list[int]:
     """Return the unreachable nodes, unless the operator has declared that a reachable majority suffices."""
-    excused = _list_excused_nodes(node_set, statuses)
-    unreachable = [index for index, status in enumerate(statuses) if status is None and index not in excused]
+    unreachable = list_missing_logs(node_set, statuses)
     # A shrink removes its voters just before it is recorded, so only those of the smaller size are certain to remain.
     tolerated_count = node_set.smaller_count // 2
     has_majority = statuses[: node_set.smaller_count].count(None) <= tolerated_count and (

@@ -28,6 +28,7 @@ from coframe.node.etcd.guard import (
     has_override,
     is_first_start,
     list_founding_members,
+    list_missing_logs,
     select_founders,
 )
 from coframe.node.etcd.log_padding import pad_log
@@ -52,6 +53,8 @@ from coframe.node.etcd.write_ahead_log import write_empty_log
 from coframe.node.state.node_set import build_node_set_records, decode_node_set, fetch_node_set
 from coframe.node.state.record_checks import check_records
 from coframe.node.state.rollback_check import RollbackError, find_newest_report_round, stop_pool_on_rollback
+from coframe.node.state.start_check import build_start_check_records
+from coframe.node.state.trusted_disks import require_reconciliation
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.storage.crash_points import reach_crash_point
 from coframe.storage.metadata.checksums import STAGE_KEY, ChecksumStore
@@ -207,6 +210,7 @@ class EtcdMember:
             )
 
     async def _read_agreed_records(self, best_log: StoredLog, statuses: Statuses) -> dict[str, bytes]:
+        has_missing_logs = bool(list_missing_logs(self._state.node_set, statuses))
         evidence = asyncio.create_task(fetch_evidence(self._state, statuses, best_log))
         try:
             content = await read_checked_content(self._logs, best_log)
@@ -222,7 +226,14 @@ class EtcdMember:
         finally:
             evidence.cancel()
         check_evidence(content.records, replies, self._state.node_set.smaller_count // 2 + 1)
-        return build_successor_records(self._state, content.records)
+        records = build_successor_records(self._state, content.records)
+        # Only nodes of this release reply. An earlier one would end the open round as lost in a reconciliation.
+        is_upgraded = STAGE_KEY in records or len(replies) == sum(status is not None for status in statuses)
+        if has_missing_logs and is_upgraded:
+            log.warning("reconciliation_required", advice="run `coframe pool reconcile`")
+            return require_reconciliation(records, self._directory.load_pool_record())
+        is_growth = self._state.has_served and best_log.path == self._directory.database_path
+        return records if is_growth else records | build_start_check_records(records)
 
     async def _prepare_founding(self, statuses: Statuses) -> Founding:
         records = {}

@@ -30,6 +30,7 @@ from coframe.node.settings import is_listed
 from coframe.node.state.initial_records import InitialRecords, import_records
 from coframe.node.state.node_set import NODE_SET_KEY, decode_node_set, fetch_node_set, swap_node_set
 from coframe.node.state.rollback_check import check_rollback, find_newest_report_round, follow_revocations
+from coframe.node.state.start_check import begin_start_check
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.protocol.releases import RELEASE
@@ -178,6 +179,10 @@ class MetadataReplica:
                 raise CoframeError(f"{problem}; run `coframe pool restore` with a backup")
             log.warning("waiting_for_other_nodes", cause=problem)
             await asyncio.sleep(MISSING_DATABASE_POLL_INTERVAL_S)
+        if not state.has_served:
+            async with open_metadata(self._directory) as store:
+                with suppress(UnavailableError):  # On a full disk the node still serves, but opens and ends no round.
+                    await begin_start_check(store)
         state.member = MemberStatus("running", "", has_quorum=True, is_leader=True)
         await self._serve_store(None)
 
@@ -212,6 +217,7 @@ class MetadataReplica:
     async def _serve_store(self, gateway: EtcdGateway | None) -> None:
         async with open_metadata(self._directory) as store:
             await self._finish_first_start(store)
+            self._state.has_served = True
             if len(self._state.node_set.target) == 1 and gateway is None:
                 with suppress(UnavailableError):  # On a full disk, the node still serves.
                     await advance_checksums(self._state, store.backend)

@@ -43,6 +43,7 @@ class SupervisorState:
         self.member = MemberStatus("joining", "")
         self.changes = Notifier()
         self.has_duplicate = False  # In the last poll, another process answered at this node's address.
+        self.has_served = False  # The store has served since this process started.
         self._session = session
         self._peer_certificate_problem: str | None = None
 

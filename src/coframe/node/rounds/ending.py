@@ -11,7 +11,7 @@ from coframe.formats import get_round_format
 from coframe.node.state.ledger import Ledger, RoundState, Slot, list_submissions
 from coframe.node.state.records import Records
 from coframe.protocol.encoding import Message
-from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import RoundMetrics, RoundReview
 from coframe.protocol.rounds import Refusal, RefusedAttempt, Revision, RoundReport, RoundResult, Submission, Verdict
 from coframe.storage.clock import get_unix_time_ms
@@ -79,8 +79,8 @@ async def abort_round(ledger: Ledger, records: Records, round_number: int, admin
             raise RefusalError(Reason.WRONG_ROUND, message)
         if state.abort is UNSET:
             await ledger.close_round(state, refusal)
-        else:
-            await end_aborted_round(ledger, records, state, state.abort)
+        elif not await end_aborted_round(ledger, records, state, state.abort) and await ledger.is_awaiting_sites():
+            raise UnavailableError(f"round {round_number} is aborted, and ends once the sites have reported")
     return await ledger.get_result(round_number)
 
 

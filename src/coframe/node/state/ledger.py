@@ -32,6 +32,8 @@ from coframe.storage.metadata import MetadataStore, ValuePrefix
 STATE_KEY = "round"  # This key and the next are watched as prefixes, so no other key may start with them.
 SETTINGS_KEY = "settings"
 READ_ONLY_KEY = "read_only"  # While it exists no round opens. Its value is the reason, in UTF-8.
+RESTORE_KEY = "restore/state"  # While this key or the next exists, no round opens or ends.
+START_CHECK_KEY = "start_check/id"
 REVERT_ROUND_KEY = "revert_round"  # The newest round that had opened at the latest request for a revert, in decimal.
 MEMBER_PREFIX = "members/"
 MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never passes to another member.
@@ -204,10 +206,13 @@ class Ledger:
         value = await self._metadata.get(READ_ONLY_KEY)
         return None if value is None else value.decode()
 
+    async def is_awaiting_sites(self) -> bool:
+        """Return whether the sites have yet to show that the round state is current."""
+        return any([await self._metadata.get(key) for key in (START_CHECK_KEY, RESTORE_KEY)])
+
     async def open_round(self, previous: RoundState, opened: RoundState, settings: PoolSettings) -> bool:
-        return await self._swap_message(
-            {STATE_KEY: previous, SETTINGS_KEY: settings, READ_ONLY_KEY: None}, {STATE_KEY: opened}
-        )
+        expected = {STATE_KEY: previous, SETTINGS_KEY: settings, READ_ONLY_KEY: None, START_CHECK_KEY: None}
+        return await self._swap_message(expected, {STATE_KEY: opened})
 
     async def close_round(self, state: RoundState, abort: Refusal | UnsetType = UNSET) -> RoundState | None:
         """``abort`` also applies to a closed round, and then fails the write of any publication in progress."""
@@ -217,7 +222,7 @@ class Ledger:
     async def end_round(self, state: RoundState, result: RoundResult, revision: Revision | None) -> RoundState | None:
         """Create the revision, if there is one, record the result and delete the slots, all atomically."""
         ended = replace(state, phase="ended", head=revision or state.head, result=result)
-        expected: dict[str, Message | None] = {STATE_KEY: state}
+        expected: dict[str, Message | None] = {STATE_KEY: state, START_CHECK_KEY: None, RESTORE_KEY: None}
         puts: dict[str, Message] = {
             STATE_KEY: ended,
             format_numbered_key(RESULT_PREFIX, result.round_number): result,

@@ -213,12 +213,14 @@ class Membership:
             ]
         )
 
-    async def adopt_members(self, members: Sequence[Member]) -> None:
-        """Merge a checkpoint's members into a restored pool, in which only the administrator changes the readers."""
+    async def adopt_members(self, members: Sequence[Member], is_restored: bool = True) -> None:
+        """Merge a checkpoint's members. In a restored pool, only the administrator changes the readers."""
 
         def list_updates(current: dict[str, Member]) -> list[Member]:
             readers = {name for name, item in current.items() if item.role != Role.SITE and not item.is_revoked}
             merged = merge_members(current, members)
+            if not is_restored:
+                return list(merged.values())
             return [revoke_reader(member) for name, member in merged.items() if name not in readers]
 
         await self._update_members(list_updates)

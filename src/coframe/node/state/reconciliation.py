@@ -16,11 +16,15 @@ from coframe.concurrency.tasks import map_concurrently
 from coframe.formats import get_round_format
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.ledger import (
+    ATTEMPT_PREFIX,
     MEMBERS_PER_TRANSACTION,
     READ_ONLY_KEY,
+    RESTORE_KEY,
     RESULT_PREFIX,
     REVISION_PREFIX,
+    ROUND_TIME_PREFIX,
     SETTINGS_KEY,
+    SLOT_PREFIX,
     STATE_KEY,
     Ledger,
     RoundState,
@@ -28,6 +32,7 @@ from coframe.node.state.ledger import (
 )
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
+from coframe.node.state.rollback_check import TRUSTED_DISKS_REASON, is_state_behind
 from coframe.protocol.api import MAX_PAGE_SIZE, PoolSettings
 from coframe.protocol.blobs import BlobRef, describe_blob
 from coframe.protocol.checkpoints import Checkpoint, EncryptedCheckpoint, decrypt_checkpoint
@@ -41,11 +46,11 @@ from coframe.protocol.signatures import Signed, verify_message
 from coframe.storage.metadata import MetadataStore
 
 RESTORE_PREFIX = "restore/"
-RESTORE_KEY = RESTORE_PREFIX + "state"
 REPORT_PREFIX = RESTORE_PREFIX + "sites/"  # A site's name to the newest revision number that it knows of.
 DISMISSED_PREFIX = RESTORE_PREFIX + "dismissed/"  # The members that the administrator has revoked in the restored pool.
 WEIGHTS_PREFIX = RESTORE_PREFIX + "weights/"  # A revision's number to the weights that a site has supplied.
 LOST_ROUND_CONCURRENCY = 8
+OLD_DISKS_REASON = "it was recovered from old disks; run `coframe pool reconcile`"
 
 
 class RestoreState(Message, frozen=True):
@@ -158,6 +163,19 @@ class Reconciliation:
         puts = puts | {RESTORE_KEY: encode_message(updated)}
         return await self._metadata.transact({RESTORE_KEY: encode_message(state)}, puts)
 
+    async def _has_trusted_disks(self) -> bool:
+        """Return whether the records are those of ``--trust-disk``, with their open round, and not a backup's."""
+        return await self._ledger.get_read_only_reason() == TRUSTED_DISKS_REASON
+
+    async def _has_later_round(self, state: RestoreState, round_state: RoundState) -> bool:
+        """Return whether a member has shown that a round has opened or ended after ``round_state``."""
+        checkpoint = await self._read_checkpoint(state)
+        return (
+            is_state_behind(round_state, state.record, state.head)
+            or state.round_number > round_state.round_number
+            or (checkpoint is not None and checkpoint.ended_round > round_state.ended_round_number)
+        )
+
     async def _list_suffixes(self, prefix: str) -> set[str]:
         return {key.removeprefix(prefix) for key in await self._metadata.list_keys(prefix)}
 
@@ -239,7 +257,7 @@ class Reconciliation:
                 return
             # A newer roster supersedes the members, but not the standings or the configuration.
             if checkpoint.opened_round >= state.get_roster_round():
-                await membership.adopt_members(checkpoint.members)
+                await membership.adopt_members(checkpoint.members, is_restored=not await self._has_trusted_disks())
             readers = {member.name for member in await self._ledger.list_members() if not member.is_revoked}
             names = {member.name for member in checkpoint.members if member.is_active_administrator} - readers
             updated = replace(state, other_administrators=tuple(sorted(names.union(state.other_administrators or ()))))
@@ -323,6 +341,9 @@ class Reconciliation:
         head_number, reported_number = state.head.number, max(reports.values(), default=0)
         if not pending_sites and reported_number <= head_number:  # Until then a site may supply the weights too.
             head_number += len(_list_later_revisions(await self._read_checkpoint(state), state.head))
+        are_disks_current: bool | UnsetType = UNSET
+        if await self._has_trusted_disks():
+            are_disks_current = not await self._has_later_round(state, backup_state)
         return RestoreProgress(
             backup_revision=backup_state.head.number,
             backup_round=backup_state.ended_round_number,
@@ -336,6 +357,8 @@ class Reconciliation:
             is_roster_outdated=state.is_checkpoint_outdated,
             checkpoint_round=state.checkpoint_round or 0,
             other_administrators=state.other_administrators or (),
+            are_disks_current=are_disks_current,
+            lost_version=await self.find_lost_version(state),
         )
 
     async def find_lost_version(self, state: RestoreState) -> int | None:
@@ -363,7 +386,7 @@ class Reconciliation:
                     "revoke that site"
                 )
                 raise RefusalError(Reason.CONFLICT, message)
-            if (version := await self.find_lost_version(state)) is not None:
+            if (version := progress.lost_version) is not None:
                 message = (
                     f"the pool was upgraded to version {version} after the backup; run `coframe pool upgrade` again"
                 )
@@ -372,7 +395,23 @@ class Reconciliation:
             revisions = _list_later_revisions(await self._read_checkpoint(state), state.head)
             puts = {format_numbered_key(REVISION_PREFIX, item.number): encode_message(item) for item in revisions}
             head = revisions[-1] if revisions else state.head
+            if progress.are_disks_current is False:
+                await self._check_recovered_rounds(progress, head, revisions)
+                puts[READ_ONLY_KEY] = OLD_DISKS_REASON.encode()
             await self._swap_state(state, replace(state, head=head, is_final=True), puts)
+
+    async def _check_recovered_rounds(
+        self, progress: RestoreProgress, head: Revision, unstored_revisions: Sequence[Revision]
+    ) -> None:
+        """Raise ``RefusalError`` if the old disks have a result that contradicts the first recovered revision."""
+        if head.number > progress.backup_revision:
+            revision = [*await self._ledger.list_revisions(progress.backup_revision + 1, 1), *unstored_revisions][0]
+            if revision.round_number <= progress.backup_round:
+                message = (
+                    f"round {revision.round_number} has published revision {revision.number}, but the nodes' disks "
+                    "have another result for it; restore a backup from before that round"
+                )
+                raise RefusalError(Reason.CONFLICT, message)
 
     async def _adopt_recovered_chain(self, state: RestoreState) -> None:
         """End each round after the backup as lost, and move the head. Every step is safe to repeat."""
@@ -414,7 +453,10 @@ class Reconciliation:
             generation = max(settings.generation or 0, checkpoint.settings_generation) + 1
             updated_settings = replace(updated_settings, generation=generation)
         puts = {SETTINGS_KEY: encode_message(updated_settings)}
-        if lost_rounds := range(round_state.ended_round_number + 1, state.round_number + 1):
+        lost_rounds, prefixes = range(round_state.ended_round_number + 1, state.round_number + 1), [RESTORE_PREFIX]
+        # Current disks keep their open round. Without a reason, a concurrent attempt has finished.
+        if lost_rounds and await self._ledger.get_read_only_reason() not in (None, TRUSTED_DISKS_REASON):
+            prefixes += [SLOT_PREFIX, ROUND_TIME_PREFIX, ATTEMPT_PREFIX]
             report = await self._build_placeholder_report(state, round_state, checkpoint, base, config)
             best = await find_ancestor(min(report.best_revision, head.number))
             # The newest revision replaces a lost best one, unless the pool had found it to be a regression.
@@ -427,7 +469,7 @@ class Reconciliation:
             record = state.record if state.record and state.record.round_number == lost_rounds[-1] else report.record
             puts[STATE_KEY] = encode_message(RoundState("ended", head, record, result=result))
         expected = {RESTORE_KEY: encode_message(state), SETTINGS_KEY: encode_message(settings)}
-        await self._metadata.transact(expected, puts, [RESTORE_PREFIX], [READ_ONLY_KEY])
+        await self._metadata.transact(expected, puts, prefixes, [READ_ONLY_KEY])
 
     async def _end_lost_rounds(
         self,

@@ -25,6 +25,7 @@ from coframe.storage.metadata import MetadataStore
 # The start of a RollbackError's message, and so of the reason for which it has made the pool read-only.
 _REASON_PATTERN = re.compile(rb"node ([0-9]+) holds the report of round ")
 _SITE_REASON_PATTERN = re.compile(rb"a site holds a signed round [0-9]+ .*? revoke the site (.+)", re.DOTALL)
+TRUSTED_DISKS_REASON = "it was recovered with `--trust-disk`; run `coframe pool reconcile`"
 REVOCATION_POLL_INTERVAL_S = 2.0
 
 log = structlog.get_logger()
@@ -66,7 +67,8 @@ def check_rollback(records: Mapping[str, bytes], node_index: int, report_round: 
         state = decode_message(records[STATE_KEY], RoundState)
         closed_round = state.round_number - (state.phase == "open")
     # During a restore, the reports of the lost rounds precede the round state.
-    if report_round > closed_round and not _is_restoring(records.get(READ_ONLY_KEY)):
+    reason = records.get(READ_ONLY_KEY)
+    if report_round > closed_round and (reason == TRUSTED_DISKS_REASON.encode() or not _is_restoring(reason)):
         raise RollbackError(node_index, report_round, closed_round, remedy)
 
 
@@ -102,26 +104,31 @@ async def stop_pool_on_rollback(store: MetadataStore, node_index: int, report_ro
         await store.transact({READ_ONLY_KEY: reason}, {}, delete_keys=[READ_ONLY_KEY])
 
 
-def _is_state_behind(state: RoundState, record: RoundRecord, head: Revision | None) -> bool:
+def is_state_behind(state: RoundState, record: RoundRecord | None, head: Revision | None) -> bool:
+    if head is not None and head.number > state.head.number:
+        return True
     # A restored state has no secret. Sites can hold two records of its round, if a rollback preceded the restore.
-    is_restored_round = state.secret is None and record.round_number == state.round_number
-    is_head_ahead = head is not None and head.number > state.head.number
-    return is_head_ahead or (is_record_ahead(record, state.record) and not is_restored_round)
+    if record is None or (state.secret is None and record.round_number == state.round_number):
+        return False
+    return is_record_ahead(record, state.record)
 
 
-async def stop_pool_on_proof(store: MetadataStore, site: str, record: RoundRecord, head: Revision | None) -> bool:
+async def stop_pool_on_proof(
+    store: MetadataStore, site: str, record: RoundRecord | None, head: Revision | None
+) -> bool:
     """Return whether the metadata lacks ``record`` or ``head``, which must have the pool's signature.
 
     A node signs either only after its commit, so a current pool's state is never behind them.
     """
+    round_number = max((item.round_number for item in (record, head) if item), default=0)
     reason = (
-        f"a site holds a signed round {record.round_number} or revision that the metadata lacks, so the nodes have "
+        f"a site holds a signed round {round_number} or revision that the metadata lacks, so the nodes have "
         "started from old disks, and would issue revision numbers again. Restore a backup from before that start. "
         f"If a restore has given up that round, revoke the site {site}"
     )
     # The reason before the state: one transaction ends a restore and moves the state.
     while not _is_restoring(await store.get(READ_ONLY_KEY)):
-        if not _is_state_behind(state := await Ledger(store).get_state(), record, head):
+        if not is_state_behind(state := await Ledger(store).get_state(), record, head):
             break
         if await _stop_pool(store, encode_message(state), reason):
             log.error("pool_rolled_back", reason=reason)

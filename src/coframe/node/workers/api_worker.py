@@ -44,6 +44,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
         transfers = TransferMonitor(control, settings, worker_index)
         router = Router(control, settings, admission.scheduler)
         context = ApiContext(runtime, ledger, view, records, membership, admission, transfers)
+        await context.start_check.load_records()
         dashboard = Dashboard(context, control, worker_index)
         application = create_application(context, guard, dashboard.signed_routes)
         dashboard.attach(application, guard)
@@ -76,6 +77,7 @@ async def run_api_worker(node_directory: Path, worker_index: int) -> None:
             await run_until_first(
                 view.run(runtime.blobs.peers.ping_majority),
                 membership.run(),
+                context.start_check.run(),
                 transfers.run(view, admission.count_payloads),
                 router.run(),
                 guard.run(),
