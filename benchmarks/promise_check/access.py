@@ -21,7 +21,7 @@ SITE_TARGETS = (
 ROUND_RESOURCES = ("outcome", "submission", "proof", "extract", "roster-entry")
 PRIVILEGED_ROUTES = {
     "GET": (
-        *(f"/v1/admin/{name}" for name in ("members", "settings", "nodes", "restore")),
+        *(f"/v1/admin/{name}" for name in ("members", "settings", "nodes", "restore", "backup-state")),
         *("/v1/status", "/v1/status/members", "/v1/status/error-reports"),
         *("/dashboard", "/dashboard/sites", "/dashboard/rounds/1", "/metrics"),
     ),

@@ -9,14 +9,18 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.api import PoolSettings
+from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision, RoundReport
+from coframe.protocol.signatures import Signature, Signed, verify_message
 from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost
@@ -43,6 +47,16 @@ class BackupManifest(Message, frozen=True):
     opened_round: Count  # The newest round that had opened when ``members`` and ``settings`` were read.
     has_submissions: bool
     version: Literal[1] = 1
+    signature: Signature | UnsetType = UNSET  # The pool's, of a ``BackupState``. Releases before 0.4.0 gave none.
+
+    def verify_signature(self) -> None:
+        """Raise ``IntegrityError`` if the manifest has a signature that does not match."""
+        if self.signature is not UNSET:
+            signed = Signed(BackupState(self.members, self.settings, self.opened_round), self.signature)
+            try:
+                verify_message(signed, self.history.pool)
+            except RefusalError as error:
+                raise IntegrityError("the backup's members or settings are not those that the pool signed") from error
 
 
 class _ManifestFile(Message, frozen=True):
@@ -231,17 +245,30 @@ async def _fetch_opened_round(client: PoolClient) -> int:
     return record.message.round_number if record else 0
 
 
+async def _fetch_backup_state(client: PoolClient) -> tuple[BackupState, Signature | UnsetType]:
+    try:
+        signed = await client.request("GET", BACKUP_STATE_PATH, Signed[BackupState])
+        return verify_message(signed, client.credentials.identity.public_key), signed.signature
+    except RefusalError as error:
+        if error.reason is not Reason.NOT_FOUND:  # A node of a release before 0.4.0 has no such endpoint.
+            raise
+    opened_round = await _fetch_opened_round(client)
+    return BackupState(tuple(await client.list_members()), await client.get_settings(), opened_round), UNSET
+
+
 async def _fetch_manifest(client: PoolClient, has_submissions: bool) -> BackupManifest:
     if await client.request("GET", "/v1/admin/restore", object) is not None:
         raise CoframeError("the restored pool has not recovered its state yet; run `coframe pool reconcile` first")
     # A restore orders the members and settings among checkpoints and rosters by ``opened_round``. If a round opens
     # during every attempt, the earlier number makes it prefer those.
     for _ in range(MEMBER_READ_ATTEMPT_COUNT):
-        opened_round = await _fetch_opened_round(client)
-        members, settings = await client.list_members(), await client.get_settings()
-        if await _fetch_opened_round(client) == opened_round:
+        state, signature = await _fetch_backup_state(client)
+        if await _fetch_opened_round(client) == state.opened_round:
             break
-    return BackupManifest(await fetch_history(client), tuple(members), settings, opened_round, has_submissions)
+    history = await fetch_history(client)
+    return BackupManifest(
+        history, state.members, state.settings, state.opened_round, has_submissions, signature=signature
+    )
 
 
 async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressCallback | None) -> int:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from coframe.admin.pki import KeyPair
+from coframe.admin.pki import KeyPair, backdate_authority
 from coframe.admin.pool_directory import (
     AUTHORITY_DIRECTORY_NAME,
     create_node_authority,
@@ -33,6 +33,10 @@ def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None)
     if step is AuthorityStep.TRUST and not next_path.exists():
         write_file_atomically(next_path, create_node_authority().encode_pem(), PRIVATE_FILE_MODE)
     trusted = None
+    if step is None and not next_path.exists():
+        authorities = authorities._replace(node=backdate_authority(authorities.node))
+        authorities.save(pool_directory)
+        trusted = authorities.node.encode_certificate()
     if step is not None:
         if not next_path.exists():
             raise CoframeError(f"no rotation of the authority is in progress; the first step is {AuthorityStep.TRUST}")

@@ -1,5 +1,7 @@
 """Adds, removes and replaces nodes: requests the change, and keeps the pool directory in step with it."""
 
+import asyncio
+import dataclasses
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -17,12 +19,14 @@ from coframe.admin.ports import allocate_loopback_address, is_local
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.settings import SETTINGS_FILE_NAME, read_node_set, read_settings_file, save_node_set, save_settings
 from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.nodes import NODE_COUNTS, NODES_PATH, NodeAddress, NodeSet, NodeSetStatus, TargetRequest
+from coframe.protocol.releases import UNREPORTED_RELEASES
 from coframe.site.transport import PoolClient
-from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
+from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 NODE_COUNT_STEP = 2
+RELEASE_TIMEOUT_S = 3.0
 
 
 async def fetch_node_status(client: PoolClient) -> NodeSetStatus:
@@ -36,6 +40,9 @@ def _write_node(pool_directory: Path, node_set: NodeSet, node_index: int, output
     options = read_settings_file((source if (source.path / SETTINGS_FILE_NAME).exists() else first_node).path)
     settings = replace(options, node_index=node_index, nodes=node_set.target)
     record, secrets = first_node.load_pool_record(), first_node.load_secrets()
+    if first_node.restored_marker_path.exists():  # A volume from before the restore could be attached to this node too.
+        create_directory(output.path, PRIVATE_DIRECTORY_MODE)
+        write_file_atomically(output.restored_marker_path, b"")
     write_node_directory(output, settings, record, secrets, load_authorities(pool_directory), node_set)
     # During a rotation, the nodes trust two authorities.
     write_file_atomically(output.node_ca_path, first_node.node_ca_path.read_bytes(), PRIVATE_FILE_MODE)
@@ -48,6 +55,26 @@ def check_pool_directory(client: PoolClient, pool_directory: Path) -> None:
     load_authorities(pool_directory)
 
 
+async def check_equal_releases(client: PoolClient) -> None:
+    """Mixed releases disagree on the voters of a recovery, and a node of a release before 0.4.0 does not check that."""
+    options = dataclasses.replace(client.connection.options, retry_timeout_s=0, monitor=None)
+
+    async def fetch_release(url: str) -> str | None:
+        with suppress(RefusalError, TimeoutError):
+            async with (
+                asyncio.timeout(RELEASE_TIMEOUT_S),
+                PoolClient(client.credentials.with_node_urls((url,)), options) as probe,
+            ):
+                await probe.request("GET", "/v1/member", object)
+                return probe.connection.node_release or f"{UNREPORTED_RELEASES[2]} or older"
+        return None
+
+    releases = set(filter(None, await asyncio.gather(*map(fetch_release, client.connection.node_urls))))
+    if len(releases) > 1:
+        message = f"the nodes run releases {', '.join(sorted(releases))}; upgrade all of them before the nodes change"
+        raise RefusalError(Reason.CONFLICT, message)
+
+
 async def _request_target(
     client: PoolClient, pool_directory: Path, current: NodeSet, target: tuple[NodeAddress, ...]
 ) -> NodeSet:
@@ -55,6 +82,8 @@ async def _request_target(
     if len({is_local([address]) for address in target}) > 1:
         hosts = [address.host for address in target]
         raise CoframeError(f"the hosts would be {hosts}, but other machines cannot reach a loopback address")
+    if current.is_stable:
+        await check_equal_releases(client)
     node_set = await client.request("PUT", NODES_PATH, NodeSet, TargetRequest(current.generation, target))
     update_node_sets(pool_directory, node_set)
     return node_set
@@ -71,7 +100,7 @@ def update_node_sets(pool_directory: Path, node_set: NodeSet) -> None:
 def _check_unused_directory(directory: NodeDirectory, pool: str) -> None:
     """The directory of a node that this pool has removed may be used again, as may that of an interrupted command."""
     record_path = directory.pool_record_path
-    partial_paths = {directory.keys_directory, *record_path.parent.glob(f".{record_path.name}.*.tmp")}
+    partial_paths = {directory.keys_directory, directory.restored_marker_path, *directory.path.glob(".*.tmp")}
     if directory.path.is_dir() and partial_paths.issuperset(directory.path.rglob("*")):
         return
     if not record_path.is_file() or directory.load_pool_record().identity.public_key != pool:

@@ -96,6 +96,23 @@ def create_authority(common_name: str) -> KeyPair:
     return KeyPair(builder.sign(private_key, hashes.SHA256()), private_key)
 
 
+def backdate_authority(authority: KeyPair) -> KeyPair:
+    """Return ``authority`` with a certificate that starts at ``VALIDITY_START``. Both verify the same certificates."""
+    old = authority.certificate
+    if old.not_valid_before_utc <= VALIDITY_START:
+        return authority
+    builder = x509.CertificateBuilder(
+        old.issuer,
+        old.subject,
+        authority.private_key.public_key(),
+        x509.random_serial_number(),
+        VALIDITY_START,
+        old.not_valid_after_utc,
+        list(old.extensions),
+    )
+    return KeyPair(builder.sign(authority.private_key, hashes.SHA256()), authority.private_key)
+
+
 def issue_certificate(authority: KeyPair, common_name: str, hosts: Iterable[str], is_client: bool) -> KeyPair:
     """Return a new server key pair for ``hosts``. With ``is_client``, it also authenticates as a client."""
     private_key = ec.generate_private_key(ec.SECP256R1())

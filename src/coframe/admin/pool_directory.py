@@ -37,6 +37,7 @@ from coframe.storage.metadata.sqlite import create_database
 ADMINISTRATOR_NAME = "admin"
 ADMIN_DIRECTORY_NAME = "admin"
 AUTHORITY_DIRECTORY_NAME = "authority"
+SIGNED_BACKUPS_FILE_NAME = ".coframe-signed-backups"  # In a credentials directory: the pool signs its backups.
 
 
 class Authorities(NamedTuple):
@@ -112,6 +113,12 @@ def initialize_data_directory(directory: NodeDirectory, node_count: int) -> None
     if node_count == 1:
         create_database(directory.database_path)
     write_file_atomically(directory.first_start_path, b"", PRIVATE_FILE_MODE)
+
+
+def record_signed_backups(credentials_directory: Path) -> None:
+    """Whoever can write a backup can remove its signature, so a restore must know of it from another source."""
+    if not (path := credentials_directory / SIGNED_BACKUPS_FILE_NAME).exists():
+        write_file_atomically(path, b"", PRIVATE_FILE_MODE)
 
 
 def check_empty_directory(directory: Path) -> None:
@@ -197,4 +204,5 @@ def create_pool(
             store_local_blob(node_directory.blobs_directory, blob, data)
     credentials = Credentials(identity, ADMINISTRATOR_NAME, administrator_key)
     save_credentials(directory / ADMIN_DIRECTORY_NAME, credentials)
+    record_signed_backups(directory / ADMIN_DIRECTORY_NAME)
     return credentials

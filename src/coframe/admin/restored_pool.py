@@ -4,16 +4,19 @@ import secrets
 from collections.abc import Collection
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin.backup import Backup
 from coframe.admin.pool_directory import (
     ADMIN_DIRECTORY_NAME,
+    SIGNED_BACKUPS_FILE_NAME,
     check_empty_directory,
     create_node_authority,
     initialize_data_directory,
     load_authorities,
     read_target_settings,
+    record_signed_backups,
     write_node_directory,
 )
 from coframe.admin.restored_blobs import BlobPlacement
@@ -92,7 +95,11 @@ def build_initial_records(backup: Backup, recovered: Collection[Member], adminis
 
 
 def restore_pool(
-    backup: Backup, pool_directory: Path, output_directory: Path, on_progress: ProgressCallback | None = None
+    backup: Backup,
+    pool_directory: Path,
+    output_directory: Path,
+    on_progress: ProgressCallback | None = None,
+    allows_unsigned: bool = False,
 ) -> BlobPlacement:
     """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``."""
     check_empty_directory(output_directory)
@@ -100,6 +107,13 @@ def restore_pool(
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
     if record.identity.public_key != pool:
         raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.public_key}")
+    backup.manifest.verify_signature()
+    expects_signature = (pool_directory / ADMIN_DIRECTORY_NAME / SIGNED_BACKUPS_FILE_NAME).exists()
+    if backup.manifest.signature is UNSET and expects_signature and not allows_unsigned:
+        raise CoframeError(
+            f"this pool signs its backups, but {backup.directory} has no signature, so its members and settings may "
+            "have been changed; if a release before 0.4.0 wrote it, pass --allow-unsigned"
+        )
     all_settings = read_target_settings(pool_directory)
     pool_key = SigningKey(bytes.fromhex(first_node.load_secrets().signing_key))
     encrypted = load_checkpoint(pool_directory / ADMIN_DIRECTORY_NAME)
@@ -123,6 +137,8 @@ def restore_pool(
     authorities.save(output_directory)
     node_urls = tuple(settings.get_api_url(settings.node_index) for settings in all_settings)
     save_credentials(output_directory / ADMIN_DIRECTORY_NAME, credentials.with_node_urls(node_urls))
+    if expects_signature or backup.manifest.signature is not UNSET:
+        record_signed_backups(output_directory / ADMIN_DIRECTORY_NAME)
     if encrypted is not None:
         save_checkpoint(output_directory / ADMIN_DIRECTORY_NAME, encrypted)
     for directory, settings in zip(directories, all_settings, strict=True):

@@ -10,11 +10,13 @@ import mmap
 import re
 from collections.abc import Iterable
 from contextlib import suppress
+from datetime import timedelta
 from itertools import chain, islice
 from pathlib import Path
 from typing import Literal, NoReturn
 
 import structlog
+from cryptography import x509
 
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH, convert_read_errors, read_member_id
 from coframe.node.node_directory import NodeDirectory
@@ -27,8 +29,11 @@ from coframe.storage.blobs.directory import PIECES_DIRECTORY_NAME, infer_node_in
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, read_message_file, write_file_atomically
 
 OWNER_FILE_NAME = "owner.json"
+# Written in its place under a running node. The volume may only be detached, and maintenance must still notice that.
+CREATOR_FILE_NAME = "creator.json"
 RECORD_SAMPLE_COUNT = 8
 OWNER_CHECK_INTERVAL_S = 0.5
+AUTHORITY_CREATION_MARGIN = timedelta(seconds=5)  # `pool init` creates both authorities at once.
 POOL_KEY_PATTERN = rb'"pool":"([0-9a-f]{64})"'  # In every round record, and so in every report.
 MEMBER_KEY_PATTERN = rb"member_keys/(%s)"
 MEMBER_NAME_PATTERN = rb'\{"id":%d,[^{}]*"name":"node-([0-9])"'  # In the bucket `members` of etcd's database.
@@ -102,11 +107,11 @@ def _check_content(directory: NodeDirectory, path: Path, expected: DiskOwner) ->
             raise ForeignDiskError(directory.data_directory, f"node {min(indices)}", f"node {expected.node_index}")
 
 
-def _read_owner(path: Path) -> DiskOwner | None:
+def _read_owner(path: Path, file_name: str = OWNER_FILE_NAME) -> DiskOwner | None:
     """Return None if the file is absent or damaged."""
     try:
-        with convert_read_errors(path / OWNER_FILE_NAME):
-            return read_message_file(path / OWNER_FILE_NAME, DiskOwner)
+        with convert_read_errors(path / file_name):
+            return read_message_file(path / file_name, DiskOwner)
     except FileNotFoundError:
         return None
     except IntegrityError as error:
@@ -140,6 +145,28 @@ def _list_volumes(directory: NodeDirectory) -> tuple[Path, ...]:
     return directory.data_directory, directory.etcd_directory, directory.blobs_directory
 
 
+def _has_replaced_authority(directory: NodeDirectory) -> bool:
+    """Return whether the node authority is newer than the pool, the only trace of an earlier release's restore."""
+    if (api_authority := directory.load_pool_record().identity.ca_certificate) is None:
+        return False
+    with suppress(OSError, ValueError):  # The start of TLS reports a damaged file.
+        api_expiry, node_expiry = (
+            max(item.not_valid_after_utc for item in x509.load_pem_x509_certificates(content))
+            for content in (api_authority.encode(), directory.node_ca_path.read_bytes())
+        )
+        return node_expiry - api_expiry > AUTHORITY_CREATION_MARGIN
+    return False
+
+
+def record_creator(directory: NodeDirectory, node_index: int, path: Path) -> None:
+    """Create the volume ``path`` of a running restored node if it is gone, such that the next start accepts it."""
+    has_file = any((path / name).exists() for name in (OWNER_FILE_NAME, CREATOR_FILE_NAME))
+    if directory.restored_marker_path.exists() and not has_file:
+        _check_content(directory, path, owner := _build_owner(directory, node_index))
+        create_directory(path, PRIVATE_DIRECTORY_MODE)
+        write_file_atomically(path / CREATOR_FILE_NAME, encode_message(owner))
+
+
 def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
     """Create the data directories, and record their owner. Raises ``ForeignDiskError`` before any change."""
     owner = _build_owner(directory, node_index)
@@ -153,6 +180,7 @@ def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
         if (
             directory.restored_marker_path.exists()
             and not (path / OWNER_FILE_NAME).exists()
+            and _read_owner(path, CREATOR_FILE_NAME) != owner
             and _has_state(directory, path)
         ):
             raise ForeignDiskError(path, *RESTORE_OWNERS)
@@ -160,6 +188,10 @@ def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
     for path in unclaimed_paths:
         create_directory(path, PRIVATE_DIRECTORY_MODE)
         write_file_atomically(path / OWNER_FILE_NAME, encode_message(owner))
+        (path / CREATOR_FILE_NAME).unlink(missing_ok=True)
+    if not directory.restored_marker_path.exists() and _has_replaced_authority(directory):
+        with suppress(OSError):  # On a full disk the node still starts.
+            write_file_atomically(directory.restored_marker_path, b"")
     if directory.initial_records_path.exists():
         write_file_atomically(directory.restored_marker_path, b"")
         if not (directory.path / NODE_SET_FILE_NAME).exists():
@@ -170,11 +202,9 @@ async def maintain_owner_files(directory: NodeDirectory, node_index: int) -> NoR
     """Claim each directory that a running restored node has created again, since its next start would refuse it."""
 
     def write_missing_files() -> None:
-        for path in _list_volumes(directory) if directory.restored_marker_path.exists() else ():
+        for path in filter(Path.is_dir, _list_volumes(directory)):
             with suppress(OSError, CoframeError):
-                if path.is_dir() and not (path / OWNER_FILE_NAME).exists():
-                    _check_content(directory, path, owner := _build_owner(directory, node_index))
-                    write_file_atomically(path / OWNER_FILE_NAME, encode_message(owner))
+                record_creator(directory, node_index, path)
 
     while True:
         await asyncio.sleep(OWNER_CHECK_INTERVAL_S)

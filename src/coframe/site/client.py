@@ -148,10 +148,13 @@ class SiteClient(PoolFollower):
         commitment_times_ms = self._check_commitment_limits(current)
         round_format = get_round_format(record.version)
         trace_size = round_format.get_prover().get_trace_size(config.model, config.recipe, config.audit)
-        self.check_disk_limit(record.base_weights.size + round_format.get_payload_size(config) + trace_size)
+        self.check_disk_limit(
+            round_size := record.base_weights.size + round_format.get_payload_size(config) + trace_size
+        )
         if self.before_training is not None:
             await self.before_training(current)
         await self.restore_weights(record.base_weights)
+        await self._keep_best_weights(record, round_size)
         clock_offset_ms = await self._measure_clock_offset()
         job = TrainingJob(
             record,

@@ -27,6 +27,7 @@ from coframe.site.options import SiteOptions
 from coframe.site.state import SiteStore
 from coframe.site.transport import PoolClient
 from coframe.site.weights import WeightsFile
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 
 ROSTER_COPY_COUNT = 32  # This many sites keep a checkpoint up to date, for a pool that is restored from a backup.
 MIN_WAIT_MS = 1  # A request with a wait is answered without a metadata read.
@@ -68,6 +69,7 @@ class PoolFollower:
         self._roster_entries: dict[BlobRef, RosterEntry] = {}  # Of the newest roster only.
         self._checkpoint_update: asyncio.Task[None] | None = None
         self._last_round = self.store.state.last_committed_round
+        self._best_weights_digest: str | None = None  # Of the copy that this process has made.
         self._start_check_id: str | None = None
         self._start_check_answers = LatestJobRunner("the pool's start check was not answered")
         self.pool.connection.on_start_check = self._answer_start_check
@@ -186,6 +188,19 @@ class PoolFollower:
                 await self._copy_roster(record)
             self._roster_entries = {record.roster: entry}
         return self._roster_entries[record.roster]
+
+    async def _keep_best_weights(self, record: RoundRecord, round_size: int) -> None:
+        """Copy the best weights while the site holds them. After a restore, no other copy may exist."""
+        path, limit = self.store.work_directory / BEST_WEIGHTS_FILE_NAME, self.options.max_disk_bytes
+        entry, best = self._roster_entries.get(record.roster), record.best_weights
+        has_space = limit is None or round_size + best.size <= limit
+        with suppress(OSError):
+            if entry is None or not is_roster_replica(entry) or not has_space:
+                self._best_weights_digest = None
+                path.unlink(missing_ok=True)
+            elif self.weights.digest == best.digest != self._best_weights_digest:
+                await asyncio.to_thread(self.weights.copy_file, path)
+                self._best_weights_digest = best.digest
 
     async def _copy_roster(self, record: RoundRecord) -> None:
         if get_round_format(record.version).records.hides_sites:

@@ -23,6 +23,7 @@ from coframe.site.key_recovery import recover_key
 from coframe.site.state import read_state
 from coframe.site.transport import PoolClient
 from coframe.site.work_directory import (
+    BEST_WEIGHTS_FILE_NAME,
     REVISIONS_FILE_NAME,
     ROSTER_FILE_NAME,
     WEIGHTS_FILE_NAME,
@@ -56,9 +57,10 @@ async def report_head(pool: PoolClient, directory: Path) -> bool:
         await pool.request("POST", "/v1/restore/revisions", object, chain[start : start + MAX_PAGE_SIZE])
     head_revision = status.head_revision + len(chain)
     revisions.pop(status.weights_revision, None)
-    await _send_weights(
-        pool, directory, [item.message for number, item in revisions.items() if number <= head_revision]
-    )
+    candidates = [item.message for number, item in revisions.items() if number <= head_revision]
+    for name in (WEIGHTS_FILE_NAME, BEST_WEIGHTS_FILE_NAME):
+        if sent_digest := await _send_weights(pool, get_work_directory(directory) / name, candidates):
+            candidates = [revision for revision in candidates if revision.weights.digest != sent_digest]
     if not status.has_reported:
         await recover_key(pool, directory)  # Also if the key works: the pool then refuses older certificates.
         report = HeadReport(status.restore_id, state.head, state.record, _read_roster(directory, state.record))
@@ -85,13 +87,13 @@ def _read_roster(directory: Path, record: Signed[RoundRecord] | None) -> Roster 
     return None
 
 
-async def _send_weights(pool: PoolClient, directory: Path, revisions: list[Revision]) -> None:
-    """Upload the site's weights if they belong to one of ``revisions``."""
-    path = get_work_directory(directory) / WEIGHTS_FILE_NAME
+async def _send_weights(pool: PoolClient, path: Path, revisions: list[Revision]) -> str | None:
+    """Upload the weights in ``path`` if they belong to one of ``revisions``. Return their hash, if they were read."""
     if not revisions or not path.exists():
-        return
+        return None
     weights = await asyncio.to_thread(path.read_bytes)
     digest = await asyncio.to_thread(hash_bytes, weights)
     if numbers := [revision.number for revision in revisions if revision.weights.digest == digest]:
         request = Request("PUT", f"/v1/restore/weights/{max(numbers)}", object, body=weights)
         await pool.connection.run_operation(lambda attempt: attempt.send_request(request))
+    return digest

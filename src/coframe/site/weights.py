@@ -75,6 +75,15 @@ class WeightsFile:
             raise CoframeError(f"{self._path} holds no verified weights")
         return np.frombuffer(self._buffer.toreadonly(), np.int32)
 
+    def copy_file(self, path: Path) -> None:
+        """Like the file itself, the copy is not fsynced. A failure leaves none, so that it uses no space."""
+        try:
+            with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, PRIVATE_FILE_MODE), "wb") as file:
+                file.write(self._buffer)
+        except OSError:
+            path.unlink(missing_ok=True)
+            raise
+
     async def download_weights(self, pool: PoolClient, weights: BlobRef) -> None:
         self.digest = None
         if len(self._buffer) != weights.size:

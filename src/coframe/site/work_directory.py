@@ -16,6 +16,7 @@ from coframe.protocol.errors import IntegrityError
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory, fsync_directory, read_message_file
 
 WORK_DIRECTORY_NAME = ".coframe-work"
+BEST_WEIGHTS_FILE_NAME = "best-weights.bin"
 HISTORY_FILE_NAME = "history.json"
 REVISIONS_FILE_NAME = "revisions.jsonl"
 ROSTER_FILE_NAME = "roster.json"

@@ -4,13 +4,15 @@ import asyncio
 import json
 import shutil
 from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from coframe.admin.backup import MANIFEST_NAME, Backup, write_backup
+from coframe.admin.backup import MANIFEST_NAME, Backup, BackupManifest, write_backup
 from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.pool_directory import SIGNED_BACKUPS_FILE_NAME
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
@@ -407,7 +409,6 @@ async def test_suspension_after_the_newest_checkpoint_is_recovered(pool):
         assert {member["name"]: member["state"] for member in members}["a"] == "suspended"
 
 
-@pytest.mark.xfail(strict=True, reason="no site keeps the weights of the best revision", raises=AssertionError)
 async def test_best_revision_after_the_backup_stays_the_best(pool):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("a")
@@ -423,12 +424,36 @@ async def test_best_revision_after_the_backup_stays_the_best(pool):
         assert (await open_next_round(pool, 3)).best_revision == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the pool does not sign a backup's members", raises=pytest.fail.Exception)
-async def test_backup_with_altered_members_is_refused(pool, tmp_path):
+def write_manifest(directory: Path, manifest: BackupManifest) -> Backup:
+    content = encode_message({"manifest": manifest, "manifest_hash": hash_message(manifest)})
+    (directory / MANIFEST_NAME).write_bytes(content)
+    return Backup(directory)
+
+
+@pytest.mark.parametrize(
+    "has_backed_up",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="it looks like an earlier release's backup", raises=pytest.fail.Exception
+            ),
+        ),
+    ],
+)
+async def test_backup_with_altered_members_is_refused(pool, tmp_path, has_backed_up):
+    (pool.directory / "admin" / SIGNED_BACKUPS_FILE_NAME).unlink()  # As in a pool of an earlier release.
     async with LocalCluster(pool.directory):
-        manifest, _ = await write_backup(pool.administrator, tmp_path / "backup")
+        manifest, _ = await write_backup(pool.administrator, path := tmp_path / "backup")
+        if has_backed_up:
+            await run_command(pool.directory, "backup", path)
+    restore = partial(restore_pool, pool_directory=pool.directory, output_directory=tmp_path / "restored")
     altered = replace(manifest, members=(*manifest.members, Member("intruder", public_key="1" * 64)))
-    content = encode_message({"manifest": altered, "manifest_hash": hash_message(altered)})
-    (tmp_path / "backup" / MANIFEST_NAME).write_bytes(content)
-    with pytest.raises(CoframeError):
-        restore_cluster(pool)
+    for item in (altered, replace(manifest, settings=replace(manifest.settings, last_round=9))):
+        with pytest.raises(CoframeError, match="not those that the pool signed"):
+            restore(write_manifest(path, item), allows_unsigned=True)
+    with pytest.raises(CoframeError, match="pass --allow-unsigned"):
+        restore(write_manifest(path, replace(altered, signature=UNSET)))
+    restore(write_manifest(path, replace(manifest, signature=UNSET)), allows_unsigned=True)
+    assert (tmp_path / "restored" / "admin" / SIGNED_BACKUPS_FILE_NAME).exists()

@@ -3,18 +3,22 @@
 import asyncio
 import dataclasses
 import shutil
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from coframe.admin import pki
+from coframe.admin.key_rotation import rotate_certificates
+from coframe.admin.node_changes import write_replacement_node
 from coframe.admin.pool_directory import create_pool
 from coframe.node import certificates
+from coframe.node.etcd.log_store import EpochFile, LogStore
+from coframe.node.etcd.write_ahead_log import DATABASE_PATH
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.ownership import OWNER_FILE_NAME, ForeignDiskError, claim_data_directory
-from coframe.node.settings import NODE_SET_FILE_NAME, read_node_set, save_node_set, save_node_set_hashes
+from coframe.node.ownership import CREATOR_FILE_NAME, OWNER_FILE_NAME, ForeignDiskError, claim_data_directory
+from coframe.node.settings import NODE_SET_FILE_NAME, load_settings, read_node_set, save_node_set, save_node_set_hashes
 from coframe.node.start_checks import prepare_stored_state
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
@@ -39,8 +43,8 @@ def copy_as_restored(directory: NodeDirectory) -> NodeDirectory:
     return restored
 
 
-def has_owner_files(directory: NodeDirectory) -> bool:
-    return all((directory.path / volume / OWNER_FILE_NAME).exists() for volume in VOLUMES)
+def has_creator_files(directory: NodeDirectory) -> bool:
+    return all((directory.path / volume / CREATOR_FILE_NAME).exists() for volume in VOLUMES)
 
 
 @pytest.mark.parametrize("volume", VOLUMES)
@@ -77,8 +81,50 @@ async def test_a_running_restored_node_claims_a_directory_that_was_created_again
         directory = cluster.get_node_directory(0)
         directory.restored_marker_path.touch()
         delete_owner_files(directory.path)
-        await wait_until(lambda: asyncio.to_thread(has_owner_files, directory))
+        await wait_until(lambda: asyncio.to_thread(has_creator_files, directory))
+        assert not (directory.blobs_directory / OWNER_FILE_NAME).exists()  # Maintenance would fill a mount point.
     claim_data_directory(directory, 0)
+
+
+def test_a_restored_node_claims_its_etcd_directory_before_it_writes_a_log(directory):
+    directory.restored_marker_path.touch()
+    shutil.rmtree(directory.etcd_directory)
+    LogStore(directory, load_settings(directory.path)).start_log(None, EpochFile(1))
+    (path := directory.etcd_state_directory / DATABASE_PATH).parent.mkdir(parents=True)
+    path.touch()
+    claim_data_directory(directory, 0)
+
+
+def test_a_replacement_of_a_restored_node_refuses_a_disk_without_an_owner(pool_path):
+    create_pool(pool_path, build_untrained_definition(), 3)
+    NodeDirectory(pool_path / "node-0").restored_marker_path.touch()
+    write_replacement_node(pool_path, 1, (replacement := NodeDirectory(pool_path / "replacement")).path)
+    delete_owner_files((pool_path / "node-1" / "data").rename(replacement.data_directory))
+    with pytest.raises(ForeignDiskError, match="pool restore"):
+        claim_data_directory(replacement, 1)
+
+
+@pytest.mark.parametrize(
+    "has_started",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="the disk looks like the node's own of 0.2.0", raises=pytest.fail.Exception
+            ),
+        ),
+    ],
+)
+def test_a_node_that_an_earlier_release_restored_refuses_a_disk_without_an_owner(directory, monkeypatch, has_started):
+    assert not directory.restored_marker_path.exists()
+    monkeypatch.setattr(pki, "AUTHORITY_LIFETIME", pki.AUTHORITY_LIFETIME + timedelta(minutes=1))
+    directory.node_ca_path.write_bytes(pki.create_authority("a minute later").encode_certificate())
+    if has_started:
+        claim_data_directory(directory, 0)
+    delete_owner_files(directory.path)
+    with pytest.raises(ForeignDiskError, match="pool restore"):
+        claim_data_directory(directory, 0)
 
 
 async def test_a_node_logs_that_the_checksums_are_complete_although_an_earlier_step_added_them(pool_path):
@@ -122,12 +168,26 @@ def test_a_damaged_node_set_is_refused_but_not_an_interrupted_write(directory):
         prepare_stored_state(directory)
 
 
-def test_a_clock_that_was_reset_invalidates_no_new_certificate(directory, monkeypatch):
-    class ResetClock(datetime):
-        @classmethod
-        def now(cls, tz=None):
-            return datetime(1970, 1, 2, tzinfo=tz)
+class ResetClock(datetime):
+    @classmethod
+    def now(cls, tz=None):
+        return datetime(1970, 1, 2, tzinfo=tz)
 
+
+async def test_a_renewal_makes_the_certificates_of_an_earlier_release_valid_for_a_reset_clock(pool_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(pki, "VALIDITY_START", datetime(2020, 1, 1, tzinfo=UTC))
+        cluster = MetadataCluster(pool_path, 3)
+    old_keys_path = shutil.copytree(cluster.get_node_directory(1).keys_directory, pool_path.with_name("keys"))
+    rotate_certificates(pool_path)
+    monkeypatch.setattr(certificates, "datetime", ResetClock)
+    assert certificates.describe_certificate_warning(cluster.get_node_directory(0)) is None
+    shutil.copytree(old_keys_path, cluster.get_node_directory(1).keys_directory, dirs_exist_ok=True)
+    async with cluster:  # Nodes with the old and with the new files trust each other.
+        assert await cluster.create_record(1, "record", b"value") == await cluster.read_record(0, "record")
+
+
+def test_a_clock_that_was_reset_invalidates_no_new_certificate(directory, monkeypatch):
     monkeypatch.setattr(certificates, "datetime", ResetClock)
     assert certificates.describe_certificate_warning(directory) is None
     monkeypatch.setattr(pki, "VALIDITY_START", datetime(2026, 1, 1, tzinfo=UTC))  # As in an earlier release.

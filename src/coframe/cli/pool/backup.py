@@ -1,11 +1,14 @@
 """``coframe pool backup`` and ``restore``."""
 
 import shlex
+from contextlib import suppress
 from pathlib import Path
 
 import click
+from msgspec import UNSET
 
 from coframe.admin.backup import Backup, write_backup
+from coframe.admin.pool_directory import record_signed_backups
 from coframe.admin.restored_pool import restore_pool
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
@@ -17,6 +20,11 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
         manifest, missing_count = run_with_client(
             credentials, lambda client: write_backup(client, directory, includes_submissions, on_progress)
         )
+    if manifest.signature is UNSET:
+        click.echo("warning: the node's release does not sign a backup's members and settings", err=True)
+    else:
+        with suppress(OSError):  # An auditor's directory may be read-only.
+            record_signed_backups(credentials)
     round_count, head_revision = len(manifest.history.results), len(manifest.history.revisions) - 1
     if as_json:
         print_json({"round_count": round_count, "head_revision": head_revision, "missing_blob_count": missing_count})
@@ -29,10 +37,12 @@ def back_up_pool(directory: Path, credentials: Path, includes_submissions: bool,
         )
 
 
-def restore_backup(backup_directory: Path, pool_directory: Path, output_directory: Path) -> None:
+def restore_backup(backup_directory: Path, pool_directory: Path, output_directory: Path, allow_unsigned: bool) -> None:
     backup = Backup(backup_directory)
     with show_progress("Copying blobs") as on_progress:
-        placement = restore_pool(backup, pool_directory, output_directory, on_progress)
+        placement = restore_pool(backup, pool_directory, output_directory, on_progress, allow_unsigned)
+    if backup.manifest.signature is UNSET:
+        click.echo("warning: the backup has no signature; check `pool members` before `pool reconcile`", err=True)
     for warning in placement.warnings:
         click.echo(f"warning: {warning}", err=True)
     click.echo(f"Restored revisions 0 to {len(backup.manifest.history.revisions) - 1} in {output_directory}.")

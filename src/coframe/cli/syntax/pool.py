@@ -157,11 +157,12 @@ _SETUP_COMMANDS = (
         Argument(["backup_directory"], type=DIRECTORY, help="The directory that `pool backup` wrote."),
         _POOL_DIRECTORY_ARGUMENT,
         _OUTPUT_DIRECTORY_OPTION,
+        Option(["--allow-unsigned"], is_flag=True, help="Accept a backup from before the pool began to sign them."),
     ),
     LazyCommand(
         "reconcile",
         "pool.reconcile:reconcile_pool",
-        "Let a restored pool open rounds again, once every site has reported the newest revision that it holds.",
+        "End the read-only state after a restore or --trust-disk, once every site has reported its newest revision.",
         _CREDENTIALS_OPTION,
         Option(["--wait-s"], type=DurationRange(min=0), default=60, help="How long to wait for the sites' reports."),
         Option(["--keep-members"], is_flag=True, help="Confirm that the pool has every revocation."),

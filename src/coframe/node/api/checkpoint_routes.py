@@ -1,16 +1,18 @@
-"""The endpoint from which sites and administrators get the checkpoint that they keep for a restore."""
+"""The endpoints from which sites and administrators get the members and settings that they keep for a restore."""
 
 from contextlib import suppress
 
-from coframe.node.api.calls import ANY_ROLE, Call, Route
+from coframe.node.api.calls import ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import PoolSettings
+from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.checkpoints import CHECKPOINT_REVISION_COUNT, Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
 from coframe.protocol.errors import RefusalError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.signatures import Signed
 
 
 async def _read_earlier_configs(context: ApiContext, state: RoundState, settings: PoolSettings) -> list[PoolConfig]:
@@ -68,4 +70,14 @@ async def get_checkpoint(call: Call, member: Member) -> EncryptedCheckpoint | No
     return None if checkpoint.tag == call.request.query.get("known") else checkpoint
 
 
-ROUTES = [Route("GET", "/v1/checkpoint", ANY_ROLE, get_checkpoint)]
+async def get_backup_state(call: Call, _: Member) -> Signed[BackupState]:
+    ledger = call.context.ledger
+    opened_round = (await ledger.get_state()).round_number
+    state = BackupState(tuple(await ledger.list_members()), await ledger.get_settings(), opened_round)
+    return call.context.runtime.signing_key.sign_message(state)
+
+
+ROUTES = [
+    Route("GET", "/v1/checkpoint", ANY_ROLE, get_checkpoint),
+    Route("GET", BACKUP_STATE_PATH, STATUS_READER_ROLES, get_backup_state),
+]

@@ -28,6 +28,7 @@ from coframe.node.etcd.write_ahead_log import (
     read_log,
 )
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.ownership import record_creator
 from coframe.node.settings import NodeSettings
 from coframe.node.state.initial_records import import_records
 from coframe.protocol.encoding import Count, Digest, Message, derive_bytes, encode_message, hash_message
@@ -202,6 +203,7 @@ class LogStore:
 
     def start_log(self, best_log: StoredLog | None, content: EpochFile) -> None:
         """Give the next member an empty directory, and keep ``best_log``."""
+        record_creator(self._directory, self._settings.node_index, self._directory.etcd_directory)
         if content.epoch > self.read_last_epoch():
             _write_epoch_file(self._directory.etcd_directory, EpochFile(content.epoch))
         if best_log is not None and best_log.path == self._current_path:
