@@ -4,14 +4,22 @@
 
 **How it shows.** `--trust-disk` on a rolled-back disk, a majority from snapshots, or a snapshot of a single node from before its growth resumes an old state and issues revision numbers again.
 
-**Cause.** Such a start reads exactly the bytes that a start right after the snapshot would read, and reaches the same peers. No check on the nodes can allow one and refuse the other.
+**Cause.** Such a start reads exactly the bytes that a start right after the snapshot would read, and reaches the same peers. No check on the nodes can allow one and refuse the other. Only the sites have the later signed messages.
 
-**What is fixed.** [The bound from the blobs](bug-epoch-file-bit-flip.md) stops the pool if a node holds a later report. Snapshots of whole machines take the blobs back too, so the sites supply the rest. A site that finds the pool behind its newest signed record or head sends both to `POST /v1/rollback`. The node verifies the pool's signatures and reads the state linearizably. If that lacks either, the pool becomes read-only and aborts its open round. A site could hide a message during a restore and show it afterward, so revoking the named site lets the pool continue.
+**Fix.**
 
-**What stays open.** The pool does not wait for such a proof. It forks if enough sites that lack the later rounds finish a round first. A site that holds them takes up to 25 s to notice, and one before 0.4.0 sends no proof. Until the proof arrives, the nodes sign an old head and a second record for one round.
+1. [The bound from the blobs](bug-epoch-file-bit-flip.md) stops the pool if a node holds a later report.
+2. A site that finds the pool behind its newest signed record or head sends both to `POST /v1/rollback`. The pool verifies them, becomes read-only and aborts its open round. A site could hide a message during a restore and show it afterward, so revoking the named site lets the pool continue.
+3. That was a race, which a site noticed only after 25 s, or after its training. Now each founding, and each start of a single node, begins a start check. The transactions that open and end a round fail until every active site of this release has sent its messages, or for 10 s. Replies name the check in a header, and a site's first poll returns at once. A daemon always has a poll in progress, for the nodes' addresses.
+4. A founding that needs `--trust-disk` starts in the state that `reconcile` ends, which has no timeout and also hears sites of earlier releases. The open round still takes deltas and answers, but cannot end. If no member knows a later round, it continues with its receipts. Otherwise the chain is recovered as after a restore.
 
-Not built: `--trust-disk` could lead into the state that `reconcile` ends. That state starts from an ended round, so the receipts of the open round would be lost even with current disks, and every site would have to report after each such outage. It first needs a reconciliation that keeps an open round if no site knows a later one. It would not cover snapshots, whose start looks like any other.
+Rejected: the reconciliation after every restart, which refuses most commands and needs an operator after a power failure. A proof on each new connection, which costs a linearizable read in normal operation.
 
-**Test.** `tests/node/cluster/test_old_disks.py`: `test_a_site_stops_a_pool_that_has_started_from_a_snapshot`, and two that are expected to fail.
+**What stays open, and why no fix exists.** Take two runs from one snapshot. In the first, all nodes lose power right after it, and site S is off. In the second, S and the nodes go on for some rounds, the nodes return to the snapshot, and S is off. The nodes and the other sites see the same in both.
+The first must continue without S, or one absent site could stop the pool at every restart. So the second continues too, and forks. Any finite timeout has this case. It now needs every holder of a later round to be absent for 10 s, of a release before 0.4.0, or enrolled after the snapshot.
+For the same reason the nodes sign their old head during the check, and receipts for their open round.
+With `--trust-disk`, the chain forks only if the administrator revokes [every holder](bug-restore-reuses-revision-number.md), or while a running node has an earlier release, which would end the open round as lost.
 
-**Cost.** A new endpoint, which a site calls only when a node is behind it. Each supervisor reads one key every 2 s.
+**Test.** `tests/node/test_start_check.py`, and `tests/node/cluster/test_old_disks.py`, in which `test_a_snapshot_from_before_a_growth_opens_no_round_on_an_old_state` is expected to fail.
+
+**Cost.** After a restart of all nodes, an opening or a publication waits for the sites: 10 s if one is absent. After `--trust-disk`, it waits for the administrator, who must revoke each absent site and can reinstate it afterward. Each API worker has one more watch, and each supervisor reads one key every 2 s.

@@ -12,7 +12,8 @@ whose weights the pool has. The padding ignores the headers, whose size sites kn
 Rejected: refusing to finish, which would leave a pool read-only for ever once the holder is gone.
 
 **Open.** The number is still reused if no surviving checkpoint has the missing headers: it is older than the revision, of release 0.3.0, or over 96 revisions after the recovered head.
-Only the lost disks and the dismissed site had those headers. Skipping numbers needs a new round format, and would not link the two chains.
+Only the lost disks and the dismissed site had those headers. No fix exists: the restored pool sees the same whether that site holds no later revision or many, and the administrator has told it to go on without the site.
+Its next revision cannot name a parent whose hash it lacks, so the site holds a revision outside the chain in any case. Skipping numbers in a new round format was rejected: it would only hide that, and with an `interval_ms` of 0 no gap is known to be large enough.
 
 **Test.** `tests/node/cluster/test_reconciliation.py::test_revisions_of_a_dismissed_site_keep_their_numbers` (its case without a checkpoint is the open bug),
 `test_revoked_site_is_awaited_for_the_best_revision_of_a_checkpoint_of_release_0_3_0`, `tests/protocol/test_checkpoints.py::test_size_shows_no_name_for_any_revision_count`.

@@ -38,6 +38,7 @@ from coframe.site.enrollment import rotate_key
 from coframe.site.evidence import load_evidence
 from coframe.site.key_recovery import recover_key
 from coframe.site.transport import PoolClient
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from tests.administration.live_pool import WrongRootContributor, invoke_command
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster import training_pool
@@ -409,7 +410,16 @@ async def test_suspension_after_the_newest_checkpoint_is_recovered(pool):
         assert {member["name"]: member["state"] for member in members}["a"] == "suspended"
 
 
-async def test_best_revision_after_the_backup_stays_the_best(pool):
+@pytest.mark.parametrize(
+    "has_copy",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="no copy of the weights exists", raises=AssertionError)
+        ),
+    ],
+)
+async def test_best_revision_after_the_backup_stays_the_best(pool, has_copy):
     async with LocalCluster(pool.directory):
         await pool.enroll_sites("a")
         await back_up_pool(pool)
@@ -418,6 +428,8 @@ async def test_best_revision_after_the_backup_stays_the_best(pool):
         await run_command(pool.directory, "configure", "--set", "gates.weight_decay=0.5")  # Ruins revision 2.
         await pool.run_round(2)
         await run_command(pool.directory, "pause")
+    if not has_copy:  # As on a site of an earlier release.
+        (pool.sites["a"].store.work_directory / BEST_WEIGHTS_FILE_NAME).unlink()
     async with restore_cluster(pool) as cluster:
         await report_heads(pool, "a")
         await run_command(cluster.directory, "reconcile")
