@@ -12,6 +12,7 @@ from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
 from coframe.admin.restored_pool import restore_pool
 from coframe.node.settings import read_settings_file, save_settings
+from coframe.protocol.backups import BACKUP_STATE_PATH
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.replay import bundle
@@ -94,17 +95,20 @@ async def test_stalled_backup_does_not_replace_a_newer_one(pool, tmp_path, monke
     assert Backup(directory).manifest == newer
 
 
-async def test_members_are_not_older_than_the_opened_round(pool, tmp_path, monkeypatch):
-    client, list_members = pool.administrator, pool.administrator.list_members
+@pytest.mark.parametrize("is_signed", [True, False])
+async def test_members_are_not_older_than_the_opened_round(pool, tmp_path, monkeypatch, is_signed):
+    client, send_request = pool.administrator, pool.administrator.request
 
-    async def stall_after_first_reply():
-        members = await list_members()
-        if "d" not in pool.sites:
+    async def stall_after_first_reply(method, target, *arguments):
+        if target == BACKUP_STATE_PATH and not is_signed:
+            raise RefusalError(Reason.NOT_FOUND, "a node of an earlier release has no such endpoint")
+        reply = await send_request(method, target, *arguments)
+        if target in (BACKUP_STATE_PATH, "/v1/admin/members") and "d" not in pool.sites:
             await pool.enroll_sites("d")
             await pool.run_round(2)
-        return members
+        return reply
 
-    monkeypatch.setattr(client, "list_members", stall_after_first_reply)
+    monkeypatch.setattr(client, "request", stall_after_first_reply)
     manifest, _ = await write_backup(client, tmp_path / "backup")
     assert (manifest.opened_round, [member.name for member in manifest.members][-1]) == (2, "d")
 
