@@ -6,7 +6,7 @@
 
 **Cause.** Listings compared only keys, evicted rounds were never checked again, and a failed read left no trace.
 
-**Fix.** Listings compare sizes, each scrub pass schedules 16 evicted rounds, and a failed read leaves a file in `unreadable/` that makes maintenance read the object. Nothing reads all objects, so wrong bytes of the right size show only at a read.
+**Fix.** Listings compare sizes, each scrub pass schedules 16 evicted rounds, and a failed read leaves a file in `unreadable/` that makes maintenance read the object. [The scrubber finds wrong bytes](bug-damage-known-only-after-a-read.md) of the right size.
 
 **Test.** `tests/storage/blobs/test_archive_faults.py::test_lost_object_is_reported_until_it_returns`.
 

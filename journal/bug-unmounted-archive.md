@@ -6,10 +6,12 @@
 
 **Cause.** `is_dir()` is also true for an empty mount point.
 
-**Fix.** A directory is the archive only if it contains `v1/`, which every archive with an object already has. Each call checks that before and after its work, and never creates a parent. The nodes create `v1/` only while no round has ended, since later an empty directory may stand in for evicted blobs. Otherwise every call fails with `unavailable` and names the remedy. An S3 read that gets 404 lists the key, so an absent bucket is no missing object. What remains: a new pool's first start takes the directory that it finds.
+**Fix.** A directory is the archive only if it contains `v1/`, which every archive with an object already has. Each call checks that before and after its work, and never creates a parent.
+Only the operator creates `v1/`; `pool init` prints the command. Without it, every call fails with `unavailable` and names the remedy, and nothing is evicted. An S3 read that gets 404 lists the key, so an absent bucket is no missing object.
 
-**Tried or rejected.** A marker that the first use writes and the metadata records does not help when the first use is the one without the mount. Accepting any mount point fails for a container's bind mount of an unmounted directory.
+**Tried or rejected.** The first fix let the nodes create `v1/` while no round had ended. A new pool that started before the mount then still lost what it evicted: no program can tell an empty mount point from a new archive.
+A marker in the metadata fails in the same way. Accepting any mount point fails for a container's bind mount of an unmounted directory.
 
-**Test.** `tests/storage/blobs/test_archive_faults.py::test_empty_mount_point_is_not_the_archive`.
+**Test.** In `tests/storage/blobs/test_archive_faults.py`: `test_empty_mount_point_is_not_the_archive` and `test_archive_that_is_mounted_after_the_first_round_hides_no_blob`.
 
-**Cost.** Adding a directory archive to a pool that has run rounds takes one `mkdir`.
+**Cost.** Every new directory archive takes one `mkdir`.

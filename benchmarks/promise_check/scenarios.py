@@ -32,7 +32,7 @@ main()
 
 def create_pool(pool: LocalPool, logs: Path, program: Program) -> None:
     """Start a pool with an archive, three sites and an auditor. Round 1 is open afterwards."""
-    (pool.directory / "archive").mkdir()
+    (pool.directory / "archive" / "v1").mkdir(parents=True)
     (pool.directory / "pool.toml").write_text(f'[node.storage]\narchive_url = "{pool.directory / "archive"}"\n')
     options = "--config pool.toml --nodes 3 --quorum 2 --local-steps 100 --interval-s 0 --deadline-s 1500"
     log_options = "--public-logs", logs, "--episodes", PUBLIC_EPISODES

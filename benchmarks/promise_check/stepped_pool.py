@@ -55,7 +55,7 @@ class SteppedPool:
         self.pool, self.archive = pool, pool.directory / "archive"
         self.reverts: dict[int, int] = {}
         self.expected_accepted_count = len(SITE_NAMES)
-        self.archive.mkdir()
+        (self.archive / "v1").mkdir(parents=True)
         (pool.directory / "pool.toml").write_text(POOL_FILE.format(archive=self.archive, quorum_setting=quorum_setting))
         pool.run_command("pool", "init", "pool", "--config", "pool.toml")
         pool.start_nodes(ALL_NODES)

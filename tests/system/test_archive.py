@@ -15,7 +15,7 @@ CAPACITY_BYTES = 34_500_000  # Less the reserve (3.5 MB) and the assets and gene
 
 def test_rounds_continue_on_small_disks_while_a_wiped_node_is_repaired(tmp_path: Path) -> None:
     archive_directory = tmp_path / "archive"
-    archive_directory.mkdir()
+    (archive_directory / "v1").mkdir(parents=True)
     storage = {"archive_url": str(archive_directory), "capacity_bytes": CAPACITY_BYTES}
     wipe = Fault(round=3, trigger=Trigger.UPLOAD_FRACTION, value=1.0, action=Action.WIPE_DISK, target=1, duration_s=1)
     workload = build_workload(SITE_COUNT, ROUND_COUNT, faults=(wipe,), node=NODE_OPTIONS | {"storage": storage})

@@ -71,7 +71,7 @@ def edit_settings(node_path: Path, **changes) -> None:
 
 async def test_rounds_expire_only_once_all_nodes_have_a_retention(pool_path):
     archive_path = pool_path.parent / "archive"
-    archive_path.mkdir()
+    (archive_path / "v1").mkdir(parents=True)
     storage = StorageOptions(archive_url=str(archive_path), local_round_count=0)
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
 

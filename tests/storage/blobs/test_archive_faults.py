@@ -6,6 +6,7 @@ import socket
 import threading
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace as replace_fields
@@ -23,7 +24,7 @@ SIZE = 100_000
 
 @pytest.fixture
 def root(tmp_path) -> Path:
-    (tmp_path / "archive").mkdir()
+    (tmp_path / "archive" / "v1").mkdir(parents=True)
     return tmp_path / "archive"
 
 
@@ -362,18 +363,20 @@ async def test_round_that_expires_during_its_check_is_not_lost(start_cluster, mo
     assert not pool.cluster.get_holdings(blob)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new pool initializes an empty mount point")
 async def test_archive_that_is_mounted_after_the_first_round_hides_no_blob(start_cluster, root):
+    (root / "v1").rmdir()
     pool = await start_pool(start_cluster, root, 1, local_round_count=0)
     blob = await pool.save_blob(SIZE)
     pool.ended_round_number += 1
-    await pool.run_passes()
+    [status] = await pool.run_passes()
+    assert (list(root.iterdir()), "create that directory" in status.last_error) == ([], True)
     root.rename(root.with_name("covered"))
     (root / "v1").mkdir(parents=True)
     assert await asyncio.gather(pool.cluster.stores[0].get(blob), return_exceptions=True) == [pool.contents[blob]]
+    await pool.run_until_idle()
+    assert (root / f"v1/1/submission/{blob.digest}").read_bytes() == pool.contents[blob]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scrubber compares only the sizes of the objects")
 async def test_changed_object_is_reported_without_a_read(start_cluster, root):
     pool = await start_pool(start_cluster, root, 1, local_round_count=0)
     blob = await pool.save_blob(SIZE)
@@ -384,11 +387,27 @@ async def test_changed_object_is_reported_without_a_read(start_cluster, root):
     assert (await pool.run_passes())[0].lost_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a site's outcome needs the round's evicted report")
-async def test_report_of_a_returning_site_is_readable_without_the_archive(start_cluster, root, monkeypatch):
-    pool = await create_pool_with_reports(start_cluster, root, monkeypatch, capacity_bytes=1_000_000)
-    await pool.cluster.stop_node(0)
-    await pool.cluster.start_node(0)
-    root.rename(root.with_name("volume"))
-    report = next(iter(pool.contents))
-    assert bytes(await pool.cluster.stores[0].get(report)) == pool.contents[report]
+async def test_scrubber_replaces_a_changed_object_that_the_nodes_still_hold(start_cluster, root):
+    pool = await start_pool(start_cluster, root, local_round_count=10)
+    blobs = [await pool.save_blob(SIZE) for _ in range(6)]
+    await pool.end_round()
+    paths = [root / f"v1/1/submission/{blob.digest}" for blob in blobs]
+    for is_damaged in (False, True):  # An object that was intact at its first read is read again.
+        for path in paths if is_damaged else ():
+            flip_byte(path, 0)
+        for node in range(3):
+            await pool.get_maintenance(node).scrub_pieces()
+        await pool.run_until_idle()
+    assert [path.read_bytes() for path in paths] == [pool.contents[blob] for blob in blobs]
+
+
+async def test_scrubber_reads_no_object_again_within_the_minimum_interval(start_cluster, root, monkeypatch):
+    monkeypatch.setattr(archive_module.DirectoryArchive, "min_scrub_interval_s", 3600.0)
+    pool = await start_pool(start_cluster, root, 1, local_round_count=0)
+    await pool.save_blob(SIZE)
+    await pool.end_round()
+    archive = pool.cluster.stores[0].archive
+    monkeypatch.setattr(archive, "read_blob", AsyncMock(wraps=archive.read_blob))
+    for _ in range(2):
+        await pool.get_maintenance(0).scrub_pieces()
+    assert archive.read_blob.await_count == 1

@@ -212,7 +212,17 @@ async def test_wrong_shards_with_valid_checksums_are_avoided_or_reported(start_c
         assert read_durability(pool).lost_blob_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scrubber checks each shard, and decodes no blob")
+@pytest.mark.parametrize(("node_count", "wrong_node"), [(3, 0), (3, 2), (5, 1), (5, 4)])
+async def test_scrubber_replaces_a_wrong_shard_with_valid_checksums(start_cluster, node_count, wrong_node):
+    pool = await create_pool(start_cluster, node_count, 1)
+    piece, directory = Piece(next(iter(pool.contents)), node_count // 2 + 1), pool.cluster.stores[wrong_node].directory
+    expected = directory.get_path(piece).read_bytes()
+    directory.delete_piece(piece)
+    directory.store_piece(piece, bytes(SIZE))
+    await pool.get_maintenance(wrong_node).scrub_pieces()
+    assert directory.get_path(piece).read_bytes() == expected
+
+
 async def test_wrong_shards_with_valid_checksums_are_reported_without_a_read(start_cluster):
     pool = await create_pool(start_cluster, 3, 1)
     piece = Piece(next(iter(pool.contents)), 2)

@@ -20,6 +20,7 @@ from coframe.cli.pool.storage_estimate import describe_estimate, estimate_storag
 from coframe.cli.progress import show_stages
 from coframe.formats.budget import describe_shortening
 from coframe.node.etcd.process import find_etcd_executable
+from coframe.storage.blobs.archive import VERSION_DIRECTORY_NAME
 
 
 def initialize_pool(
@@ -70,6 +71,11 @@ def initialize_pool(
     if shortening := describe_shortening(definition.config):
         click.echo(shortening, err=True)
     warn_of_site_limits(definition.config)
+    if (archive_url := plan.node.storage.archive_url).startswith("/"):
+        path = shlex.quote(str(Path(archive_url, VERSION_DIRECTORY_NAME)))
+        click.echo(
+            f"Mount the archive, and then create this directory once, as the nodes' user: mkdir {path}", err=True
+        )
     if as_json:
         summary = {"pool": identity.public_key, "node_urls": identity.node_urls, "credentials": admin_directory}
         print_json(summary | {"storage": estimate})

@@ -48,6 +48,8 @@ def format_key(blob: BlobRef) -> str:
 class Archive(ABC):
     """Every failure is a ``RefusalError``."""
 
+    min_scrub_interval_s = 0.0  # Between two reads of one object by a process's scrubber.
+
     async def read_blob(self, blob: BlobRef) -> memoryview | None:
         """Return the verified content, or None if the object is missing or corrupt."""
         data = await self._read_object(format_key(blob), blob.size)
@@ -67,10 +69,6 @@ class Archive(ABC):
         """Return the size of each object of the round, by key."""
 
     @abstractmethod
-    async def initialize(self) -> None:
-        """Accept the archive although it is empty. The caller must know that no blob has been archived yet."""
-
-    @abstractmethod
     async def _read_object(self, key: str, size: int) -> memoryview | None:
         """Return None unless the object exists and has ``size`` bytes."""
 
@@ -84,8 +82,9 @@ def open_archive(options: StorageOptions) -> Archive | None:
 class DirectoryArchive(Archive):
     """Not obstore's ``LocalStore``, which does not fsync.
 
-    An absent mount leaves an empty mount point, so only a root that contains ``v1/`` counts as the archive. A network
-    file system can block a call for ever, so calls have their own threads and a timeout.
+    An absent mount leaves an empty mount point, so only a root that contains ``v1/`` counts as the archive, and only
+    the operator creates that. A network file system can block a call for ever, so calls have their own threads and a
+    timeout.
     """
 
     def __init__(self, root: Path) -> None:
@@ -108,9 +107,6 @@ class DirectoryArchive(Archive):
         for start in range(0, len(keys), LISTING_PAGE_SIZE):
             sizes |= await self._run_in_archive(partial(self._read_sizes, keys[start : start + LISTING_PAGE_SIZE]))
         return sizes
-
-    async def initialize(self) -> None:
-        await self._run_call(partial(_create_subdirectory, self._root / VERSION_DIRECTORY_NAME))
 
     async def _read_object(self, key: str, size: int) -> memoryview | None:
         if await self._run_in_archive(partial(self._read_sizes, [key])) != {key: size}:
@@ -185,6 +181,8 @@ def _create_subdirectory(path: Path) -> None:
 
 
 class S3Archive(Archive):
+    min_scrub_interval_s = 30 * 86_400.0  # Providers charge for each byte that is read.
+
     def __init__(self, url: str, options: dict[str, str]) -> None:
         # Imported here, because most processes never open an archive.
         from obstore.exceptions import BaseError
@@ -215,9 +213,6 @@ class S3Archive(Archive):
 
     async def list_sizes(self, round_number: int) -> dict[str, int]:
         return await self._list_prefix(format_round_prefix(round_number))
-
-    async def initialize(self) -> None:
-        """Requests to an absent bucket fail, so an empty one needs no mark."""
 
     async def _list_prefix(self, prefix: str) -> dict[str, int]:
         sizes: dict[str, int] = {}

@@ -24,6 +24,7 @@ class _ReadBackError(UnavailableError):
 
 class Archiver:
     def __init__(self, store: BlobStore, archive: Archive, throttle: Throttle) -> None:
+        self.min_scrub_interval_s = archive.min_scrub_interval_s
         self._store = store
         self._archive = archive
         self._throttle = throttle
@@ -52,6 +53,11 @@ class Archiver:
             sizes = await self._archive.list_sizes(round_number)
         return {blob for blob in blobs if sizes.get(format_key(blob)) == blob.size}
 
+    def select_share(self, blobs: Iterable[BlobRef]) -> list[BlobRef]:
+        """Return this node's part of ``blobs``, which the live nodes divide by digest."""
+        nodes = sorted(self._store.peers.list_live_nodes())
+        return [blob for blob in blobs if nodes[int(blob.digest[:8], 16) % len(nodes)] == self._store.peers.node_index]
+
     async def upload_share(self, round_number: int, blobs: list[BlobRef]) -> set[BlobRef]:
         """Upload this node's share of the unarchived ``blobs``, or all if the others have stalled. Return those."""
         count, change_time = self._progress.pop(round_number, (0, 0.0))
@@ -59,9 +65,8 @@ class Archiver:
             change_time = time.monotonic()
         if blobs:
             self._progress[round_number] = len(blobs), change_time
-        nodes = sorted(self._store.peers.list_live_nodes())
         if time.monotonic() - change_time < TAKEOVER_DELAY_S:
-            blobs = [b for b in blobs if nodes[int(b.digest[:8], 16) % len(nodes)] == self._store.peers.node_index]
+            blobs = self.select_share(blobs)
         for blob in blobs:
             await self._upload_blob(blob)
         return set(blobs)

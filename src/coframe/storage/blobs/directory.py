@@ -259,8 +259,19 @@ class PieceDirectory:
 
     def store_piece(self, piece: Piece, data: Bytes) -> None:
         """Durably store this node's piece of the blob whose content is ``data``."""
-        if self.confirm_piece(piece):
-            return
+        if not self.confirm_piece(piece):
+            self.write_piece(piece, data)
+
+    def has_wrong_shard(self, shard: Piece, data: Bytes) -> bool:
+        """Return whether ``shard`` passes its checksums, but does not encode ``data``."""
+        for stripe_index in range(count_stripes(shard.blob)):
+            [chunk] = encode_chunks(get_stripe(data, shard, stripe_index), shard.data_shard_count, [self.node_index])
+            if xxh3_64_intdigest(self.read_chunk(shard, stripe_index)) != xxh3_64_intdigest(chunk):
+                return True
+        return False
+
+    def write_piece(self, piece: Piece, data: Bytes) -> None:
+        """Like ``store_piece``, but it replaces an existing file."""
         transfer_id = create_transfer_id()
         checksums = []
         try:

@@ -14,8 +14,9 @@ from msgspec import UNSET
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.status import MaintenanceStatus
-from coframe.storage.blobs.archive import Archive, ArchiveUnavailableError
+from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.blobs.archiving import Archiver
+from coframe.storage.blobs.content_scrubber import ContentScrubber
 from coframe.storage.blobs.directory import parse_quarantined_name
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
 from coframe.storage.blobs.file_io import run_disk_task
@@ -94,6 +95,7 @@ class Maintenance:
         self._throttle = Throttle(self._is_busy)
         self._repairer = Repairer(store, self._throttle)
         self._archiver = Archiver(store, store.archive, self._throttle) if store.archive else None
+        self._content_scrubber = ContentScrubber(store, self._throttle)
         self._progress: PoolProgress | None = None
         self._checks = RoundChecks()
         self._status_writer = StatusWriter(self._directory.path, store.peers.generation)
@@ -113,7 +115,6 @@ class Maintenance:
         self._collection_time = 0.0
         self._report_eviction_time = time.monotonic() + REPORT_EVICTION_DELAY_S
         self._has_incomplete_listing = False
-        self._is_archive_initialized = False
 
     async def run(self) -> None:
         await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
@@ -151,6 +152,7 @@ class Maintenance:
                 await self._scrub_piece(piece)
             is_evicted = self._archiver is not None and all(piece.blob.kind is BlobKind.RECORD for piece in pieces)
             if self._progress and round_number <= self._progress.ended_round_number and not is_evicted:
+                await self._content_scrubber.scrub_shards(round_number, pieces)
                 self._checks.schedule_routine_check(round_number)
                 local_rounds.add(round_number)
         ended_round_number = self._progress.ended_round_number if self._progress else 0
@@ -158,6 +160,17 @@ class Maintenance:
         for _ in range(min(len(other_rounds), EVICTED_ROUNDS_PER_SCRUB) if self._archiver else len(other_rounds)):
             self._next_evicted_round += 1
             self._checks.schedule_routine_check(other_rounds[self._next_evicted_round % len(other_rounds)])
+        if self._archiver is not None:
+            await self._content_scrubber.scrub_archive(self._archiver, ended_round_number, self._list_archived_blobs)
+
+    async def _list_archived_blobs(self, round_number: int) -> set[BlobRef]:
+        try:
+            blobs = await self._catalog.list_round_blobs(round_number)
+        except UnreadableReportError as error:
+            if error.may_be_archived:
+                raise
+            return set()  # The check of the round reports the loss.
+        return await self._archiver.find_archived_blobs(round_number, blobs) if self._archiver else set()
 
     async def _scrub_piece(self, piece: Piece) -> None:
         async with self._throttle.yield_to_traffic():
@@ -275,8 +288,6 @@ class Maintenance:
                 if blob.round_number <= progress.ended_round_number and (self._archiver or not blob.round_number):
                     checks.schedule_routine_check(blob.round_number)
         await self._find_damage(progress)
-        if self._store.archive is not None and not progress.ended_round_number:
-            await self._initialize_archive(self._store.archive)
         live_nodes = set(self._store.peers.list_live_nodes())
         if self._has_incomplete_listing and len(live_nodes) >= self._store.peers.node_count:
             # A live node refuses to list its pieces until its workers have the same generation.
@@ -315,13 +326,6 @@ class Maintenance:
             if blob.round_number <= progress.ended_round_number:
                 self._checks.schedule_routine_check(blob.round_number)
         self._unreadable_blobs = unreadable_blobs
-
-    async def _initialize_archive(self, archive: Archive) -> None:
-        """Before the first round has ended, no node can have evicted a blob, so an empty archive lacks nothing."""
-        if not self._is_archive_initialized:
-            with suppress(RefusalError):  # The check of the first round reports the error.
-                await archive.initialize()
-                self._is_archive_initialized = True
 
     def _schedule_report_eviction(self, progress: PoolProgress, max_bytes: int) -> None:
         if self._archiver is None or not progress.may_evict_reports:
