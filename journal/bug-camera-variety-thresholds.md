@@ -13,6 +13,8 @@
 | Motion in 1/6, 1/8, 1/12 of each side | 7, 4, 1 | 33, 12, 2 | 100, 43, 7 |
 | One frame with noise of 4, 6, 8 levels | 2, 200, 600 | 600, 600, 600 | 1, 2, 300 |
 
+**Open:** a camera with almost no motion declines a site that 0.3.0 accepted. At the default stem's 16 x 16 its frames differ by no more than a frozen camera's noise, so any tolerance that passes it also passes that camera, whose frame a delta discloses.
+
 **Test.** `tests/logs/test_camera_variety.py`
 
 **Cost.** 256 bytes in place of 64 for each camera and buffered frame. A camera with still less motion is declined, and strong noise passes for motion.

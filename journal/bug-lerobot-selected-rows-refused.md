@@ -6,7 +6,7 @@
 
 **Cause.** Rows that skip frames had to reach the video's end within 0.75 row periods. AVI's header has only decoding times.
 
-**Fix.** Rows with exactly the frames' times may end earlier, by up to half their duration. Only MP4 and QuickTime headers replace reading the packets. A differing duration is noted. **Open:** a frame that is missing inside a shared video with nominal times looks like one that is missing at its end.
+**Fix.** Rows with exactly the frames' times may end earlier, by up to half their duration. Only MP4 and QuickTime headers replace reading the packets. A differing duration is noted. [Keyframes locate the difference](bug-displaced-episodes-in-shared-video.md).
 
 **Test.** `tests/logs/test_lerobot_alignment.py::test_rows_that_select_frames_can_end_before_the_video`, `tests/logs/test_lerobot_alignment.py::test_avi_file_with_b_frames_is_aligned`
 

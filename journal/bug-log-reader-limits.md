@@ -5,7 +5,7 @@
 | Entry | Result |
 |---|---|
 | A flipped sign without a state; swapped arms that move alike | **Open.** The pool publishes each column's range, mean and deviation, and these are equal for a centered command of either sign. Frames do not decide either, because a mirrored camera has the same effect. |
-| A LIBERO copy without attributes | **Open.** The keys do not tell whether a copy was already turned or shifted. A guess would corrupt the copies that were. |
+| A LIBERO copy without attributes | **Open.** The keys do not tell whether a copy was already turned or shifted. A guess would corrupt the copies that were, so a file with LIBERO's camera names is read as stored, with a note. |
 | Camera latency | No bug. The manual defines all times as log times, which is also when a policy would receive the frame. |
 | `8UC3` as BGR | No bug. It is OpenCV's order, the message has no other evidence, and `swap_red_blue` selects the other. |
 | A joystick as a stream; a skipped frame as a loss; a column outside the sample | No wrong transition: the frames are dropped or unreadable, with their cause. A silent joystick and a dead publisher give the same bag. |

@@ -6,8 +6,13 @@
 
 **Cause.** At another rate, the ranges had to end with the video.
 
-**Fix.** At a whole multiple of the rows' rate, the video may last up to half as long again as the ranges. **Open**, because other faults give equal files: surplus frames inside a shared video, a video with twice the rate and a surplus frame for each row, and rows without the first one in a video with a surplus end. H.264 with B-frames in AVI stays unreadable.
+**Fix.** The episodes are read if the video's [keyframes confirm their ranges](bug-displaced-episodes-in-shared-video.md). A first fix accepted any video that was up to half as long again as its ranges, and misread a header with a multiple of the true rate.
+
+**Open**, because two recordings have equal files:
+
+- A video with twice its true rate in the header and a surplus frame for each row equals a subsampled one.
+- Rows without the first one, in a video with a surplus end, equal rows whose times start at one period. `frame_index` does not decide, because a recorder that counts from 1 writes the same values as a deletion does. The episode is left out.
 
 **Test.** `tests/logs/test_lerobot_alignment.py::test_subsampled_shared_video_is_read_after_its_last_episode_was_deleted`; the open cases are in `tests/logs/test_undetectable_faults.py`.
 
-**Cost.** A video whose header has a multiple of its true rate is misread if half or more of its episodes were also deleted from its end.
+**Cost.** Such a video without clip boundaries is left out.

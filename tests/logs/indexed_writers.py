@@ -8,6 +8,7 @@ import av
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as parquet
+from av.video.frame import PictureType
 
 from coframe.site.logs import LogError, LogOptions, open_logs
 from coframe.site.logs.clips import ClipReader
@@ -47,6 +48,21 @@ def write_video(path, frames, rate=FPS, options=None, lost_indices=(), **display
             frame.pts = index
             if index not in lost_indices:
                 container.mux(stream.encode(frame))
+        container.mux(stream.encode())
+
+
+def write_concatenated_video(path, clips, rate=FPS, gop_size=10):
+    """Start a GOP at each of `clips`, which are lists of frame ids, as LeRobot's concatenation of episodes does."""
+    options, first_index = {"g": str(gop_size), "sc_threshold": "0", "bf": "0", "threads": "1"}, 0
+    with av.open(str(path), "w") as container:
+        stream = container.add_stream("libx264", rate, options | {"forced-idr": "1"})
+        stream.codec_context.height, stream.codec_context.width = FRAME_SIZE
+        for frame_ids in clips:
+            for index, pixels in enumerate(draw_frames(frame_ids)):
+                frame = av.VideoFrame.from_ndarray(pixels, "rgb24")
+                frame.pts, frame.pict_type = first_index + index, PictureType.NONE if index else PictureType.I
+                container.mux(stream.encode(frame))
+            first_index += len(frame_ids)
         container.mux(stream.encode())
 
 
@@ -110,12 +126,13 @@ def write_unsorted_bag(directory, messages, container="mcap", name="run"):
 
 
 @cache
-def encode_stream(codec, frame_count):
+def encode_stream(codec, frame_count, is_error_resilient=False):
     """Return the packets of a stream with a keyframe in every 20, and the frames that they decode to."""
     frames = draw_frames(range(frame_count))
     texture = np.random.default_rng(0).integers(0, 60, (8, 64, 3), np.uint8).repeat(8, 0).repeat(8, 1)
     frames = frames - 30 + np.stack([np.roll(texture, 3 * index, 1)[:, :96] for index in range(frame_count)])
-    packets = bag_writers.encode_video(frames, CODECS[codec][0], **CODECS[codec][1])
+    options = CODECS[codec][1] | ({"error-resilient": "default"} if is_error_resilient else {})
+    packets = bag_writers.encode_video(frames, CODECS[codec][0], **options)
     decoder = av.CodecContext.create(codec, "r")
     decoded = (frame for packet in [*map(av.Packet, packets), None] for frame in decoder.decode(packet))
     return packets, np.stack([frame.to_ndarray(format="rgb24") for frame in decoded])
@@ -150,12 +167,21 @@ def read_frame_ids(path, expected_frames=None, **options):
     return read_ids
 
 
-def count_corrupt_vp9_frames(directory, seed, jitter_periods):
-    """Read a topic that changes its rate twice and loses 30% of its messages."""
-    generator, (packets, frames) = np.random.default_rng(seed), encode_stream("vp9", 260)
-    times = np.cumsum(np.repeat([1.5, 1, 1.5], [80, 100, 80])) + jitter_periods * generator.uniform(-1, 1, 260)
-    deliveries = [(index, 0) for index in np.flatnonzero(generator.random(260) > 0.3)]
-    bag_writers.write_mcap(directory, list_video_messages("vp9", packets, (40 * times).tolist(), deliveries))
-    logs, intact_frames = open_logs(directory), set(map(bytes, frames))
+def count_corrupt_vp9_frames(directory, times_ms, deliveries, is_error_resilient, has_stamps=True):
+    """Return the number of frames that are read and differ from all frames of the complete stream."""
+    packets, frames = encode_stream("vp9", 260, is_error_resilient)
+    bag_writers.write_mcap(directory, list_video_messages("vp9", packets, times_ms, deliveries, has_stamps))
+    try:
+        logs, intact_frames = open_logs(directory), set(map(bytes, frames))
+    except LogError as error:
+        assert "lost a message" in str(error)
+        return 0
     episodes = (logs.read_frames(episode, 0, episode.frame_count, FRAME_SIZE)[0] for episode in logs.episodes)
     return sum(bytes(frame) not in intact_frames for episode in episodes for frame in episode)
+
+
+def generate_frequent_losses(seed, jitter_periods):
+    """Return the times and the deliveries of a topic that changes its rate twice and loses 30% of its messages."""
+    generator = np.random.default_rng(seed)
+    times = np.cumsum(np.repeat([1.5, 1, 1.5], [80, 100, 80])) + jitter_periods * generator.uniform(-1, 1, 260)
+    return (40 * times).tolist(), [(index, 0) for index in np.flatnonzero(generator.random(260) > 0.3)]

@@ -19,6 +19,7 @@ from tests.logs.indexed_writers import (
     BAG_WRITERS,
     count_corrupt_vp9_frames,
     encode_stream,
+    generate_frequent_losses,
     list_image_messages,
     list_video_messages,
     read_frame_ids,
@@ -66,8 +67,12 @@ def test_clock_step_of_the_commands_alone_is_found(tmp_path):
         [*range(30), *range(25, 40)],
     ],
 )
-def test_messages_that_are_only_written_late_or_twice_are_read(tmp_path, order):
-    write_unsorted_bag(tmp_path, list_image_messages(order, [100 * index for index in order]))
+@pytest.mark.parametrize("has_stamps", [False, True])
+def test_messages_that_are_only_written_late_or_twice_are_read(tmp_path, order, has_stamps):
+    messages = list_image_messages(order, [100 * index for index in order])
+    for index, (*_, fields) in zip(order, messages[1::2], strict=True):
+        fields["header"] = {"stamp": {"sec": index * has_stamps, "nanosec": 0}}
+    write_unsorted_bag(tmp_path, messages)
     assert read_frame_ids(tmp_path) == set(range(40))
 
 
@@ -93,10 +98,10 @@ def test_loss_of_every_second_message_is_not_taken_for_a_lower_rate(tmp_path, co
     assert read_video_ids(tmp_path, codec, deliveries) - {60} == set(range(60))
 
 
-@pytest.mark.parametrize("codec", ["vp9", "libdav1d"])
-def test_loss_without_stamps_or_a_pause_yields_no_corrupt_frame(tmp_path, codec):
+@pytest.mark.parametrize(("codec", "is_error_resilient"), [("vp9", True), ("vp9", False), ("libdav1d", False)])
+def test_loss_without_stamps_or_a_pause_yields_no_corrupt_frame(tmp_path, codec, is_error_resilient):
     deliveries = [(index, -40 * (index > 45)) for index in ALL_IDS - {45}]
-    packets, frames = encode_stream(codec, FRAME_COUNT)
+    packets, frames = encode_stream(codec, FRAME_COUNT, is_error_resilient)
     bag_writers.write_mcap(tmp_path, list_video_messages(codec, packets, TIMES_MS, deliveries, False))
     logs = open_logs(tmp_path)
     episodes = [logs.read_frames(episode, 0, episode.frame_count, frames.shape[1:3])[0] for episode in logs.episodes]
@@ -153,7 +158,7 @@ def test_short_array_matters_only_if_it_is_selected(tmp_path):
 
 
 def test_vp9_decimation_that_keeps_the_gop_size_yields_no_corrupt_frame(tmp_path):
-    packets, frames = encode_stream("vp9", 260)
+    packets, frames = encode_stream("vp9", 260, is_error_resilient=True)
     deliveries = [(index, 0) for index in range(260) if index < 60 or index % 3 == 0]
     bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 260 * 40, 40), deliveries))
     logs = open_logs(tmp_path)
@@ -218,7 +223,7 @@ def test_late_message_among_irregular_frames_is_no_clock_step_at_any_index(patte
 
 
 def test_frequent_vp9_losses_between_rate_changes_yield_no_corrupt_frame(tmp_path):
-    assert count_corrupt_vp9_frames(tmp_path, seed=91, jitter_periods=0.1) == 0
+    assert count_corrupt_vp9_frames(tmp_path, *generate_frequent_losses(91, 0.1), is_error_resilient=True) == 0
 
 
 def test_av1_keyframe_that_an_overlay_frame_shows_is_no_gap():
@@ -253,3 +258,36 @@ def test_exif_orientation_is_applied_despite_an_invalid_tag():
     pixels, file = create_moving_frames(1)[0], io.BytesIO()
     Image.fromarray(np.rot90(pixels)).save(file, "PNG", exif=b"Exif\0\0II*\0\x08\0\0\0" + tags)
     np.testing.assert_array_equal(decode_image(file.getvalue()), pixels)
+
+
+@pytest.mark.parametrize("container", BAG_WRITERS)
+def test_short_clock_step_is_found_by_stamps_of_another_clock(tmp_path, container):
+    """The log times alone equal those of a message that is written late."""
+    frame_ids = np.delete(np.arange(60), [30, 33])
+    messages = list_image_messages(frame_ids, (40 * frame_ids - 82 * (frame_ids >= 32)).tolist())
+    for frame_id, (*_, fields) in zip(frame_ids.tolist(), messages[1::2], strict=True):
+        fields["header"] = {"stamp": {"sec": 1, "nanosec": 10**7 * frame_id}}
+    write_unsorted_bag(tmp_path, messages, container)
+    with pytest.raises(LogError, match="steps back"):
+        open_logs(tmp_path)
+
+
+def test_short_clock_step_is_found_by_the_sequence_numbers_of_ros_1():
+    frame_ids = np.delete(np.arange(60), [30, 33])
+    times = 10**6 * (40 * frame_ids - 82 * (frame_ids >= 32))
+    messages = {
+        time: Mock(decode=lambda seq=seq: {"header": {"seq": seq}}) for time, seq in zip(times, frame_ids, strict=True)
+    }
+    assert find_repeated_intervals(Mock(iterate_messages=lambda time, _: [messages[time]]), times, True)
+
+
+@pytest.mark.parametrize(("height", "row_counts"), [(720, (720, 384)), (720, (736, 368)), (1080, (1088, 640))])
+def test_zero_padding_selects_among_nv12_layouts_of_equal_size(height, row_counts):
+    def convert_planes(planes):
+        return convert_raw_image(
+            {"data": b"".join(map(bytes, planes)), "height": height, "width": 8, "encoding": "nv12"}
+        )
+
+    planes = np.split(np.random.default_rng(0).integers(16, 236, (height * 3 // 2, 8), np.uint8), [height])
+    padded = [np.pad(plane, ((0, count - len(plane)), (0, 0))) for plane, count in zip(planes, row_counts, strict=True)]
+    np.testing.assert_array_equal(convert_planes(padded), convert_planes(planes))

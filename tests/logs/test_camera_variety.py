@@ -49,3 +49,13 @@ def test_small_moving_object_before_a_static_background_is_varied():
     frames = np.tile(generator.integers(0, 200, (16, 16, 3), np.uint8), (400, 1, 1, 1))
     frames[np.arange(400), generator.integers(4, 9, 400), generator.integers(4, 12, 400)] += 12
     check_camera_variety(compute_thumbnails(frames[None]), ["room"], generator)
+
+
+@pytest.mark.xfail(strict=True, raises=InsufficientVarietyError, reason="its thumbnails equal those of a frozen camera")
+def test_camera_with_almost_no_motion_is_varied():
+    """The object is 2 x 2 pixels of 64 x 64, with a contrast of 12 levels."""
+    generator = np.random.default_rng(0)
+    frames = np.tile(generator.integers(0, 200, (64, 64, 3), np.uint8), (400, 1, 1, 1))
+    for frame, (row, column) in zip(frames, generator.integers(20, 40, (400, 2)), strict=True):
+        frame[row : row + 2, column : column + 2] += 12
+    check_camera_variety(compute_thumbnails(frames[None]), ["room"], generator)

@@ -177,7 +177,6 @@ def test_parts_of_a_bag_keep_its_side_when_an_option_splits_it(tmp_path):
     assert len(names) == 2 and actual_names == {f"{name}:{index}" for name in names for index in range(3)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unrelated episodes share the key of an idle start")
 def test_renamed_episode_with_an_idle_start_that_returns_after_the_upgrade_stays_held_out(tmp_path):
     write_random_logs(path := tmp_path / "later.hdf5", 1, seed=1)
     with h5py.File(path, "a") as file:
@@ -189,3 +188,34 @@ def test_renamed_episode_with_an_idle_start_that_returns_after_the_upgrade_stays
     list_held_out_names(tmp_path)
     path.rename(tmp_path / "logs/later.hdf5")
     assert list_held_out_names(tmp_path) == {"demo_0"}
+
+
+def write_idle_episodes(path, episode_count, seed):
+    """All episodes have one start. Return its key in release 0.3.0."""
+    write_random_logs(path, episode_count, seed=seed)
+    with h5py.File(path, "a") as file:
+        for episode in file["data"].values():
+            episode["actions"][:16], episode["obs/top_image"][0] = 0, 0
+        parts = episode["actions"][:16].tobytes(), episode["obs/top_image"][0].tobytes()
+    return episode_keys._derive_key("episode content", *parts)
+
+
+def open_legacy_site_with_an_idle_episode(directory):
+    keys = np.array([write_idle_episodes(directory / "logs/a.hdf5", 1, 1)], np.uint64)
+    (directory / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save({"held_out": keys, "training": keys[:0]}))
+    write_random_logs(directory / "logs/b.hdf5", 1)
+    assert len(list_held_out_names(directory)) == 1
+
+
+def test_idle_start_key_of_an_earlier_release_decides_only_at_its_first_match(tmp_path):
+    open_legacy_site_with_an_idle_episode(tmp_path)
+    write_idle_episodes(tmp_path / "logs/c.hdf5", 5, 2)
+    assert len(list_held_out_names(tmp_path)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its key in 0.3.0 equals that of a new episode")
+def test_returning_episode_with_the_start_of_another_held_out_episode_stays_held_out(tmp_path):
+    write_idle_episodes(path := tmp_path / "absent.hdf5", 1, 2)
+    open_legacy_site_with_an_idle_episode(tmp_path)
+    path.rename(tmp_path / "logs/renamed.hdf5")
+    assert len(list_held_out_names(tmp_path)) == 2

@@ -8,12 +8,15 @@ import pytest
 
 from tests.logs.indexed_writers import (
     BAG_WRITERS,
+    CAMERA,
     FPS,
     FRAGMENTED,
+    draw_frames,
     encode_stream,
     list_image_messages,
     list_video_messages,
     read_frame_ids,
+    write_concatenated_video,
     write_unsorted_bag,
     write_v2_episode,
     write_v3_file,
@@ -67,6 +70,19 @@ def write_lerobot_v3(root, generator):
     return intact_ids
 
 
+def write_concatenated_clips(root, generator):
+    """One clip has missing or surplus frames, which the ranges ignore. No clip's length is a multiple of the GOP's."""
+    gop_size, changed_index = int(generator.choice([7, 10, 250])), generator.integers(4)
+    lengths = [count for count in generator.permutation(range(30, 70)).tolist() if count % gop_size]
+    episodes = {index: range(100 * index, 100 * index + lengths[index]) for index in range(4)}
+    changed = episodes[changed_index]
+    length = generator.choice([count for count in range(len(changed) - 9, len(changed) + 9) if count % gop_size])
+    write_v3_file(root, 0, episodes)
+    clips = (episodes | {changed_index: range(changed.start, changed.start + length)}).values()
+    write_concatenated_video(root / f"videos/{CAMERA}/0.mp4", clips, gop_size=gop_size)
+    return set().union(*(episodes[index] for index in range(changed_index)))
+
+
 def write_hdf5(root, generator):
     write_merged_file(root, generator.choice(["group", "dataset", "virtual"], 5))
     is_absent = generator.random(5) < 0.3
@@ -89,12 +105,17 @@ def write_image_bags(root, generator):
                 order[position : position + 3] = generator.permutation(order[position : position + 3])
                 intact_ids.update(frame_ids[start : start + 30])
         messages = list_image_messages(frame_ids[order], times_ms[order].tolist())
+        padding = (0, generator.choice([0, 4, 32])), (0, generator.choice([0, 32])), (0, 0)
+        for pixels, (*_, fields) in zip(draw_frames(frame_ids[order]), messages[1::2], strict=True):
+            fields |= {"data": (padded := np.pad(pixels, padding)).tobytes(), "step": padded[0].nbytes}
         write_unsorted_bag(root / container, messages, container)
     return intact_ids
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("write_logs", [write_lerobot_v2, write_lerobot_v3, write_hdf5, write_image_bags])
+@pytest.mark.parametrize(
+    "write_logs", [write_lerobot_v2, write_lerobot_v3, write_concatenated_clips, write_hdf5, write_image_bags]
+)
 def test_only_true_transitions_are_read(tmp_path, write_logs, seed):
     intact_ids = write_logs(tmp_path, np.random.default_rng(seed))
     assert read_frame_ids(tmp_path) >= intact_ids

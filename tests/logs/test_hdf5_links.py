@@ -134,3 +134,68 @@ def test_virtual_dataset_with_a_short_source_or_skipped_rows_is_left_out(tmp_pat
         write_virtual_images(file, "data/demo_0/obs/cam", (6, 8, 8, 3), selections)
     with pytest.raises(LogError, match="the virtual dataset"):
         open_logs(tmp_path)
+
+
+FRAMES = np.random.default_rng(0).integers(0, 256, (6, 8, 8, 3), np.uint8)
+
+
+@pytest.mark.parametrize("is_virtual", [False, True])
+def test_linked_libero_images_have_the_action_offset_and_frame_rate_of_their_own_file(tmp_path, is_virtual):
+    write_source_file(tmp_path / "0.part", FRAMES[:, ::-1])
+    with h5py.File(tmp_path / "0.part", "a") as file:
+        file["data"].attrs.update(bddl_file_name="task.bddl", fps=20)
+    with h5py.File(tmp_path / "merged.hdf5", "w") as file:
+        file["data/demo_0/actions"] = np.arange(6.0)
+        if is_virtual:
+            write_virtual_images(file, "data/demo_0/obs/cam", FRAMES.shape, [np.s_[:]])
+        else:
+            file["data/demo_0/obs"] = h5py.ExternalLink("0.part", "data/demo_0/obs")
+    logs = open_logs(tmp_path, LogOptions(fps=10))
+    assert logs.episodes[0].frame_period_s == 0.05
+    assert logs.read_vectors(logs.episodes[0], range(5)).actions[:, 0].tolist() == [1, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("cameras", ["linked,local", "local,linked"])
+def test_each_camera_has_the_row_order_of_its_own_file(tmp_path, cameras):
+    write_source_file(tmp_path / "0.part", FRAMES[:, ::-1])
+    with h5py.File(tmp_path / "merged.hdf5", "w") as file:
+        file["data/demo_0/actions"], file["data/demo_0/obs/local"] = np.ones(6), FRAMES
+        file["data/demo_0/obs/linked"] = h5py.ExternalLink("0.part", "data/demo_0/obs/cam")
+    logs = open_logs(tmp_path, LogOptions(camera=cameras))
+    np.testing.assert_array_equal(logs.read_images(logs.episodes[0], range(6), (8, 8)), [FRAMES, FRAMES])
+
+
+@pytest.mark.parametrize("fault", ["absent_inner_source", "two_row_orders"])
+def test_episode_with_contradictory_virtual_sources_is_left_out(tmp_path, fault):
+    layout = h5py.VirtualLayout(FRAMES.shape, np.uint8)
+    with h5py.File(tmp_path / "1.part", "w") as file:
+        if fault == "absent_inner_source":
+            write_virtual_images(file, "cam", FRAMES.shape, [np.s_[:]])
+        else:
+            file["cam"] = FRAMES
+    layout[:3] = h5py.VirtualSource("1.part", "cam", FRAMES.shape)[:3]
+    if fault == "absent_inner_source":
+        layout[3:] = h5py.VirtualSource("1.part", "cam", FRAMES.shape)[3:]
+    else:
+        write_source_file(tmp_path / "0.part", FRAMES[:, ::-1])
+        layout[3:] = h5py.VirtualSource("0.part", "data/demo_0/obs/cam", FRAMES.shape)[3:]
+    with h5py.File(tmp_path / "merged.hdf5", "w") as file:
+        file.create_virtual_dataset("data/demo_0/obs/cam", layout)
+        file["data/demo_0/actions"] = file["data/demo_1/actions"] = np.ones(6)
+        file["data/demo_1/obs/cam"] = FRAMES
+    logs = open_logs(tmp_path)
+    assert [episode.name for episode in logs.episodes] == ["demo_1"] and len(logs.unreadable) == 1
+
+
+def test_libero_cameras_without_attributes_are_noted(tmp_path):
+    with h5py.File(tmp_path / "task.hdf5", "w") as file:
+        file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = FRAMES, np.ones((6, 7))
+    [note] = open_logs(tmp_path).findings.notes
+    assert "LIBERO's cameras without its attributes" in note
+
+
+def test_dataset_beside_the_episodes_costs_no_episode(tmp_path):
+    write_part(path := tmp_path / "demos.hdf5", range(10))
+    with h5py.File(path, "a") as file:
+        file["data/bounds"] = np.zeros(3)
+    assert read_frame_ids(path) == set(range(10))

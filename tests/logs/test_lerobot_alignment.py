@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as parquet
 import pytest
 
-from coframe.site.logs import open_logs
+from coframe.site.logs import LogError, open_logs
 from tests.logs.indexed_writers import (
     CAMERA,
     FPS,
@@ -18,6 +18,7 @@ from tests.logs.indexed_writers import (
     decode_frame_ids,
     draw_frames,
     read_frame_ids,
+    write_concatenated_video,
     write_info,
     write_v2_episode,
     write_v3_file,
@@ -171,14 +172,37 @@ def test_rows_that_select_frames_can_end_before_the_video(tmp_path, frame_ids, f
     assert decode_frame_ids(frames).tolist() == list(frame_ids)
 
 
-def test_avi_file_with_b_frames_is_aligned(tmp_path):
-    write_v2_episode(tmp_path, 0, IDS)
-    with av.open(str(tmp_path / f"videos/{CAMERA}/0.mp4"), "w", format="avi") as container:
-        stream = container.add_stream("mpeg4", FPS, {"bf": "2", "b": "5M"})
+def write_avi_file(path, encoder_name, options, skipped_packet_count=0):
+    with av.open(str(path), "w", format="avi") as container:
+        stream = container.add_stream(encoder_name, FPS, options)
         stream.codec_context.height, stream.codec_context.width = FRAME_SIZE
-        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in draw_frames(IDS)), None):
-            container.mux(stream.encode(frame))
+        frames = (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in draw_frames(IDS)), None)
+        container.mux([packet for frame in frames for packet in stream.encode(frame)][skipped_packet_count:])
+
+
+X264_PARAMETERS = "bframes=3:b-adapt=0:scenecut=0:keyint=10:threads=1"
+
+
+@pytest.mark.parametrize(
+    ("encoder_name", "options"),
+    [
+        ("mpeg4", {"bf": "2", "b": "5M"}),
+        ("libx264", {"x264-params": X264_PARAMETERS}),
+        ("libx264", {"x264-params": f"{X264_PARAMETERS}:open-gop=1"}),
+    ],
+)
+def test_avi_file_with_b_frames_is_aligned(tmp_path, encoder_name, options):
+    write_v2_episode(tmp_path, 0, IDS)
+    write_avi_file(tmp_path / f"videos/{CAMERA}/0.mp4", encoder_name, options)
     assert read_frame_ids(tmp_path) == set(IDS)
+
+
+def test_avi_file_with_undecodable_leading_frames_is_left_out(tmp_path):
+    write_v2_episode(tmp_path, 0, IDS[3:])
+    write_v2_episode(tmp_path, 1, INTACT_IDS)
+    write_avi_file(tmp_path / f"videos/{CAMERA}/0.mp4", "libx264", {"x264-params": X264_PARAMETERS}, 3)
+    assert read_frame_ids(tmp_path) == set(INTACT_IDS)
+    assert "decodes to 140 frames, expected 147" in open_logs(tmp_path).unreadable[0]
 
 
 def test_surplus_frames_after_the_last_range_are_noted(tmp_path):
@@ -187,10 +211,53 @@ def test_surplus_frames_after_the_last_range_are_noted(tmp_path):
     assert "lasts 2.100 s, but its last episode ends at 2.000 s" in note
 
 
-def test_subsampled_shared_video_is_read_after_its_last_episode_was_deleted(tmp_path):
+@pytest.mark.parametrize("clip_count", [4, 9])
+def test_subsampled_shared_video_is_read_after_its_last_episode_was_deleted(tmp_path, clip_count):
     ranges = {index: {"from_timestamp": index, "to_timestamp": index + 1} for index in range(3)}
     write_v3_file(tmp_path, 0, {index: range(60 * index, 60 * index + 60, 2) for index in range(3)}, ranges)
-    write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(range(240)), rate=60)
+    clips = np.arange(60 * clip_count).reshape(-1, 60)
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, rate=60, gop_size=25)
     logs = open_logs(tmp_path)
     frames = np.concatenate([logs.read_frames(episode, 0, 30, FRAME_SIZE)[0] for episode in logs.episodes])
     assert decode_frame_ids(frames).tolist() == list(range(0, 180, 2))
+
+
+EPISODES = {index: range(100 * index, 100 * index + 33 + 2 * index) for index in range(4)}
+
+
+@pytest.mark.parametrize(("gop_size", "deleted_counts"), [(10, [144]), (10, [36, 36, 36, 50]), (1, [200])])
+def test_shared_video_with_a_doubled_rate_and_deleted_episodes_is_left_out(tmp_path, gop_size, deleted_counts):
+    write_v3_file(tmp_path, 0, EPISODES)
+    clips = [*EPISODES.values(), *([999] * count for count in deleted_counts)]
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, 2 * FPS, gop_size)
+    with pytest.raises(LogError, match="keyframes do not confirm"):
+        open_logs(tmp_path)
+
+
+@pytest.mark.parametrize("gop_size", [2, 10, 250])
+@pytest.mark.parametrize(
+    ("count_changes", "expected_indices"),
+    [
+        ([0, -1, 0, 0], [0]),
+        ([0, 0, 0, -9], [0, 1, 2]),
+        ([0, 0, 0, -39], [0, 1, 2]),
+        ([0, 3, 0, 0], [0, 1]),
+        ([0, 0, 1, 0], [0, 1, 2]),
+        ([2, 2, 2, 2], [0]),
+        ([0, 0, 0, 5], [0, 1, 2, 3]),
+    ],
+)
+def test_episodes_that_a_shared_video_displaces_are_left_out(tmp_path, gop_size, count_changes, expected_indices):
+    """`count_changes` are the frames that each episode's clip has more than its rows and its range."""
+    write_v3_file(tmp_path, 0, EPISODES)
+    clips = [range(ids.start, ids.stop + change) for ids, change in zip(EPISODES.values(), count_changes, strict=True)]
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, gop_size=gop_size)
+    assert read_frame_ids(tmp_path) == join_ids(EPISODES, expected_indices)
+    assert len(open_logs(tmp_path).unreadable) == len(EPISODES) - len(expected_indices)
+
+
+def test_short_shared_video_without_clip_boundaries_is_left_out(tmp_path):
+    write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
+    write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(np.delete(np.arange(90), 10)))
+    write_v3_file(tmp_path, 1, {3: INTACT_IDS})
+    assert read_frame_ids(tmp_path) == set(INTACT_IDS)

@@ -17,17 +17,16 @@ from coframe.site.logs import (
     open_logs,
     read_public_data,
 )
-from tests.logs import bag_writers, writers
+from tests.logs import writers
 from tests.logs.indexed_writers import (
     CAMERA,
     FPS,
-    FRAME_SIZE,
     count_corrupt_vp9_frames,
     draw_frames,
-    encode_stream,
+    generate_frequent_losses,
     list_image_messages,
-    list_video_messages,
     read_frame_ids,
+    write_concatenated_video,
     write_unsorted_bag,
     write_v2_episode,
     write_v3_file,
@@ -68,14 +67,21 @@ def test_overwritten_bytes_of_a_video_without_hashes_are_found(tmp_path):
     assert count_silent_changes(tmp_path / "a.mp4", *CODECS["hevc"]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VP9 has no counter, and one GOP shows no usual length")
-def test_vp9_loss_without_stamps_a_pause_or_regular_keyframes_is_found(tmp_path):
-    packets, frames = encode_stream("vp9", 120)
-    deliveries = [(index, -40 * (index > 5)) for index in range(20) if index != 5]
-    bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 800, 40), deliveries, False))
-    logs = open_logs(tmp_path)
-    actual = logs.read_frames(logs.episodes[0], 0, logs.episodes[0].frame_count, frames.shape[1:3])[0]
-    assert set(map(bytes, actual)) <= set(map(bytes, frames))
+NO_VP9_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error-resilient stream stays valid")
+
+
+@pytest.mark.parametrize("is_error_resilient", [False, pytest.param(True, marks=NO_VP9_TRACE)])
+@pytest.mark.parametrize(
+    ("times_ms", "deliveries", "has_stamps"),
+    [
+        (range(0, 800, 40), [(index, -40 * (index > 5)) for index in range(20) if index != 5], False),
+        (range(0, 4800, 40), [(index, 0) for index in range(0, 120, 2)], True),
+        (*generate_frequent_losses(53, 0.25), True),
+    ],
+    ids=["no_stamps_or_pause", "regular_losses", "frequent_losses_with_jitter"],
+)
+def test_vp9_losses_that_the_times_hide_are_found(tmp_path, times_ms, deliveries, has_stamps, is_error_resilient):
+    assert count_corrupt_vp9_frames(tmp_path, times_ms, deliveries, is_error_resilient, has_stamps) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of an episode with a surplus end")
@@ -108,25 +114,8 @@ def test_libero_copy_without_attributes_is_upright(tmp_path):
     np.testing.assert_array_equal(logs.read_frames(logs.episodes[0], 0, 2, (64, 64))[0], frames)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video that lacks its end")
-def test_frame_that_is_missing_inside_a_shared_video_is_found(tmp_path):
-    write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
-    write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(np.delete(np.arange(90), 10)))
-    read_frame_ids(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VP9 has no counter, and no GOP shows the full rate")
-def test_regular_vp9_losses_throughout_a_topic_are_found(tmp_path):
-    packets, frames = encode_stream("vp9", 120)
-    deliveries = [(index, 0) for index in range(0, 120, 2)]
-    bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 4800, 40), deliveries))
-    logs = open_logs(tmp_path)
-    actual = logs.read_frames(logs.episodes[0], 0, logs.episodes[0].frame_count, frames.shape[1:3])[0]
-    assert set(map(bytes, actual)) <= set(map(bytes, frames))
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video with a surplus end")
-def test_surplus_frames_inside_a_shared_video_are_found(tmp_path):
+def test_surplus_frames_inside_a_shared_video_without_clip_boundaries_are_found(tmp_path):
     write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
     write_video(tmp_path / f"videos/{CAMERA}/0.mp4", draw_frames(np.insert(np.arange(90), 30, [999] * 3)))
     read_frame_ids(tmp_path)
@@ -144,20 +133,21 @@ def test_rows_without_the_first_one_are_read_from_a_video_with_a_surplus_end(tmp
     assert read_frame_ids(tmp_path) == set(range(1, 30))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="AVI stores no presentation times for H.264")
-def test_h264_with_b_frames_in_an_avi_file_is_read(tmp_path):
-    write_v2_episode(tmp_path, 0, range(60))
-    with av.open(str(tmp_path / f"videos/{CAMERA}/0.mp4"), "w", format="avi") as container:
-        stream = container.add_stream("libx264", FPS, {"x264-params": "bframes=2:b-adapt=0:scenecut=0:threads=1"})
-        stream.codec_context.height, stream.codec_context.width = FRAME_SIZE
-        for frame in (*(av.VideoFrame.from_ndarray(pixels, "rgb24") for pixels in draw_frames(range(60))), None):
-            container.mux(stream.encode(frame))
+@pytest.mark.xfail(strict=True, raises=LogError, reason="the files equal those of a header with twice the true rate")
+def test_subsampled_shared_video_without_clip_boundaries_is_read_after_a_deletion(tmp_path):
+    ranges = {index: {"from_timestamp": index, "to_timestamp": index + 1} for index in range(3)}
+    write_v3_file(tmp_path, 0, {index: range(60 * index, 60 * index + 60, 2) for index in range(3)}, ranges)
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", [range(240)], rate=60)
+    assert open_logs(tmp_path).episode_count == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the files equal those of a frame that is missing earlier"
+)
+def test_episodes_before_the_missing_end_of_a_shared_video_without_clip_boundaries_are_read(tmp_path):
+    write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", [range(89)])
     assert read_frame_ids(tmp_path) == set(range(60))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VP9 has no counter, and jitter hides a lost message")
-def test_frequent_vp9_losses_with_rate_changes_and_jitter_are_found(tmp_path):
-    assert count_corrupt_vp9_frames(tmp_path, seed=53, jitter_periods=0.25) == 0
 
 
 def count_unreadable_episodes(directory, frame_ids, times_ms):

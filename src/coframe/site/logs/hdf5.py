@@ -13,7 +13,7 @@ import h5py
 import numpy as np
 
 from coframe.site.logs.disk_cache import describe_files
-from coframe.site.logs.hdf5_links import list_linked_files, open_file
+from coframe.site.logs.hdf5_links import iterate_source_files, list_linked_files, open_file
 from coframe.site.logs.images import convert_to_rgb, decode_image
 from coframe.site.logs.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
 from coframe.site.logs.options import LogOptions
@@ -32,6 +32,7 @@ from coframe.site.logs.tabular import ColumnMasks, join_columns, select_columns
 
 _CHANNEL_COUNTS = (1, 3, 4)
 _FRAMES_PER_READ = 8
+_LIBERO_CAMERAS = frozenset(("agentview_rgb", "eye_in_hand_rgb"))
 _METADATA_CACHE_BYTES = 256 << 10
 
 
@@ -55,7 +56,7 @@ class _Reader:
     state_masks: ColumnMasks
     frame_period_s: float | None
     action_offset: int  # 1 if row i holds the observation that follows action i.
-    is_bottom_up: bool
+    is_bottom_up: tuple[bool, ...]  # For each camera.
     swaps_red_blue: bool  # Of encoded images.
 
     def read_vectors(self, location: _Location, frames: range) -> Vectors:
@@ -80,7 +81,7 @@ class _Reader:
                             frame = convert_to_rgb(image if is_channel_last else image.transpose(1, 2, 0))
                         else:  # ALOHA passes RGB arrays to OpenCV, which encodes them as if they were BGR.
                             frame = decode_image(bytes(image))[..., :: -1 if self.swaps_red_blue else 1]
-                        on_frame(frame[::-1] if self.is_bottom_up else frame)
+                        on_frame(frame[::-1] if self.is_bottom_up[camera_index] else frame)
 
     def describe_version(self, location: _Location) -> object:
         return describe_files([self.path, *location.linked_paths])
@@ -170,13 +171,17 @@ def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
     return _Conventions(_read_frame_rate(attributes), "bddl_file_name" in attributes, is_bottom_up)
 
 
-def _apply_source_convention(conventions: _Conventions, owner: h5py.Group, key: str) -> _Conventions:
-    """Images that a link or a virtual dataset at `key` leads to have the row order of their own file."""
-    for path in list_linked_files(owner.file, [key])[0] if "macros_image_convention" not in owner.attrs else ():
-        with suppress(OSError, ValueError), open_file(path) as source:  # External storage is not an HDF5 file.
-            if _read_conventions(source.get("data")).is_bottom_up:
-                return conventions._replace(is_bottom_up=True)
-    return conventions
+def _read_camera_conventions(owner: h5py.Group, group: h5py.Group, camera_key: str) -> _Conventions:
+    """Images behind a link or a virtual dataset have the attributes of their own file, unless `owner` has them."""
+    conventions = {
+        _read_conventions(owner, group.file.get("data"), file.get("data"))
+        for file in iterate_source_files(group[camera_key])
+    }
+    if len(conventions) != 1:
+        raise LogError(
+            f"{owner.file.filename}: the sources of {group.name}/{camera_key} have {conventions}, expected one"
+        )
+    return conventions.pop()
 
 
 def _limit_metadata_cache(file: h5py.File) -> None:
@@ -198,13 +203,27 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         first = groups[first_name]
         # The attributes of an episode that an external link leads to are in its own file.
         owner = file if format_name == "aloha" else file["data"]
-        conventions = _read_conventions(owner, first.file.get("data"))
-        format_name = "libero" if conventions.is_libero and format_name != "aloha" else format_name
         cameras = [key for key, item in first[image_key].items() if _is_camera(item, format_name == "aloha")]
         recording = Recording(path, format_name, cameras, choose_cameras(path, options, cameras, allow_any_camera))
-        camera_key = f"{image_key}/{recording.cameras[0]}"
-        if format_name != "aloha":
-            conventions = _apply_source_convention(conventions, owner, f"/data/{first_name}/{camera_key}")
+        camera_keys = [f"{image_key}/{camera}" for camera in recording.cameras]
+
+        def read_conventions(group: h5py.Group) -> list[_Conventions]:
+            if format_name == "aloha":
+                return [_read_conventions(owner, file.get("data"))] * len(camera_keys)
+            return [_read_camera_conventions(owner, group, key) for key in camera_keys]
+
+        conventions = [_read_conventions(owner, first.file.get("data"))] * len(camera_keys)
+        for group in map(groups.get, names):
+            with suppress(LogError), attribute_errors(path):  # Its episode reports the cause.
+                conventions = read_conventions(group)
+                break
+        if conventions[0].is_libero and format_name != "aloha":
+            recording.format = "libero"
+        elif format_name != "aloha" and _LIBERO_CAMERAS.intersection(recording.cameras):
+            recording.notes.append(
+                f"{path} has LIBERO's cameras without its attributes, so it is read as stored; if `coframe data "
+                "preview` shows it upside down, set the attribute macros_image_convention of /data to opengl"
+            )
 
         def iterate_episode_values(key: str) -> Iterator[Values]:
             datasets = (group.get(key, ()) for group in map(groups.get, names) if isinstance(group, h5py.Group))
@@ -217,15 +236,15 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         numeric_keys = _list_numeric_keys(first)
         recording.actions, action_masks = select_vector("action", choose_action_keys(path, options, numeric_keys))
         recording.states, state_masks = select_vector("state", choose_state_keys(path, options, numeric_keys))
-        frame_rate = conventions.frame_rate or options.fps
+        frame_rate = conventions[0].frame_rate or options.fps
         recording.reader = reader = _Reader(
             path,
-            [f"{image_key}/{camera}" for camera in recording.cameras],
+            camera_keys,
             action_masks,
             state_masks,
             frame_period_s=frame_rate and 1 / frame_rate,
-            action_offset=int(format_name == "libero"),
-            is_bottom_up=conventions.is_bottom_up,
+            action_offset=int(recording.format == "libero"),
+            is_bottom_up=tuple(item.is_bottom_up for item in conventions),
             swaps_red_blue=options.swap_red_blue is not False,
         )
         is_encoded = any(first[key].ndim < 4 for key in reader.camera_keys)
@@ -240,11 +259,8 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
                     if problem:
                         raise LogError(f"{path}: episode {name}: {problem}")
                     frame_count = reader.count_frames(group := file[group_name])
-                    if recording.linked_paths and format_name != "aloha":
-                        other = _read_conventions(owner, group.file.get("data"))
-                        other = _apply_source_convention(other, owner, f"{group_name}/{camera_key}")
-                        if other != conventions:
-                            raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
+                    if recording.linked_paths and (other := read_conventions(group)) != conventions:
+                        raise LogError(f"{path}: the file of episode {name} has {other}, expected {conventions}")
                 location = _Location(group_name, tuple(sorted(linked_paths)))
                 recording.episodes.append(LogEpisode(name, str(path), frame_count, reader.frame_period_s, location))
             except LogError as error:

@@ -1,6 +1,6 @@
 """The files that hold the datasets of an HDF5 file: through external links, virtual datasets and external storage."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -24,6 +24,20 @@ def _resolve_path(owner: h5py.HLObject, name: str) -> Path:
     directory = Path(owner.file.filename).parent
     candidates = directory / name, directory / Path(name).name
     return next((path for path in candidates if path.exists()), candidates[0])
+
+
+def _resolve_source_path(dataset: h5py.Dataset, source: Any) -> Path:
+    return Path(dataset.file.filename) if source.file_name == "." else _resolve_path(dataset, source.file_name)
+
+
+def iterate_source_files(dataset: h5py.Dataset) -> Iterator[h5py.File]:
+    """Yield each open file that stores values of `dataset`. Raises OSError or KeyError for an absent source."""
+    if not dataset.is_virtual:
+        yield dataset.file
+        return
+    for path, key in {(_resolve_source_path(dataset, item), item.dset_name) for item in dataset.virtual_sources()}:
+        with open_file(path) as file:
+            yield from iterate_source_files(file[key])
 
 
 def _count_unmapped_rows(dataset: h5py.Dataset) -> int:
@@ -64,11 +78,12 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None
             paths.add(Path(item.file.filename))
     paths.update(_resolve_path(item, name) for name, _, _ in item.external or ())
     for source in item.virtual_sources() if item.is_virtual else ():
-        path = Path(item.file.filename) if source.file_name == "." else _resolve_path(item, source.file_name)
-        paths.add(path)
+        paths.add(path := _resolve_source_path(item, source))
         try:  # HDF5 would return the fill value for an absent source.
             with open_file(path) as source_file:
                 row_count = (source_file[source.dset_name].shape or (1,))[0]
+                if problem := _add_linked_files(source_file, source.dset_name, paths):  # It can be virtual too.
+                    return problem
         except (OSError, KeyError):
             return f"the virtual dataset {item.name} needs {source.dset_name} of {path}, which cannot be opened"
         if row_count < (required_count := _count_required_rows(source)):

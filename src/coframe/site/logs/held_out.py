@@ -96,7 +96,10 @@ class HeldOutSplit:
             ending_keys = content_keys.copy()
             ending_keys[is_read] = compute_ending_keys(episodes[is_read], content_keys[is_read])
             look_up_sides(content_keys)
-            look_up_sides(content["start"], is_legacy | (content["has_varied_start"] > 0))
+            # Distinct episodes can share an idle start, so that key of release 0.3.0 decides only at its first match.
+            matched_starts = combine_keys("matched start", content["start"], b"")
+            look_up_sides(content["start"], ~np.isin(matched_starts, stored_keys) | (content["has_varied_start"] > 0))
+            matched_starts = np.where(np.isin(content["start"], stored_keys), matched_starts, content_keys)
             # Scripted episodes share their actions, so those alone never assign an episode to the training side.
             action_keys = ending_keys, np.where(content["has_varied_actions"], content["actions"], content_keys)
             for keys in action_keys:
@@ -123,7 +126,17 @@ class HeldOutSplit:
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             self._hold_out_new(ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
             keys = np.stack(
-                [version_keys, read_version_keys, content_keys, *action_keys, *named_keys, ids, read_ids], 1
+                [
+                    version_keys,
+                    read_version_keys,
+                    content_keys,
+                    matched_starts,
+                    *action_keys,
+                    *named_keys,
+                    ids,
+                    read_ids,
+                ],
+                1,
             )
             sides = {
                 "training": np.union1d(training_keys, keys[is_read & ~is_held_out]),

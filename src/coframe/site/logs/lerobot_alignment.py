@@ -4,6 +4,7 @@ The rows' clock and the video's can differ in origin and in rate, so equal count
 """
 
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -11,7 +12,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from coframe.site.logs.lerobot_reader import VideoLocation, open_video
+from coframe.site.logs.lerobot_keyframes import ClipBoundaries, read_keyframe_indices
+from coframe.site.logs.lerobot_reader import VideoLocation, lacks_presentation_times, open_video
 from coframe.site.logs.reader import LogError, Values
 
 _TIME_TOLERANCE = 0.49  # In frame periods, as are the next three.
@@ -61,6 +63,11 @@ def index_video(path: Path, fps: float) -> VideoIndex:
             ticks = np.sort(np.array([item.dts if item.pts is None else item.pts for item in packets], np.int64))
         if not len(ticks) or not np.diff(ticks).all():
             raise LogError(f"{path}: the video has {len(ticks)} frames at {len(np.unique(ticks))} distinct times")
+        if lacks_presentation_times(container):  # Frames are then identified by counting them.
+            with open_video(path) as reopened:
+                decoded_count = sum(1 for _ in reopened.decode(video=0))
+            if decoded_count != len(ticks):
+                raise LogError(f"{path}: the video decodes to {decoded_count} frames, expected {len(ticks)}")
         tick_s = float(stream.time_base or 1)
         period_s = float(np.median(np.diff(ticks))) * tick_s if len(ticks) > 1 else 1 / fps
         return VideoIndex(path, ticks, tick_s, period_s, (stream.codec_context.height, stream.codec_context.width))
@@ -121,13 +128,16 @@ class VideoAligner:
         self._period_s = min(index.period_s, 1 / fps)
         self._stops = np.array([np.nan if claim.video.stop_s is None else claim.video.stop_s for claim in self.claims])
         self._min_stops = np.where(np.isnan(self._stops), self._starts + self._counts * self._period_s, self._stops)
+        # A range counts from the video's first frame, unless the first range starts at that frame's own time.
+        is_relative = self._starts[0] <= self._times[0] + _TIME_TOLERANCE * index.period_s
+        self._offset_s = self._times[0] - self._starts[0] if is_relative else 0.0
         self._is_full = self._first_frames[-1] == len(self._times)
         self._is_tiled = self._is_full and self._has_proportional_ranges()
         video_stop_s = self._times[-1] - self._times[0] + index.period_s
-        if not self._is_full and abs(self._stops[-1] - video_stop_s) > _TIME_TOLERANCE * index.period_s:
+        if not self._is_full and video_stop_s - self._stops[-1] > _TIME_TOLERANCE * index.period_s:
             self.notes.append(
                 f"{index.path} lasts {video_stop_s:.3f} s, but its last episode ends at {self._stops[-1]:.3f} s; "
-                "the difference is taken to be at the video's end"
+                "the surplus is taken to be at the video's end, unless its keyframes show otherwise"
             )
 
     def _has_proportional_ranges(self) -> bool:
@@ -151,8 +161,7 @@ class VideoAligner:
         counted_range = range(*self._first_frames[position : position + 2])
         if self._is_tiled:
             return counted_range
-        # A range counts from the video's first frame, unless the first range starts at that frame's own time.
-        offset = times[0] - self._starts[0] if self._starts[0] <= times[0] + _TIME_TOLERANCE * period_s else 0.0
+        offset = self._offset_s
         has_known_origin = abs(times[0]) <= _TIME_TOLERANCE * period_s or (
             min(abs(self._starts[0]), abs(self._starts[0] - times[0])) <= _TIME_TOLERANCE * period_s
         )
@@ -165,23 +174,8 @@ class VideoAligner:
             stop = min(stop + 1, len(times))  # to_timestamp is the time of the last frame.
         start_error = abs(times[min(start, len(times) - 1)] - claim.video.start_s - offset) / period_s
         has_other_rate = abs(period_s * self._fps - 1) * max(stop, claim.frame_count) > _TIME_TOLERANCE
-        # At another rate, the ranges are times of the video only if they end with it.
-        has_other_end = (
-            abs(self._starts[-1] + self._counts[-1] / self._fps + offset - times[-1] - period_s) > 1 / self._fps
-        )
-        has_other_end &= not abs(self._stops[-1] + offset - times[-1] - period_s) <= period_s
-        # A subsampled video can outlast its ranges, as after the deletion of its last episode.
-        stride, surplus_s = 1 / (period_s * self._fps), times[-1] + period_s - self._stops[-1] - offset
-        is_subsampled = stride > _GAP_PERIODS and abs(stride - round(stride)) < _ROUNDING_TOLERANCE
-        has_other_end &= not (is_subsampled and 0 <= surplus_s < self._stops[-1] / 2)
         if (
             not has_known_origin
-            or (
-                has_other_rate
-                and has_other_end
-                and (len(self.claims) > 1 or claim.video.start_s > 0)
-                and not self._is_full
-            )
             or (self._is_full and range(start, stop) != counted_range)
             or (start < stop and start_error > (_EXACT_TOLERANCE if has_other_rate else _TIME_TOLERANCE))
         ):
@@ -190,7 +184,42 @@ class VideoAligner:
                 f"episode {claim.episode_index} do not fit the video's {len(times)} frames from {times[0]:.3f} to "
                 f"{times[-1]:.3f} s"
             )
+        if not self._is_full and (len(self.claims) > 1 or claim.video.start_s > 0):
+            self._check_position(position, has_other_rate)
         return range(start, stop)
+
+    @cached_property
+    def _clips(self) -> ClipBoundaries:
+        index, times = self._index, self._times
+        bounds_s = np.array([self._starts, self._min_stops]) + self._offset_s
+        overshoots = np.rint((bounds_s - times[-1]) / index.period_s - 1).clip(min=0).astype(np.intp)
+        starts, stops = np.searchsorted(times, bounds_s - index.period_s / 2) + overshoots
+        return ClipBoundaries(read_keyframe_indices(index.path, index.ticks), len(times), starts, stops)
+
+    def _check_position(self, position: int, has_other_rate: bool) -> None:
+        """If the video does not end with its last range, frames can be missing or inserted before an episode."""
+        claim, period_s = self.claims[position], self._index.period_s
+        video_stop_s = self._times[-1] + period_s - self._offset_s
+        row_stop_s = self._starts[-1] + self._counts[-1] / self._fps
+        surplus_s = video_stop_s - (row_stop_s if np.isnan(self._stops[-1]) else self._stops[-1])
+        if has_other_rate:
+            # The ranges can be times of the video, or frame indices divided by fps if the header's rate is wrong.
+            has_equal_end = abs(surplus_s) <= period_s or abs(video_stop_s - row_stop_s) <= 1 / self._fps
+            is_valid = has_equal_end or position < self._clips.confirmed_count
+            if abs(period_s * self._fps - 1) > _EXACT_TOLERANCE:
+                is_valid &= not self._clips.has_interior_restart(np.rint(self._starts * self._fps).astype(np.intp))
+        elif abs(surplus_s) <= _TIME_TOLERANCE * period_s:
+            return
+        elif surplus_s < 0:
+            is_valid = position < self._clips.confirmed_count
+        else:  # Surplus frames at the end are common.
+            is_valid = position < self._clips.undisplaced_count
+        if not is_valid:
+            raise LogError(
+                f"{self._index.path} has {len(self._times)} frames in {video_stop_s:.3f} s for ranges that end at "
+                f"{video_stop_s - surplus_s:.3f} s, and its keyframes do not confirm from_timestamp "
+                f"{claim.video.start_s:.3f} s and length {claim.frame_count} of episode {claim.episode_index}"
+            )
 
     def align_episode(self, position: int) -> VideoLocation:
         """Return the location of `claims[position]` with each row's frame. Raises LogError if that is not certain."""

@@ -1,5 +1,6 @@
 """Reads the rows and the video frames of a LeRobot episode."""
 
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -125,12 +126,32 @@ def read_rows(root: Path, location: Location, keys: Sequence[str]) -> EpisodeRow
         return EpisodeRows([row_indices[row] for row in rows], {key: _convert_column(table, key)[rows] for key in keys})
 
 
+def lacks_presentation_times(container: av.container.InputContainer) -> bool:
+    """AVI stores decoding times only, from which FFmpeg cannot derive the order of H.264 or HEVC B-frames."""
+    decoder = container.streams.video[0].codec_context
+    return container.format.name == "avi" and decoder.name in ("h264", "hevc") and decoder.has_b_frames
+
+
+def _decode_from_start(container: av.container.InputContainer) -> Iterator[av.VideoFrame]:
+    """Give the nth frame the time of the nth packet. The decoder returns frames in presentation order."""
+    container.seek(0, stream=container.streams.video[0])
+    ticks: deque[int | None] = deque()
+    for packet in container.demux(video=0):
+        if packet.size:
+            ticks.append(packet.dts if packet.pts is None else packet.pts)
+        for frame in container.streams.video[0].decode(packet):
+            frame.pts = ticks.popleft()
+            yield frame
+
+
 def _seek_frames(container: av.container.InputContainer, time_s: float) -> Iterator[av.VideoFrame]:
     """Return the frames from a keyframe at or before `time_s`, if there is one.
 
     A seek goes by decoding order. In an open GOP, as x265 writes by default, it can therefore reach a keyframe that is
     shown after the requested frame, and the decoder discards the frames that precede that keyframe.
     """
+    if lacks_presentation_times(container):
+        return _decode_from_start(container)
     stream, distance_s = container.streams.video[0], 0.0
     while True:
         container.seek(max(0, int((time_s - distance_s) / (stream.time_base or 1))), stream=stream)

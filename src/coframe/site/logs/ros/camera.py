@@ -52,15 +52,20 @@ def _split_rows(data: bytes, height: int, row_size: int, step: int) -> NDArray[n
     return min(candidates, key=lambda rows: int(np.abs(rows[2:].astype(np.int16) - rows[:-2]).sum()))
 
 
-def _find_chroma_start(row_count: int, height: int) -> int:
+def _find_chroma_start(rows: NDArray[np.uint8], height: int) -> int:
     """Publishers disagree on whether `height` includes the rows of the chroma plane. Each plane can be padded."""
-    chroma_height = (height + 1) // 2
+    row_count, chroma_height = len(rows), (height + 1) // 2
     luma_heights, chroma_heights = (
         {size + -size % alignment for alignment in (1, *_ALIGNMENTS)} for size in (height, chroma_height)
     )
-    if row_count <= height + chroma_height or row_count * 2 / 3 in luma_heights:
+    if row_count <= height + chroma_height:
         return row_count * 2 // 3
-    if len(starts := [start for start in luma_heights if row_count - start in chroma_heights]) != 1:
+    starts = [start for start in luma_heights if row_count - start in chroma_heights or 3 * start == 2 * row_count]
+    # No color has U = V = 0, so such a row is padding.
+    starts = [start for start in starts if rows[start : start + chroma_height].any(axis=1).all()] or starts
+    if row_count * 2 / 3 in starts:
+        return row_count * 2 // 3
+    if len(starts) != 1:
         raise ValueError(f"the image has {row_count} rows, expected one layout of aligned planes for height {height}")
     return starts[0]
 
@@ -72,7 +77,7 @@ def _convert_yuv(data: bytes, encoding: str, height: int, width: int, step: int)
         if len(data) % (step := max(step, row_size)) or len(data) < height * step:
             raise ValueError(f"the image has {len(data)} bytes, expected at least {height} whole rows of step {step}")
         rows = np.frombuffer(data, np.uint8).reshape(-1, step)[:, :row_size]
-        chroma_start = _find_chroma_start(len(rows), height)
+        chroma_start = _find_chroma_start(rows, height)
         height = min(height, chroma_start)
         planes = [rows[:height], rows[chroma_start : chroma_start + (height + 1) // 2]]
     else:

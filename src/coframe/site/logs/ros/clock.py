@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 from coframe.site.logs.reader import LogError
 from coframe.site.logs.ros.bag import Topic
 from coframe.site.logs.ros.container import Times, estimate_period
+from coframe.site.logs.ros.decoding import get_fields
+from coframe.site.logs.ros.video_scan import STAMP_FIELDS, get_stamp
 
 _MIN_SIGNAL_STEP_NS = 100_000_000  # Commands and states can be irregular, and have several publishers.
 _MIN_SURPLUS_COUNT = 0.9  # A step that reverses two messages adds more than one message to the topic's rate.
@@ -128,6 +130,22 @@ def _are_copies(topic: Topic, times: Times) -> bool:
     return True
 
 
+def _has_reversed_stamps(topic: Topic, earlier_time: int, later_time: int) -> bool:
+    """Whether the publisher's stamps or its ROS 1 `seq` order the messages at two log times the other way round."""
+
+    def read_stamps(time: int) -> list[int]:
+        [message] = topic.iterate_messages(time, time)
+        fields = get_fields(message.decode())
+        return [get_fields(fields.get("header")).get("seq", 0), *(get_stamp(fields, name) for name in STAMP_FIELDS)]
+
+    try:
+        return any(
+            0 < later < earlier for earlier, later in zip(*map(read_stamps, (earlier_time, later_time)), strict=True)
+        )
+    except (LogError, ValueError):  # A message is unreadable, or shares its log time.
+        return False
+
+
 def find_repeated_intervals(topic: Topic, times: Times, is_camera: bool) -> list[tuple[int, int]]:
     """Return the first and last log time of each interval that two stretches share. `times` are in file order.
 
@@ -140,6 +158,9 @@ def find_repeated_intervals(topic: Topic, times: Times, is_camera: bool) -> list
     for start, stop in zip(starts.tolist(), [*starts[1:], len(times)], strict=True):
         late_times = times[start : start + np.searchsorted(times[start:stop], times[start - 1], side="right")]
         if not is_camera and (len(late_times) < 2 or times[start - 1] - times[start] < _MIN_SIGNAL_STEP_NS):
+            continue
+        if is_camera and _has_reversed_stamps(topic, int(times[start]), int(times[start - 1])):
+            intervals.append((int(late_times[0]), int(times[start - 1])))
             continue
         rate = (_estimate_local_rate(times, sorted_times, start) if is_camera else None) or topic_rate
         phase_step = _measure_phase_step(sorted_times, start) if is_camera else None

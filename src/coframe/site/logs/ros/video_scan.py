@@ -16,8 +16,9 @@ from coframe.site.logs.ros.av1 import OrderHints, has_sequence_header
 from coframe.site.logs.ros.container import Times, estimate_period
 from coframe.site.logs.ros.decoding import get_data, get_fields
 from coframe.site.logs.ros.h264 import START_CODE, FrameNumbers
+from coframe.site.logs.ros.vp9 import EntropyCheck
 
-_STAMP_FIELDS = ("pts", "timestamp", "header")
+STAMP_FIELDS = ("pts", "timestamp", "header")
 _LOSS_PERIODS = 1.5  # A longer interval between two stamps means that a message was lost.
 _LOCAL_INTERVAL_COUNT = 8
 _MAX_DUPLICATE_DISTANCE = 256  # In messages.
@@ -35,15 +36,15 @@ class VideoScan(NamedTuple):
 def choose_stamp_field(sample: Iterable[dict[str, Any]]) -> str | None:
     """Return the field that advances with the messages of `sample`, if there is one."""
     messages = list(sample)
-    for stamp_field in _STAMP_FIELDS:
-        distinct = dict.fromkeys((_get_stamp(fields, stamp_field), get_data(fields)) for fields in messages)
+    for stamp_field in STAMP_FIELDS:
+        distinct = dict.fromkeys((get_stamp(fields, stamp_field), get_data(fields)) for fields in messages)
         steps = np.diff([stamp for stamp, _ in distinct])
         if len(steps) and np.mean(steps > 0) >= 0.5 and np.mean(steps < 0) <= _MAX_FALLING_STAMP_SHARE:
             return stamp_field
     return None
 
 
-def _get_stamp(fields: dict[str, Any], stamp_field: str) -> int:
+def get_stamp(fields: dict[str, Any], stamp_field: str) -> int:
     """Return the encoder's `pts`, or the capture time in `header` or `timestamp`."""
     if isinstance(value := fields.get(stamp_field), int):
         return value
@@ -109,13 +110,16 @@ def _find_masked_losses(stamps: Times, gops: NDArray[np.intp], is_lost: NDArray[
 
 
 def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """`flags` [message, 2] has whether each message is a keyframe, and whether its header shows a gap."""
+    """`flags` [message, 2] has whether each message is a keyframe, and whether its packet shows a gap."""
     (is_keyframe, has_gap), (is_lost, is_slow) = flags.T, _find_long_intervals(stamps)
+    gops = np.cumsum(is_keyframe)
+    if codec == "vp9":  # The decoder can fail some frames after the loss, so only the times give its position.
+        is_unexplained = (np.bincount(gops, has_gap) > 0) & (np.bincount(gops, is_lost & ~is_keyframe) == 0)
+        is_lost[1:] |= is_keyframe[:-1] & is_unexplained[gops[:-1]]
     is_lost |= has_gap
     if codec == "h264":
         return is_lost
     # A lower rate looks like the loss of every second message, except that each GOP keeps its number of messages.
-    gops = np.cumsum(is_keyframe)
     sizes, is_slow_gop = np.bincount(gops), np.bincount(gops, (is_slow | is_lost) & ~is_keyframe) > 0
     full_rate_sizes = Counter(sizes[1:-1][~is_slow_gop[1:-1]].tolist())
     [(usual_size, usual_count)] = full_rate_sizes.most_common(1) or [(0, 0)]
@@ -135,6 +139,12 @@ def _find_losses(codec: str, stamps: Times, has_stamps: bool, flags: NDArray[np.
     return is_lost
 
 
+def _create_gap_detector(codec: str, parameter_sets: bytes) -> FrameNumbers | OrderHints | EntropyCheck | None:
+    if codec == "h264":
+        return FrameNumbers(parameter_sets)
+    return OrderHints() if codec == "libdav1d" else EntropyCheck() if codec == "vp9" else None
+
+
 def scan_video(
     messages: Iterable[tuple[int, dict[str, Any]]],
     times: Times,
@@ -143,7 +153,7 @@ def scan_video(
     stamp_field: str | None,
 ) -> VideoScan:
     """`messages` are the log time and the fields of each readable message, and `times` all ascending log times."""
-    counter = FrameNumbers(parameter_sets) if codec == "h264" else OrderHints() if codec == "libdav1d" else None
+    counter = _create_gap_detector(codec, parameter_sets)
     distinct_times, kept_times, stamps, flags = np.unique(times), array("q"), array("q"), bytearray()
     intervals = np.diff(distinct_times)
     # The upper quartile is a whole period even if each message has a copy.
@@ -151,7 +161,7 @@ def scan_video(
     recent: deque[tuple[int | None, int]] = deque(maxlen=_MAX_DUPLICATE_DISTANCE)
     duplicate_times = set()
     for time, fields in messages:
-        data, stamp = get_data(fields), _get_stamp(fields, stamp_field) if stamp_field else None
+        data, stamp = get_data(fields), get_stamp(fields, stamp_field) if stamp_field else None
         if (identity := (stamp, xxh3_64_intdigest(data))) in recent:
             # A still scene can give equal packets, so a copy without a stamp must also be off the topic's rate.
             following = distinct_times[np.searchsorted(distinct_times, time, side="right") :][:1]
