@@ -66,6 +66,7 @@ def check_momentum(pool: LocalPool) -> Iterator[str]:
     settings = "--set gates.weight_decay=0.9 --set gates.regression_limit=0.18"
     yield from check_command(pool, f"pool configure --validation-logs withheld.hdf5 {settings}")
     best = stepped.get_report(stepped.count_ended_rounds())["best_revision"]
+    revert_count = 0
     for index in range(MAX_REGRESSING_ROUND_COUNT):
         if index == 2:
             yield from check_command(pool, "pool backup reverting")
@@ -74,8 +75,14 @@ def check_momentum(pool: LocalPool) -> Iterator[str]:
             if index == 4:
                 stepped.restart_with_lost_disk(1)
             yield from stepped.run_round("published", "regression")
-        if (report := stepped.get_report(stepped.count_ended_rounds()))["best_revision"] != best:
+        report = stepped.get_report(stepped.count_ended_rounds())
+        revert_count += report["record"]["history"]["reverts_to_best"]
+        if report["best_revision"] != best or revert_count > MAX_REVERT_COUNT:
             break
-    if (revert_count := report["record"]["history"].get("revert_count")) != MAX_REVERT_COUNT or not report["revision"]:
+    if report["version"] >= 4:  # With withheld episodes, the best revision keeps its status.
+        is_expected = revert_count > MAX_REVERT_COUNT and report["best_revision"] == best
+    else:
+        is_expected = report["record"]["history"].get("revert_count") == MAX_REVERT_COUNT and report["revision"]
+    if not is_expected:
         yield f"after {revert_count} reverts the best revision is {report['best_revision']}, and was {best}"
     yield from stepped.check_history()

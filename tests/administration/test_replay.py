@@ -23,7 +23,6 @@ from coframe.protocol.rounds import Refusal, RoundReport, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.bundle import MANIFEST_NAME, Bundle, BundleManifest, get_blob_path
 from coframe.replay.pool_history import PoolHistory, list_genesis_blobs
-from coframe.replay.round_replay import _check_quorum
 from coframe.replay.verification import ReplaySummary, replay_bundle
 from coframe.site.contributor import Contributor
 from tests.administration.forged_reports import Forgery
@@ -271,18 +270,6 @@ def test_signed_but_wrong_report_is_named(pool: LivePool, expected: str) -> None
     forgery = Forgery(pool, round_number)
     with pytest.raises(IntegrityError, match=f"^round {round_number}: .*{expected}"):
         forgery.replay_report(forge_report(forgery))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the quorum of format 3 counts deltas, not weight")
-def test_delta_of_negligible_weight_does_not_complete_the_quorum(pool: LivePool) -> None:
-    forgery = Forgery(pool, 2)
-    first, second = (
-        replace(item, verdict=Verdict(None, replace(item.verdict.measurements, weight=weight)))
-        for item, weight in zip(forgery.report.submissions, (256, 1), strict=True)
-    )
-    report = replace(forgery.change_record(quorum=3), submissions=(first, first, second))
-    with pytest.raises(IntegrityError, match="below_quorum"):
-        _check_quorum(report)
 
 
 def test_report_that_is_signed_again_unchanged_replays(pool: LivePool) -> None:

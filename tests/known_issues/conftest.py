@@ -7,7 +7,7 @@ from tests.known_issues.pools import create_definition, create_site
 
 @pytest.fixture(scope="session")
 def definition() -> PoolDefinition:
-    return create_definition(3)
+    return create_definition(4)
 
 
 @pytest.fixture(scope="session")

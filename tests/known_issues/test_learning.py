@@ -6,18 +6,22 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from coframe.aggregation.assets import encode_withheld_episodes
 from coframe.aggregation.payload import build_payload
 from coframe.aggregation.version3.coalitions import update_instability
-from coframe.aggregation.version3.result_check import MAX_REVERT_COUNT
 from coframe.alignment import IDENTITY
 from coframe.model.data import Episodes, EpisodeSource
 from coframe.model.trainer import train
 from coframe.protocol.gate_config import Q16_ONE
 from coframe.simulation.federation import Federation, TrainingSite, get_participant
 from coframe.simulation.warehouse import generate_episodes
-from tests.known_issues.pools import STEM, create_site, measure_error, measure_improvement
+from tests.known_issues.pools import STEM, create_site, measure_improvement
 from tests.known_issues.preconditions import check_precondition
+from tests.known_issues.scenarios import (
+    get_largest_published_regression,
+    measure_small_pool_increases,
+    remove_withheld_episodes,
+    run_regressing_rounds,
+)
 
 SEED = 1
 
@@ -60,30 +64,13 @@ def test_six_hostile_sites_of_twenty_cost_under_a_twentieth_of_the_improvement(d
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few withheld windows show only large regressions")
 def test_small_pool_publishes_no_revision_beyond_the_regression_limit(definition):
-    recordings, stride = dataclasses.astuple(generate_episodes(STEM, 77, 4)), 4
-    # As with real logs, the withheld windows overlap, and the stride tells how many are nearly equal.
-    windows = (
-        np.concatenate([array[:, start:][:, : array.shape[1] - 3] for start in range(4)]) for array in recordings
-    )
-    withheld_bytes = encode_withheld_episodes(Episodes(*windows))
-    federation = Federation(dataclasses.replace(definition, withheld_bytes=withheld_bytes), SEED, 1)
-    federation.assets = dataclasses.replace(federation.assets, stem=dataclasses.replace(STEM, frame_stride=stride))
-    sites, errors = [create_site(seed, 2) for seed in range(3)], []
-    for _ in range(16):
-        errors.append(measure_error(federation.config.model, federation.weights))
-        federation.run_round(sites)
-    assert max(errors) - errors[0] <= federation.config.gates.regression_limit / Q16_ONE
+    assert max(measure_small_pool_increases(definition, 16)) <= definition.config.gates.regression_limit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after 8 reverts, every result is published")
-def test_regression_is_skipped_after_repeated_reverts(definition, sites):
-    # This decay makes every result a regression, as a best revision that is overfitted to the validation set does.
-    gates = replace(definition.config.gates, weight_decay=Q16_ONE, max_halving_count=0)
-    federation = Federation(definition, SEED, 1, gates)
-    results = [federation.run_round(sites[:3]) for _ in range(MAX_REVERT_COUNT + 1)]
-    check_precondition(results[0].skip, "a result of nearly zero weights was published")
-    published = [result.metrics.regression for result in results if result.skip is None]
-    assert max(published, default=0) <= gates.regression_limit
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without withheld episodes, 8 reverts release the best")
+def test_regression_is_skipped_after_repeated_reverts_without_withheld_episodes(definition):
+    _, results = run_regressing_rounds(remove_withheld_episodes(definition), Q16_ONE // 2)
+    assert get_largest_published_regression(results) <= definition.config.gates.regression_limit
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the effect limit also applies to honest deltas")
@@ -106,12 +93,3 @@ def test_honest_site_with_twice_the_contrast_keeps_three_quarters_of_its_weight(
     federation, sites = Federation(definition, SEED, 1), [*sites, create_unusual_site(50, contrast=2)]
     weights = sum(list_weights(federation, sites) for _ in range(4))
     assert weights[-1] / weights[:-1].mean() > 0.75
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revert does not reset the falling outer rate")
-def test_old_pool_that_reverts_to_its_genesis_learns_half_as_fast_as_a_new_one(definition, sites):
-    expected = measure_improvement(Federation(definition, SEED, 1), sites[:8], 6)
-    check_precondition(expected > 0.005, f"a new pool lowers the error by {expected:.4f}")
-    reverted = Federation(definition, SEED, 1)
-    reverted._head = reverted._best = reverted._head._replace(number=2000)
-    assert measure_improvement(reverted, sites[:8], 6) / expected > 0.5

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from typing import Literal, NamedTuple, Protocol, cast
+from typing import Literal, NamedTuple, Protocol, TypeVar, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -56,6 +56,9 @@ class Decided(Protocol):
     def verdict(self) -> Verdict: ...
 
 
+DecidedT = TypeVar("DecidedT", bound=Decided)
+
+
 class ResultInputs(NamedTuple):
     """What a revision depends on, and no verdict does."""
 
@@ -72,10 +75,6 @@ def _list_measurements(accepted: Sequence[Decided]) -> list[Measurements]:
     if len(accepted) > MAX_CONTRIBUTION_COUNT:
         raise CoframeError(f"a round has {len(accepted)} accepted deltas, limit {MAX_CONTRIBUTION_COUNT}")
     return measurements
-
-
-def _sum_weights(accepted: Sequence[Decided]) -> int:
-    return sum(entry.weight for entry in _list_measurements(accepted))
 
 
 class RoundContext:
@@ -102,6 +101,8 @@ class RoundContext:
         self._gates = rules.gates_type(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
         self._result_check: ResultCheck | None = None
         self._previous_chunks: list[memoryview] = []  # The previous update from each chunk on.
+        # For a caller without a blob store. It receives the payload of each delta that the gates accept.
+        self.on_delta_accepted: Callable[[Verdict, Bytes], None] = lambda _verdict, _payload: None
         if result_inputs is not None:
             best_weights, withheld, previous_update = result_inputs
             references = References(
@@ -150,7 +151,7 @@ class RoundContext:
             )  # A failed audit takes precedence.
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
-        return self._add_gated_delta(cast(GatedDelta, gated), partial_sum, thread_count)
+        return self._add_gated_delta(cast(GatedDelta, gated), payload, partial_sum, thread_count)
 
     def evaluate_gates(
         self, commitment: Commitment, payload: Bytes, partial_sum: PartialSum, thread_count: int = 1
@@ -177,7 +178,7 @@ class RoundContext:
             gated = self._gates.check_delta(parsed, start_layers, delta_id, participant, thread_count)
         except RefusalError as error:
             return Verdict(Refusal(error.reason, error.message))
-        return self._add_gated_delta(gated, partial_sum, thread_count)
+        return self._add_gated_delta(gated, payload, partial_sum, thread_count)
 
     def add_delta(
         self,
@@ -188,14 +189,7 @@ class RoundContext:
         sign: Literal[1, -1] = 1,
     ) -> None:
         """Add an accepted delta to ``partial_sum`` without audit or gates, or remove it if ``sign`` is -1."""
-        parsed = self._parse_payload(payload)
-        _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
-        checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum)
-        if checksum != measurements.checksum:
-            raise IntegrityError(
-                f"the delta of {commitment.participant} has checksum {checksum}, but its verdict records "
-                f"{measurements.checksum}; the partial sum is invalid"
-            )
+        self._add_payload(f"the delta of {commitment.participant}", payload, measurements, partial_sum, sign)
 
     def create_partial_sum(self, recycled: PartialSum | None = None) -> PartialSum:
         """Return an empty sum. It reuses the memory of ``recycled``, which no other thread may still use."""
@@ -207,17 +201,33 @@ class RoundContext:
     def split_stripes(self, count: int) -> list[Stripe]:
         return split_stripes(len(self.base_weights), count, self.rules.update_codec.stripe_multiple)
 
+    def list_capped_deltas(self, accepted: Sequence[DecidedT]) -> list[DecidedT]:
+        """Return the entries whose weight exceeds the round's cap. ``combine_stripe`` needs their payloads."""
+        cap = self._compute_weight_cap(accepted)
+        return [entry for entry, item in zip(accepted, _list_measurements(accepted), strict=True) if item.weight > cap]
+
     def combine_stripe(
-        self, stripe: Stripe, exported_buffers: Iterable[Bytes], accepted: Sequence[Decided]
+        self,
+        stripe: Stripe,
+        exported_buffers: Iterable[Bytes],
+        accepted: Sequence[Decided],
+        capped_payloads: Sequence[Bytes] = (),
     ) -> tuple[memoryview, int]:
-        """Return the part of the update blob for ``stripe``, and the checksum of the total of the exports."""
-        parts, step = stripe.split_parts(), self.compute_outer_step(_sum_weights(accepted))
+        """Return the part of the update blob for ``stripe``, and the checksum of the total of the exports.
+
+        ``capped_payloads`` are those of ``list_capped_deltas(accepted)``, in its order.
+        """
+        parts, step = stripe.split_parts(), self.compute_outer_step(self._sum_weights(accepted))
         exports = [split_export(stripe, export, parts) for export in exported_buffers]
+        correction = self._export_cap_correction(stripe, accepted, capped_payloads)
+        corrections = None if correction is None else split_export(stripe, correction, parts)
 
         def combine_part(index: int) -> tuple[Bytes, int]:
             start, end = parts[index]
             sums = add_packed_sums(parts[index], [export[index] for export in exports])
             checksum = _native.compute_checksum(sums, start, self._checksum_key)
+            if corrections is not None:
+                _native.add_packed_sums(sums, corrections[index])
             previous = self._previous_chunks[start // CHUNK_LENGTH] if self._previous_chunks else b""
             return self.rules.update_codec.encode_part(sums, self.base_weights[start:end], step, previous), checksum
 
@@ -263,7 +273,7 @@ class RoundContext:
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
         """Measure the new weights, and decide whether the round publishes them."""
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
-        return self._get_result_check().validate_revision(applied, _sum_weights(accepted), thread_count)
+        return self._get_result_check().validate_revision(applied, self._sum_weights(accepted), thread_count)
 
     def halve_update(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]
@@ -279,6 +289,43 @@ class RoundContext:
     def _parse_payload(self, payload: Bytes) -> Payload:
         return self.rules.parse_payload(self.config.model, payload, self.config.recipe)
 
+    def _compute_weight_cap(self, accepted: Sequence[Decided]) -> int:
+        weights = [entry.weight for entry in _list_measurements(accepted)]
+        return self.rules.compute_weight_cap(weights, self.record.quorum)
+
+    def _sum_weights(self, accepted: Sequence[Decided]) -> int:
+        cap = self._compute_weight_cap(accepted)
+        return sum(min(entry.weight, cap) for entry in _list_measurements(accepted))
+
+    def _export_cap_correction(
+        self, stripe: Stripe, accepted: Sequence[Decided], payloads: Sequence[Bytes]
+    ) -> Bytes | None:
+        """Return the sum that replaces the contribution of each capped delta by one with the cap as its weight."""
+        capped, cap = _list_measurements(self.list_capped_deltas(accepted)), self._compute_weight_cap(accepted)
+        if len(payloads) != len(capped):
+            raise CoframeError(f"capped_payloads has {len(payloads)} entries, expected {len(capped)} at a cap of {cap}")
+        if not capped:
+            return None
+        correction = self.create_partial_sum()
+        for payload, measurements in zip(payloads, capped, strict=True):
+            layers = self._add_payload("a capped delta", payload, measurements, correction, -1)
+            add_contribution(self._describe_contribution(layers, replace(measurements, weight=cap)), correction)
+        return correction.export_stripe(stripe)
+
+    def _add_payload(
+        self, subject: str, payload: Bytes, measurements: Measurements, partial_sum: PartialSum, sign: int
+    ) -> DeltaLayers:
+        """Return the aligned delta. Raises ``IntegrityError`` unless it has the checksum in ``measurements``."""
+        parsed = self._parse_payload(payload)
+        _, layers = self._gates.align_delta(parsed, self._gates.compute_start_layers(parsed))
+        checksum = add_contribution(self._describe_contribution(layers, measurements, sign), partial_sum)
+        if checksum != measurements.checksum:
+            raise IntegrityError(
+                f"{subject} has checksum {checksum}, but its verdict records {measurements.checksum}; the partial sum "
+                "is invalid"
+            )
+        return layers
+
     def _apply_update(self, update: Bytes, out: NDArray[np.int32]) -> AppliedRevision:
         codec, thread_count = self.rules.update_codec, self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
         return AppliedRevision(out, codec.apply_and_measure_update(self.base_weights, update, out, thread_count))
@@ -291,14 +338,18 @@ class RoundContext:
     def _limit_thread_count(self, thread_count: int) -> int:
         return thread_count if len(self.base_weights) >= _MIN_THREADED_WEIGHTS else 1
 
-    def _add_gated_delta(self, gated: GatedDelta, partial_sum: PartialSum | None, thread_count: int = 1) -> Verdict:
+    def _add_gated_delta(
+        self, gated: GatedDelta, payload: Bytes, partial_sum: PartialSum | None, thread_count: int
+    ) -> Verdict:
         verdict, layers = gated
         if verdict.refusal or not verdict.measurements:
             return verdict
         checksum = add_contribution(
             self._describe_contribution(layers, verdict.measurements), partial_sum, thread_count
         )
-        return replace(verdict, measurements=replace(verdict.measurements, checksum=checksum))
+        verdict = replace(verdict, measurements=replace(verdict.measurements, checksum=checksum))
+        self.on_delta_accepted(verdict, payload)
+        return verdict
 
     def _describe_contribution(self, layers: DeltaLayers, measurements: Measurements, sign: int = 1) -> Contribution:
         shift = FACTOR_BITS + self.config.gates.contribution_shift

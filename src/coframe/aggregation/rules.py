@@ -1,6 +1,7 @@
 """The payload, the gates, the update and the review of each format version."""
 
-from collections.abc import Callable, Mapping
+import dataclasses
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,10 +23,12 @@ from coframe.aggregation.version3 import review as version3_review
 from coframe.aggregation.version3.coalitions import penalize_coalition
 from coframe.aggregation.version3.gates import Version3Gates
 from coframe.aggregation.version3.result_check import Version3ResultCheck
+from coframe.aggregation.version4 import result_check as version4_result_check
+from coframe.aggregation.version4.weight_cap import compute_weight_cap
 from coframe.alignment import Rotation
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.gate_config import GateConfig, GateHistory, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import FULL_WEIGHT, GateConfig, GateHistory, RoundMetrics, RoundReview
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.rounds import Revision, RoundRecord, Verdict
@@ -45,6 +48,8 @@ class CombiningRules:
     convert_gates: Callable[[ModelConfig, GateConfig], GateConfig]  # From a configuration of version 2.
     withholds_episodes: bool
     gates_type: type[Gates]
+    # From the accepted weights and the quorum.
+    compute_weight_cap: Callable[[Sequence[int], int], int] = lambda _weights, _quorum: FULL_WEIGHT
     compute_outer_step: Callable[[GateConfig, RoundRecord, int], OuterStep]
     has_momentum: bool  # Whether a round adds a part of the previous published update.
     update_codec: UpdateCodec
@@ -117,4 +122,10 @@ VERSION_3_COMBINING = CombiningRules(
     review_deltas=version3_review.review_deltas,
     penalize_coalition=penalize_coalition,
     choose_remedy=version3_review.choose_remedy,
+)
+VERSION_4_COMBINING = dataclasses.replace(
+    VERSION_3_COMBINING,
+    compute_weight_cap=compute_weight_cap,
+    result_check_type=version4_result_check.Version4ResultCheck,
+    choose_remedy=version4_result_check.choose_remedy,
 )

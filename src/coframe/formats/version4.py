@@ -2,8 +2,8 @@
 
 from dataclasses import replace
 
-from coframe.aggregation.rules import VERSION_3_COMBINING
+from coframe.aggregation.rules import VERSION_4_COMBINING
 from coframe.formats.version3 import VERSION_3
 from coframe.protocol.record_rules import VERSION_4_RECORDS
 
-VERSION_4 = replace(VERSION_3, version=4, combining=VERSION_3_COMBINING, records=VERSION_4_RECORDS)
+VERSION_4 = replace(VERSION_3, version=4, combining=VERSION_4_COMBINING, records=VERSION_4_RECORDS)

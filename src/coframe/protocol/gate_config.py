@@ -176,6 +176,7 @@ class RoundMetrics(Message, frozen=True):
     halving_count: Count = 0  # How often the update was halved because the result was worse than the base.
     # Version 2. The larger increase of a ratio over the best revision's, less twice its standard error. Q16.
     regression: SignedQ16 | UnsetType = UNSET
+    is_withheld: bool | UnsetType = UNSET  # Version 4. True if the sample is of withheld episodes, and otherwise UNSET.
 
     @property
     def improves_on_best(self) -> bool:

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from coframe.formats import get_round_format
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, Q24_ONE
 from coframe.protocol.rounds import RefusedAttempt, RoundReport, Verdict
 
@@ -67,7 +68,8 @@ def list_contributions(report: RoundReport, effects: Mapping[str, float] | None 
     """Return the saved deltas, ranked. Without recomputed ``effects`` they are estimated from the verdicts."""
     items = [convert_verdict(submission.participant, submission.verdict) for submission in report.submissions]
     if report.metrics is not None:
-        effects = _estimate_effects([item for item in items if item.reason is None]) if effects is None else effects
+        if effects is None:
+            effects = _estimate_effects(_cap_weights(report, [item for item in items if item.reason is None]))
         items = [replace(item, effect=effects.get(item.site)) for item in items]
     if report.skip is not None:
         message = f"the round was skipped ({report.skip.reason.value}). The site submits again in the next round."
@@ -80,6 +82,12 @@ def list_contributions(report: RoundReport, effects: Mapping[str, float] | None 
 def assign_attempts(attempts: Iterable[RefusedAttempt]) -> list[tuple[int, Contribution]]:
     """Return each attempt with the number of the round that it missed, whichever round's report lists it."""
     return [(item.round_number, convert_verdict(item.participant, Verdict(item.refusal))) for item in attempts]
+
+
+def _cap_weights(report: RoundReport, accepted: Sequence[Contribution]) -> list[Contribution]:
+    weights = [round(item.weight * FULL_WEIGHT) for item in accepted]
+    cap = get_round_format(report.record.version).combining.compute_weight_cap(weights, report.record.quorum)
+    return [replace(item, weight=min(item.weight, cap / FULL_WEIGHT)) for item in accepted]
 
 
 def _estimate_effects(accepted: Sequence[Contribution]) -> dict[str, float]:

@@ -243,7 +243,9 @@ def _list_site_causes(ranked: Sequence[Contribution], new_sites: set[str], is_re
 
 def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
     notes, record = [], report.record
-    if record.base_revision != record.parent_revision:
+    if record.base_revision == record.parent_revision and record.is_revert:
+        notes.append(f"After a revert: the round started from revision {record.base_revision}, without momentum.")
+    elif record.base_revision != record.parent_revision:
         kind = "an automatic revert to the best revision" if record.get_history().reverts_to_best else "a revert"
         notes.append(
             f"After {kind}: the round started from revision {record.base_revision}, not {record.parent_revision}."
@@ -253,7 +255,8 @@ def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
         for item in report.refused_attempts or ()
         if record.round_number - item.round_number > MAX_LATE_ROUND_COUNT
     ]
-    if is_best_released(record.get_history()):
+    is_withheld = report.metrics is not None and report.metrics.is_withheld
+    if is_best_released(record.get_history()) and report.revision is not None and not is_withheld:
         notes.append(
             f"{MAX_REVERT_COUNT} reverts gave no better result, so this round's result becomes the best revision. "
             "If it is worse at the sites, use `coframe pool revert`, and `coframe pool configure --validation-logs`."

@@ -39,15 +39,6 @@ def list_accepted(report: RoundReport) -> list[Submission]:
     return select_accepted(report.submissions)
 
 
-def compute_update(
-    computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes]
-) -> tuple[Bytes, int]:
-    """Return the update before any halving, and the checksum of the sums."""
-    context, partial_sum = computation
-    (stripe,) = context.split_stripes(1)
-    return context.combine_stripe(stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted)
-
-
 def _choose_thread_count() -> int:
     return max(1, min(count_available_cores(), get_available_memory() // MEMORY_PER_THREAD))
 
@@ -142,14 +133,28 @@ class Recomputer:
         verdicts = {name: verdict for worker_verdicts, _ in shares for name, verdict in worker_verdicts.items()}
         return Evaluations(verdicts, [export for _, export in shares])
 
+    async def compute_update(
+        self, computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes]
+    ) -> tuple[Bytes, int]:
+        """Return the update before any halving, and the checksum of the sums."""
+        context, partial_sum = computation
+        (stripe,) = context.split_stripes(1)
+        capped = context.list_capped_deltas(accepted)
+        payloads = [await self.read_blob(submission.commitment.message.payload) for submission in capped]
+        return await self.run_in_thread(
+            lambda: context.combine_stripe(
+                stripe, [partial_sum.export_stripe(stripe), *worker_sums], accepted, payloads
+            )
+        )
+
     async def combine_deltas(
         self, computation: RoundComputation, accepted: Sequence[Submission], worker_sums: Sequence[Bytes] = ()
     ) -> tuple[Bytes, FinishedRevision]:
         """Return the update blob and its result. The sums together must hold exactly the ``accepted`` deltas."""
         context = computation.context
+        update, checksum = await self.compute_update(computation, accepted, worker_sums)
 
         def compute_revision() -> tuple[Bytes, FinishedRevision]:
-            update, checksum = compute_update(computation, accepted, worker_sums)
             return context.halve_update(update, context.finish_revision(update, [checksum], accepted), accepted)
 
         return await self.run_in_thread(compute_revision)

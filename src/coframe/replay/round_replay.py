@@ -21,7 +21,7 @@ from coframe.protocol.rounds import (
 )
 from coframe.replay.history_checks import locate_errors, require_equal
 from coframe.replay.pool_history import is_recomputable
-from coframe.replay.recomputation import Evaluations, Recomputer, RoundComputation, compute_update
+from coframe.replay.recomputation import Evaluations, Recomputer, RoundComputation
 from coframe.replay.worker import read_submission
 
 
@@ -42,7 +42,7 @@ async def recompute_open_round(recomputer: Recomputer, report: RoundReport) -> N
     verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
     if _check_quorum(report) and report.revision is not None and report.metrics is not None:
         accepted, context = select_accepted(report.submissions), computation.context
-        update, _ = await recomputer.run_in_thread(partial(compute_update, computation, accepted, worker_sums))
+        update, _ = await recomputer.compute_update(computation, accepted, worker_sums)
         for _ in range(min(report.metrics.halving_count, context.config.gates.max_halving_count)):
             update = context.rules.update_codec.halve_update(update, len(context.base_weights))
         expected = describe_blob(BlobKind.REVISION, report.record.round_number, update)

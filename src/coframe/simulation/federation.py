@@ -23,7 +23,7 @@ from coframe.model.trainer import train
 from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Bytes, derive_bytes, encode_message
 from coframe.protocol.errors import Reason
-from coframe.protocol.gate_config import GateConfig, GateHistory, RoundMetrics, RoundReview
+from coframe.protocol.gate_config import GateConfig, GateHistory, Measurements, RoundMetrics, RoundReview
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, RoundRecord, Verdict, hash_round_secret
 
 
@@ -104,6 +104,7 @@ class Federation:
         self._round_number = 0
         self._head = self._best = _store_revision(0, definition.genesis_weights)
         self._partial_sum: PartialSum | None = None
+        self._payloads: dict[Measurements | None, Bytes] = {}  # Of the open round's accepted deltas.
         self.review = RoundReview({}, GateHistory())  # Of the latest round.
 
     @property
@@ -135,9 +136,15 @@ class Federation:
             history=self.review.history,
             previous_update=UNSET if update is None else describe_blob(BlobKind.REVISION, head.number, update),
         )
-        return create_round_context(
+        context = create_round_context(
             self.config, self.assets, record, secret, base.weights, best.weights, self.withheld, update
         )
+        self._payloads.clear()
+        context.on_delta_accepted = self._store_payload
+        return context
+
+    def _store_payload(self, verdict: Verdict, payload: Bytes) -> None:
+        self._payloads[verdict.measurements] = payload
 
     def assign_partial_sums(self, context: RoundContext, site_count: int) -> list[PartialSum]:
         """Return the sum that each site adds to."""
@@ -150,7 +157,9 @@ class Federation:
         """Return the update and its checksum."""
         (stripe,) = context.split_stripes(1)
         exports = [partial_sum.export_stripe(stripe) for partial_sum in set(partial_sums)]
-        return context.combine_stripe(stripe, exports, _list_accepted(verdicts))
+        accepted = _list_accepted(verdicts)
+        payloads = [self._payloads[entry.verdict.measurements] for entry in context.list_capped_deltas(accepted)]
+        return context.combine_stripe(stripe, exports, accepted, payloads)
 
     def run_round(self, sites: Sequence[FederatedSite]) -> FederatedRound:
         context = self.open_round()

@@ -20,12 +20,14 @@ def is_best_released(history: GateHistory) -> bool:
 
 class Version3ResultCheck(ResultCheck):
     def validate_revision(self, applied: AppliedRevision, total_weight: int, thread_count: int) -> FinishedRevision:
-        finished = super().validate_revision(applied, total_weight, thread_count)
+        return self._release_best(super().validate_revision(applied, total_weight, thread_count))
+
+    def _release_best(self, finished: FinishedRevision) -> FinishedRevision:
         return (
             finished._replace(skip=None, is_new_best=True) if is_best_released(self._record.get_history()) else finished
         )
 
-    def _count_independent_windows(self, episodes: Episodes) -> int:
+    def _count_independent_windows(self, episodes: Episodes) -> int | None:
         """A model step spans ``frame_stride`` frames, so that many consecutive windows are nearly equal.
 
         Without this bound, the noise of one short recording reverts honest results; see journal/small-pools.md.

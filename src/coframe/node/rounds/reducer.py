@@ -221,9 +221,11 @@ class Reducer:
         active, accepted = await self._get_sealed_round(plan)
         stripe, times = _get_stripe(active, plan, self._node_index), StageTimes()
         exports = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, self._get_sum_stripe))
+        capped = active.accumulator.context.list_capped_deltas(accepted)
+        payloads = await asyncio.gather(*(self._blobs.get(item.commitment.message.payload) for item in capped))
 
         def encode_stripe() -> UpdateStripe:
-            data, checksum = active.accumulator.context.combine_stripe(stripe, exports, accepted)
+            data, checksum = active.accumulator.context.combine_stripe(stripe, exports, accepted, payloads)
             return UpdateStripe(data, checksum, xxh3_64_hexdigest(data))
 
         def encode_stripe_twice() -> UpdateStripe:

@@ -1,0 +1,40 @@
+"""The cap on a sealed round's weights, on three nodes and in replay."""
+
+import asyncio
+import dataclasses
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.aggregation.version4.weight_cap import compute_weight_cap
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.gate_config import Q16_ONE, IncreaseGate
+from coframe.replay.verification import replay_bundle
+from coframe.site.contributor import Contributor
+from coframe.testbed.gate_attacks import PoisonedSource
+from tests.administration.live_pool import create_definition, remove_gate_limits, start_pool
+
+pytestmark = pytest.mark.usefixtures("fixed_secrets")
+
+
+def test_round_with_a_damped_delta_publishes_capped_weights_and_replays(tmp_path: Path) -> None:
+    definition = create_definition(local_steps=500, quorum=3, format_version=4)
+    gate = IncreaseGate(Q16_ONE // 100, Q16_ONE // 200)
+    gates = replace(remove_gate_limits(definition.config.gates), one_step=gate)
+    definition = dataclasses.replace(definition, config=replace(definition.config, gates=gates))
+    with start_pool(tmp_path, definition, 3) as pool:
+        pool.add_site("first")
+        pool.add_site("second")
+        pool.add_site("damped", Contributor(PoisonedSource(pool.create_source(7))))
+        report = pool.run_round()
+        pool.run_command("export", tmp_path / "bundle")
+        assert len(pool.run_json_command("explain", "--recompute")["contributions"]) == 3
+    weights = [entry.verdict.measurements.weight for entry in report.submissions if entry.verdict.measurements]
+    cap = compute_weight_cap(weights, 3)
+    assert 2 * cap < max(weights)
+    assert report.revision is not None and report.metrics is not None
+    assert report.metrics.total_weight == sum(min(weight, cap) for weight in weights)
+    for thread_count in (1, 2):
+        summary = asyncio.run(replay_bundle(tmp_path / "bundle", thread_count=thread_count))
+        assert summary.head_hash == hash_message(report.revision)
