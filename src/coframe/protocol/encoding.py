@@ -14,7 +14,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.releases import UPGRADE_ADVICE
 
 FORMAT_VERSION: "RoundVersion" = 4  # The newest. Each record type lists the versions that it has.
-DEFAULT_FORMAT_VERSION: "RoundVersion" = 3  # Of a new pool.
+DEFAULT_FORMAT_VERSION: "RoundVersion" = 4  # Of a new pool.
 MAX_INTEGER = (1 << 53) - 1
 
 Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
