@@ -16,7 +16,7 @@ The timer still adds the totals of different workers, up to the step's duration.
 The first fix left a hole there, found by calculation: a timer is about 1 ms late in each report interval, and a site that trickled to the 28 workers of seven nodes would have got back a tenth of its time.
 So a report interval in which a request waited for less than a tenth now earns nothing.
 
-A site that overloads the workers [still gets credit](bug-overload-excuses-withheld-answer.md).
+A site that overloads the workers still gets credit, but [only for a limited number of rounds](bug-overload-excuses-withheld-answer.md).
 
 **Test.** `tests/deterministic/test_node_faults.py::test_requests_without_a_body_do_not_excuse_a_withheld_answer`, `tests/node/test_transfer_monitor.py`,
 `tests/node/test_round_timer.py::test_reports_that_arrive_out_of_order_are_credited_once`.

@@ -1,4 +1,4 @@
-"""Faults that end with `pool upgrade` from format version 2, and the cost of that command from version 1."""
+"""Faults of format versions 2 and 3 that end with `pool upgrade`, and the cost of that command from version 1."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,13 +10,15 @@ from coframe.model.data import EpisodeSource
 from coframe.model.layout import initialize_weights
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
+from coframe.protocol.errors import Reason
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.federation import Federation
 from coframe.simulation.genesis import build_assets, create_open_config
 from coframe.simulation.warehouse import generate_mixed_episodes
 from tests.aggregation.test_conversion import CONFIG as VERSION_1_CONFIG
-from tests.known_issues.pools import MODEL, STEM, create_definition, measure_error
+from tests.known_issues.pools import MODEL, STEM, create_definition, measure_error, measure_improvement
 from tests.known_issues.preconditions import check_precondition
+from tests.protocol.test_standings import apply_verdicts
 
 SEED = 1
 
@@ -48,3 +50,20 @@ def test_converted_head_is_as_good_as_one_with_the_same_training_in_the_new_form
     assets = build_assets(MODEL, STEM, generate_mixed_episodes(STEM, range(100, 132), 256), old_head)
     converted = convert_weights(VERSION_1_CONFIG, assets, new_model, old_head)
     assert measure_error(new_model, converted) - measure_error(new_model, new_head) < 0.01
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="format version 3 keeps its low outer rate after a revert"
+)
+def test_version_3_pool_that_reverts_to_its_genesis_learns_half_as_fast_as_a_new_one(definition, sites):
+    expected = measure_improvement(Federation(definition, SEED, 1), sites[:8], 6)
+    check_precondition(expected > 0.005, f"a new pool lowers the error by {expected:.4f}")
+    reverted = Federation(definition, SEED, 1)
+    reverted._head = reverted._best = reverted._head._replace(number=2000)
+    assert measure_improvement(reverted, sites[:8], 6) / expected > 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format version 3 excuses every round_timeout")
+def test_version_3_suspends_a_site_that_ends_every_audit_in_round_timeout():
+    standing = apply_verdicts(dict.fromkeys(range(1, 1000), Reason.ROUND_TIMEOUT), 3, [None, None])
+    assert standing is not None and standing.suspension_count > 0

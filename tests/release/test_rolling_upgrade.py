@@ -10,6 +10,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import h5py
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
@@ -169,7 +170,6 @@ async def run_rounds(client):
 @pytest.mark.parametrize("old_release", OLD_FORMAT_VERSIONS)
 async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path, old_release):
     pool, old_version = MixedPool(tmp_path, old_release), OLD_FORMAT_VERSIONS[old_release]
-    changes_format = old_version < FORMAT_VERSION
     assert (await pool.run_program(old_release, "--version")).strip() == old_release
     (tmp_path / "pool.toml").write_text(POOL_FILE)
     await asyncio.gather(
@@ -190,8 +190,10 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path, 
             stack.callback(pool.stop_site, name)
             pool.restart_site(name, old_release)
         await wait_for_outcome(client, 1)
-        if changes_format:
-            assert "upgrade Coframe on the nodes" in await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
+        expected = (
+            "upgrade Coframe on the nodes" if old_release == "0.2.0" else f"Nodes with release {old_release}: 0, 1, 2"
+        )
+        assert expected in await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
 
         # Node 0 leads: first an old node directs a new one, and then a new node directs an old one.
         for index in (1, 0, 2):
@@ -206,12 +208,14 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path, 
                 async with PoolClient(credentials.with_node_urls((cluster.settings.get_api_url(0),))) as node_client:
                     with pytest.raises(RefusalError, match=r"upgrade nodes \[2\] to release"):
                         await remove_nodes(node_client, tmp_path / "pool")
+                refusal = await pool.run_pool_command(RELEASE, "upgrade", "--force", is_refused=True)
+                assert f"Nodes with release {old_release}: 2" in refusal or "upgrade Coframe on the nodes" in refusal
         assert await pool.get_releases() == ([RELEASE] * NODE_COUNT, [old_release] * len(SITE_NAMES))
 
         for index, name in enumerate(SITE_NAMES):
-            if changes_format:
-                refusal = await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
-                assert f"Sites with release {old_release}: {', '.join(SITE_NAMES[index:])}\n" in refusal
+            refusal = await pool.run_pool_command(RELEASE, "upgrade", is_refused=True)
+            assert f"Sites with release {old_release}: {', '.join(SITE_NAMES[index:])}\n" in refusal
+            if old_release == "0.2.0":
                 pool.lower_transition_count(name)
             async with run_rounds(client):
                 pool.restart_site(name, RELEASE)
@@ -222,12 +226,9 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path, 
 
         await wait_until(has_checksums)
 
-        if changes_format:
-            assert "Nothing was changed" in await pool.run_pool_command(RELEASE, "upgrade", "--dry-run")
-            async with run_rounds(client):
-                assert "keeps the weights" in await pool.run_pool_command(RELEASE, "upgrade")
-        else:
-            assert "already has format version" in await pool.run_pool_command(RELEASE, "upgrade")
+        assert "Nothing was changed" in await pool.run_pool_command(RELEASE, "upgrade", "--dry-run")
+        async with run_rounds(client):
+            assert "keeps the weights" in await pool.run_pool_command(RELEASE, "upgrade")
         async with run_rounds(client):  # These rounds have momentum.
             pass
         for index in range(NODE_COUNT):
@@ -249,8 +250,10 @@ async def test_nodes_sites_and_format_upgrade_without_a_skipped_round(tmp_path, 
     first_index = versions.index(FORMAT_VERSION)
     assert versions == [old_version] * first_index + [FORMAT_VERSION] * (len(reports) - first_index)
     assert any(report.record.previous_update for report in reports)
-    if changes_format:
-        assert reports[first_index].record.base_weights == reports[first_index - 1].revision.weights
+    last, first = reports[first_index - 1], reports[first_index].get_private_record()
+    assert (first.base_weights, first.best_revision) == (last.revision.weights, last.best_revision)
+    assert first.history == last.get_next_history()
+    assert first.previous_update == (last.revision.update if old_version == 3 else UNSET)
     for name in SITE_NAMES:
         assert not load_evidence(tmp_path / name)
         assert {entry.error_code for entry in read_history(tmp_path / name).entries} == {None}

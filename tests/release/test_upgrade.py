@@ -350,3 +350,78 @@ async def test_backup_of_the_previous_release_is_restored_and_upgraded(tmp_path)
             assert (await pool.publish_round(3)).version == 4
             assert (await client.get_round()).record.message.base_weights == old_head.weights
             assert tuple(await pool.run_replay("-c", admin_directory))[:3] == REVISION_HASHES["v2"]
+
+
+OLD_SITE_PROGRAM = """
+import asyncio, pathlib, sys
+from coframe.protocol.errors import RefusalError
+from coframe.site.client import SiteClient
+from coframe.site.contributor import Contributor
+from coframe.site.credentials import load_credentials
+
+async def run_rounds(directory):
+    async with SiteClient(directory, load_credentials(directory), Contributor(None)) as site:
+        assert (await site.run_round()).verdict.refusal is None
+        try:
+            await site.run_round()
+        except RefusalError as error:
+            (directory.parent / "error.txt").write_text(str(error))
+
+asyncio.run(run_rounds(pathlib.Path(sys.argv[1])))
+"""
+
+
+async def test_site_of_the_previous_release_finishes_its_round_and_is_told_to_upgrade(tmp_path):
+    extract_archive("v3", tmp_path)
+    move_to_free_ports(tmp_path)
+    admin_directory = tmp_path / "pool" / "admin"
+    async with (
+        LocalCluster(tmp_path / "pool"),
+        PoolClient(load_credentials(admin_directory)) as client,
+        AsyncExitStack() as stack,
+    ):
+        pool = StoredPool(tmp_path, client, stack)
+        with pytest.raises(CoframeError, match=r"(?s)stays at format version 3.*no release: site"):
+            await pool.run_command("upgrade")
+        await pool.run_command("upgrade", "--force")
+        await client.put_settings(replace(await client.get_settings(), last_round=3))
+        await run_release("0.3.0", "-c", OLD_SITE_PROGRAM, tmp_path / "site")
+        assert f"upgrade Coframe on the site to the nodes' release, {RELEASE}" in (tmp_path / "error.txt").read_text()
+        await pool.upgrade_site()
+        assert (await pool.site.run_round()).receipt is not None
+        (result,) = await client.list_results(3, 1)
+        report = await client.download_message(result.message.report, RoundReport)
+        assert (report.version, report.standings) == (4, {})
+        for directory in (admin_directory, tmp_path / "site"):
+            assert tuple(await pool.run_replay("-c", directory))[:3] == REVISION_HASHES["v3"]
+
+
+@pytest.mark.parametrize(("archive", "lost_version"), [("v2", 3), ("v2", 4), ("v3", 4)])
+async def test_restore_repeats_the_lost_upgrade_and_keeps_the_later_settings(tmp_path, archive, lost_version):
+    extract_archive(archive, tmp_path)
+    move_to_free_ports(tmp_path)
+    admin_directory = tmp_path / "pool" / "admin"
+    async with PoolClient(load_credentials(admin_directory)) as client, AsyncExitStack() as stack:
+        pool = StoredPool(tmp_path, client, stack)
+        await pool.upgrade_site()
+        async with LocalCluster(tmp_path / "pool"):
+            await pool.site.run_round()
+            await pool.run_command("backup", tmp_path / "backup")
+            if lost_version == 3:
+                await run_release("0.3.0", "-m", "coframe", "pool", "upgrade", "--force", "-c", admin_directory)
+            else:
+                await pool.upgrade_format()
+            await pool.run_command("configure", *OPEN_GATES, "--set=rounds.deadline_s=123")
+            await pool.run_command("revert", 1)
+            lost_head = await pool.publish_round(3)
+        async with await pool.restore_cluster():
+            assert await report_head(pool.site.pool, tmp_path / "site")
+            with expect_refusal(Reason.CONFLICT, f"upgraded to version {lost_version} after the backup"):
+                await attempt_reconciliation(client)
+            await pool.upgrade_format()
+            await attempt_reconciliation(client)
+            head = await pool.publish_round(4)
+            assert (head.version, head.config, head.base_revision) == (lost_version, lost_head.config, 3)
+            assert head.get_age() == (3 if lost_version == 4 else 4)
+            for directory in (admin_directory, tmp_path / "site"):
+                assert len(await pool.run_replay("-c", directory, "--allow-lost-rounds")) == 5

@@ -23,7 +23,7 @@ from coframe.protocol.gate_config import GateConfig, GateHistory, IncreaseGate, 
 from coframe.protocol.members import KeyCertificate, KeyChange, Member, PoolIdentity, Role, Roster, Standing
 from coframe.protocol.model_config import ModelConfig, Recipe
 from coframe.protocol.pool_config import PoolConfig, RoundPolicy
-from coframe.protocol.record_rules import VERSION_2_RECORDS, VERSION_3_RECORDS
+from coframe.protocol.record_rules import VERSION_2_RECORDS, VERSION_3_RECORDS, VERSION_4_RECORDS
 from coframe.protocol.restore import HeadReport
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
@@ -115,6 +115,27 @@ RESULT_3 = VERSION_3_RECORDS.build_result(
     REPORT_3, describe_blob(BlobKind.RECORD, 1, encode_message(REPORT_3)), REVISION_3
 )
 
+# Round 12 reverts from revision 9 to revision 5, whose age an earlier revert has lowered to 2.
+RECORD_4 = VERSION_4_RECORDS.record_revert(
+    replace(RECORD_3, version=4, round_number=12, parent_revision=9, base_revision=5, best_revision=5),
+    replace(REVISION_3, number=9),
+    replace(REVISION_3, number=5, age=2),
+)
+REVISION_4 = VERSION_4_RECORDS.build_revision(RECORD_4, SUBMISSIONS[:2], WEIGHTS, WEIGHTS)
+SUBMISSIONS_4 = (*SUBMISSIONS[:2], replace(SUBMISSIONS[2], verdict=Verdict(Refusal(Reason.ROUND_TIMEOUT, "cutoff"))))
+REPORT_4 = replace(
+    REPORT_3,
+    record=RECORD_4,
+    submissions=SUBMISSIONS_4,
+    revision=REVISION_4,
+    best_revision=5,
+    standings=VERSION_4_RECORDS.update_standings({}, 12, SUBMISSIONS_4),
+    version=4,
+)
+RESULT_4 = VERSION_4_RECORDS.build_result(
+    REPORT_4, describe_blob(BlobKind.RECORD, 12, encode_message(REPORT_4)), REVISION_4
+)
+
 SCORES = HeldOutScore(6, 85000, 99000, 84000, 33000), HeldOutScore(7, 86000, 99000, 85000, 32768, 30000)
 
 # By page and name. The files with a reader and a writer of their own are in test_format_vectors.py.
@@ -149,6 +170,10 @@ MESSAGES: dict[tuple[str, str], Message] = {
     ("credentials", "invitation.json"): Invitation(IDENTITY, "north", Role.SITE, "55" * 32),
     ("version-2", "RoundReport"): REPORT_2,
     ("version-2", "RoundResult"): KEY.sign_message(RESULT_2),
+    ("version-4", "RoundRecord"): KEY.sign_message(RECORD_4),
+    ("version-4", "Revision"): KEY.sign_message(REVISION_4),
+    ("version-4", "RoundReport"): REPORT_4,
+    ("version-4", "RoundResult"): KEY.sign_message(RESULT_4),
     ("proofs", "Cosignature"): KEY.sign_message(
         Cosignature(KEY.public_key, "auditor", KEY.public_key, 1, 1, RESULT_2.head_hash)
     ),
@@ -180,7 +205,7 @@ def read_block(page: str, name: str) -> bytes:
 def write_vectors() -> None:
     """Replace each vector of ``MESSAGES`` on its page, except on the pages of earlier versions."""
     for (page, name), message in MESSAGES.items():
-        if not page.startswith("version-"):
+        if page not in ("version-1", "version-2"):
             path = FORMATS_DIRECTORY / f"{page}.md"
             before, heading, after = path.read_text().rpartition(f"\n{name}\n")
             path.write_text(before + heading + encode_message(message).decode() + after[after.index("\n") :])

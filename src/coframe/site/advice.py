@@ -49,7 +49,10 @@ _ADVICE = {
     Reason.UPLOAD_LIMIT: "The upload restarted too often. Check the network path and the proxy's limits.",
     Reason.CONFLICTING_COMMITMENT: "Another process has this site's key. Stop it, or run `coframe site rotate-key`.",
     DISCLOSURE_LIMIT_CODE: "Review `coframe site disclosure` before you raise any limit in site.toml.",
-    Reason.ROUND_TIMEOUT: "The pool delayed the audit until the round's time ran out. No action is needed.",
+    Reason.ROUND_TIMEOUT: (
+        "The pool delayed the audit until the round's time ran out. No action is needed, unless this recurs: then "
+        "tell the administrator, because a long series suspends the site."
+    ),
     Reason.ROUND_ABORTED: "The administrator aborted the round. No action is needed.",
     Reason.EVALUATION_FAILED: "The nodes failed to evaluate the delta. Ask the administrator to read their logs.",
     Reason.STORAGE_FULL: (

@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from typing import Any
 
 import click
 import numpy as np
@@ -18,6 +19,7 @@ from coframe.protocol.encoding import FORMAT_VERSION, RoundVersion
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.releases import FORMAT_RELEASES
+from coframe.protocol.restore import RestoreProgress
 from coframe.simulation.upgrade import derive_upgrade
 from coframe.site.transport import PoolClient
 
@@ -50,7 +52,9 @@ def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: 
 
 async def _fetch_target_version(client: PoolClient) -> RoundVersion:
     """A restored pool repeats the upgrade that it lost, because its checkpoint has the settings of that version."""
-    return FORMAT_VERSION
+    progress_type: Any = RestoreProgress | None
+    progress: RestoreProgress | None = await client.request("GET", "/v1/admin/restore", progress_type)
+    return 3 if progress is not None and progress.lost_version == 3 else FORMAT_VERSION
 
 
 def _store_upgrade(credentials: Path, version: RoundVersion) -> PoolConfig:
