@@ -381,7 +381,7 @@ async def test_site_of_the_previous_release_finishes_its_round_and_is_told_to_up
         AsyncExitStack() as stack,
     ):
         pool = StoredPool(tmp_path, client, stack)
-        with pytest.raises(CoframeError, match=r"(?s)stays at format version 3.*no release: site"):
+        with pytest.raises(CoframeError, match=r"(?s)stays at format version 3.*Sites with release 0\.3\.0: site"):
             await pool.run_command("upgrade")
         await pool.run_command("upgrade", "--force")
         await client.put_settings(replace(await client.get_settings(), last_round=3))
