@@ -23,6 +23,7 @@ REVISION_HASHES = {
         "e718533ca28a5532050bcd86477415736edc9d6bc9d37e4b6796a70267ef3dd7",
     ),
     "v3": tuple(Path(__file__).with_name("v3-revisions.txt").read_text().split()),
+    "v4": tuple(Path(__file__).with_name("v4-revisions.txt").read_text().split()),
 }
 _SITE_PROGRAM = """
 import asyncio, pathlib, sys
