@@ -18,7 +18,7 @@ Rejected: the reconciliation after every restart, which refuses most commands an
 **What stays open, and why no fix exists.** Take two runs from one snapshot. In the first, all nodes lose power right after it, and site S is off. In the second, S and the nodes go on for some rounds, the nodes return to the snapshot, and S is off. The nodes and the other sites see the same in both.
 The first must continue without S, or one absent site could stop the pool at every restart. So the second continues too, and forks. Any finite timeout has this case. It now needs every holder of a later round to be absent for 10 s, of a release before 0.4.0, or enrolled after the snapshot.
 For the same reason the nodes sign their old head during the check, and receipts for their open round.
-With `--trust-disk`, the chain forks only if the administrator revokes [every holder](bug-restore-reuses-revision-number.md), or while a running node has an earlier release, which would end the open round as lost.
+With `--trust-disk`, the chain forks only if the administrator revokes [every holder](bug-restore-reuses-revision-number.md), or while a running node has an earlier release, which would end the open round as lost. An old disk also loses the receipts that only it and the absent node had.
 
 **Test.** `tests/node/test_start_check.py`, and `tests/node/cluster/test_old_disks.py`, in which `test_a_snapshot_from_before_a_growth_opens_no_round_on_an_old_state` is expected to fail.
 

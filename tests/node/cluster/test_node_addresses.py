@@ -32,7 +32,14 @@ async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_los
         # A site of an earlier release knows only node 0 until a round opens.
         async with open_metadata(cluster.get_node_directory(0)) as store:
             await store.transact({}, {RELEASE_PREFIX + "a": encode_message(SiteRelease("0.3.0", 3))})
-        assert "waiting for the next round" in (await node_changes.fetch_node_status(client)).pending_step
+
+        async def is_waiting_for_round() -> bool:
+            """Each node first waits for the running sites, from the start of its own worker."""
+            step = (await node_changes.fetch_node_status(client)).pending_step
+            assert "waiting for the next round" in step or "waiting for the running sites" in step
+            return "waiting for the next round" in step
+
+        await wait_until(is_waiting_for_round)
 
         async def has_final_margin() -> bool:
             durability = (await client.request("GET", STATUS_PATH, PoolStatus)).durability

@@ -78,7 +78,7 @@ async def test_a_pool_from_snapshots_opens_no_round_before_a_running_site_has_an
         snapshot_path.rename(pool_path)
         cluster.start()
         await pool.allow_rounds(2)
-        assert (await pool.administrator.get_round(1, 1500)).record.message.round_number == 1
+        assert (await pool.administrator.get_round(1, 500)).record.message.round_number == 1
 
         # The one request of a daemon that is training.
         poller = asyncio.create_task(follow_node_urls(pool.sites["a"].pool, pool.sites["a"].store.directory))
@@ -119,7 +119,7 @@ async def test_the_override_publishes_nothing_before_the_reconciliation(pool_pat
             await run_command(pool_path, "reconcile", "--wait-s", 0)
         await report_heads(pool, "a")
         output = await run_command(pool_path, "reconcile")
-        assert ("nothing is lost" in output) != is_rolled_back
+        assert ("their rounds continue" in output) != is_rolled_back
         assert (await administrator.list_revisions())[: len(published)] == published
         [entry] = await pool.run_round(3 if is_rolled_back else 1)
         assert entry.revision == len(published)
