@@ -54,6 +54,7 @@ SIGNED_ENDPOINTS = {
     ("PUT", "/v1/rounds/{round_number}/answers/{exchange_index}"): SITE,
     ("GET", "/v1/rounds/{round_number}/submission"): SITE,
     ("GET", "/v1/admin/members"): STATUS_READERS,
+    ("GET", "/v1/admin/backup-state"): STATUS_READERS,
     ("GET", "/v1/admin/settings"): STATUS_READERS,
     ("GET", "/v1/status"): STATUS_READERS,
     ("GET", "/v1/status/members"): STATUS_READERS,

@@ -390,7 +390,7 @@ async def test_lost_upgrade_and_its_settings_are_recovered_with_existing_assets(
             await run_command(cluster.directory, "upgrade", "--force")
             await run_command(cluster.directory, "reconcile")
             settings = json.loads(await run_command(cluster.directory, "configure", "--json"))
-            assert (settings["format_version"], settings["rounds"]["deadline_s"]) == (3, 200)
+            assert (settings["format_version"], settings["rounds"]["deadline_s"]) == (4, 200)
             assert await back_up_pool(pool) == 0
 
 

@@ -59,9 +59,7 @@ def _print_revoked_names(names: list[str]) -> None:
 
 def _print_summary(progress: RestoreProgress, revoked_names: list[str]) -> None:
     if progress.are_disks_current:
-        click.echo(
-            f"No member knows a later round than the nodes, so their rounds continue; the head is {progress.head_revision}."
-        )
+        click.echo("No member knows a later round than the nodes, so their rounds continue.")
         _print_revoked_names(revoked_names)
         return
     source = "backup" if progress.are_disks_current is UNSET else "nodes' disks"
