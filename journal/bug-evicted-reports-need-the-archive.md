@@ -10,8 +10,11 @@ The site asks for the outcome of its pending round first, and that needs the rep
 
 **Fix.** In the maintenance process, reads of the archive share the backoff of its listings. Reports are evicted for space only while no round is open, and once the request has lasted 10 s in which the node evicted nothing else.
 
-**Still open.** The site still waits if the report is evicted. It could record the round without a verdict, but then a pool could avoid the evidence of a dropped delta by answering `unavailable`.
+A site whose requests keep failing, while the pool answers and has opened the round after the next, moves the signed record and the receipt to `unchecked` in its state and takes part again.
+At the start of each later round it asks for that outcome in the background, and makes the usual checks.
 
-**Test.** In `tests/storage/blobs/test_archive_faults.py`: `test_silent_archive_costs_one_timeout_for_all_evicted_reports`, `test_reports_are_evicted_for_space_only_after_all_else`, and the expected failure `test_report_of_a_returning_site_is_readable_without_the_archive`.
+**Rejected.** Only recording the round without a verdict: a pool could then avoid the evidence of a dropped delta by answering `unavailable`.
 
-**Cost.** A round that fits only without the reports opens 10 s later.
+**Test.** In `tests/storage/blobs/test_archive_faults.py`: `test_silent_archive_costs_one_timeout_for_all_evicted_reports` and `test_reports_are_evicted_for_space_only_after_all_else`. `tests/site/test_unavailable_outcome.py`.
+
+**Cost.** A round that fits only without the reports opens 10 s later. `state.json` has a new optional field.

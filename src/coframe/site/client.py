@@ -1,8 +1,10 @@
 """One site's part in a round, as separate stages. Each stage is safe to repeat, also after a restart."""
 
 import asyncio
+import dataclasses
 import secrets
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,6 +13,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.blobs import BlobRef
@@ -24,18 +27,19 @@ from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
 from coframe.site.credentials import Credentials
 from coframe.site.disclosure_policy import check_submission, check_submission_rate
 from coframe.site.evidence import save_evidence
-from coframe.site.follower import PoolFollower, Round
+from coframe.site.follower import MIN_WAIT_MS, PoolFollower, Round
 from coframe.site.options import SiteOptions
 from coframe.site.payload_file import load_payload, write_payload
 from coframe.site.reports import check_outcome
-from coframe.site.state import HistoryEntry, PendingSubmission
-from coframe.site.transport import UploadHook
+from coframe.site.state import MAX_HISTORY_LENGTH, UNCHECKED_CODE, HistoryEntry, PendingSubmission
+from coframe.site.transport import PoolClient, UploadHook
 from coframe.storage.clock import format_time, get_unix_time_ms
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, create_directory
 
 __all__ = ["PreparedSubmission", "Round", "SiteClient", "SiteOptions"]
 
 RETRY_INTERVAL_MS = 500  # After a local I/O error, while a delta is pending.
+DEFERRED_CHECK_TIMEOUT_S = 1.0  # The next round starts the check again.
 
 logger = structlog.get_logger()
 
@@ -69,6 +73,7 @@ class SiteClient(PoolFollower):
         self.delay_cause: Exception | None = None  # Recorded in place of ``late``, if the site misses the round.
         # Awaited before a permitted round trains. It may raise ``CoframeError`` to submit nothing in that round.
         self.before_training: Callable[[Round], Awaitable[None]] | None = None
+        self._outcome_check: asyncio.Task[None] | None = None
 
     async def run_round(self, current: Round | None = None) -> HistoryEntry:
         """Take part in ``current``. With None, finish the pending round, or else take part in the next one."""
@@ -78,6 +83,68 @@ class SiteClient(PoolFollower):
         else:
             current = current or await self.wait_for_round()
             round_number = current.record.round_number
+        if self.store.state.unchecked and (self._outcome_check is None or self._outcome_check.done()):
+            self._outcome_check = asyncio.create_task(self._check_deferred_outcomes())
+        entry = await run_until_first(self._complete_round(current, round_number), self._wait_for_outage(round_number))
+        return entry or await self._defer_outcome(round_number)
+
+    async def close(self) -> None:
+        if self._outcome_check is not None and self._outcome_check.cancel():
+            await asyncio.wait([self._outcome_check])
+        await super().close()
+
+    async def _wait_for_outage(self, round_number: int) -> HistoryEntry | None:
+        """Return None once requests keep failing although the pool answers, and has ended the next round too.
+
+        The nodes may have evicted the report and the weights of such a round to an archive that is unreachable.
+        """
+        is_overtaken = False
+        while True:
+            self.pool.connection.lasting_failure.clear()
+            await self.pool.connection.lasting_failure.wait()
+            if is_overtaken:
+                return None
+            with suppress(CoframeError):
+                record = (await self.pool.get_round(0, MIN_WAIT_MS)).record
+                is_overtaken = record is not None and record.message.round_number > round_number + 1
+
+    async def _defer_outcome(self, round_number: int) -> HistoryEntry:
+        """Keep the record and the receipt, so that a pool cannot escape their check by withholding the outcome."""
+        pending, unchecked = self._get_pending_submission(round_number), self.store.state.unchecked or ()
+        message = "the pool cannot serve the outcome of this round; the site checks its delta's verdict once it can"
+        receipt = None if pending is None else pending.receipt
+        entry = HistoryEntry(round_number, get_unix_time_ms(), None, None, receipt, None, None, UNCHECKED_CODE, message)
+        if pending is not None:
+            await self.store.update_state(pending=None, unchecked=(*unchecked, pending)[-MAX_HISTORY_LENGTH:])
+        await asyncio.to_thread(self.store.append_history, entry)
+        await asyncio.to_thread(self.store.remove_round_directories)
+        return entry
+
+    async def _check_deferred_outcomes(self) -> None:
+        """It has its own connection, since each failure would move the site's uploads to another node."""
+        options = dataclasses.replace(self.options.client, retry_timeout_s=DEFERRED_CHECK_TIMEOUT_S, observer=None)
+        async with PoolClient(self.pool.credentials, options) as pool:
+            pool.connection.set_node_urls(self.pool.connection.node_urls)
+            for pending in self.store.state.unchecked or ():
+                round_number = pending.record.message.round_number
+                try:
+                    outcome = await pool.get_outcome(round_number)
+                    if outcome is None or outcome.result.message.round_number != round_number:
+                        continue
+                    entry = await self._record_outcome(pool, outcome, pending, None)
+                    others = tuple(other for other in self.store.state.unchecked or () if other != pending)
+                    await self.store.update_state(unchecked=others or UNSET)
+                except (CoframeError, OSError) as error:
+                    logger.warning("the outcome is still unavailable", round=round_number, cause=str(error))
+                    continue
+                log = logger.info if entry.error_code is None else logger.error
+                log("the deferred outcome was checked", round=round_number, cause=entry.error_message)
+
+    def _get_pending_submission(self, round_number: int) -> PendingSubmission | None:
+        pending = self.store.state.pending
+        return pending if pending is not None and pending.record.message.round_number == round_number else None
+
+    async def _complete_round(self, current: Round | None, round_number: int) -> HistoryEntry | None:
         failure: Exception | None = None
         try:
             await self._contribute_until_done(current, round_number)
@@ -284,16 +351,22 @@ class SiteClient(PoolFollower):
 
     async def finish_round(self, outcome: RoundOutcome, failure: Exception | None = None) -> HistoryEntry:
         """Check the round's report against the receipt, record the outcome, and delete the payload and trace."""
-        round_number, pending = outcome.result.message.round_number, self.store.state.pending
-        if pending is not None and pending.record.message.round_number != round_number:
-            pending = None
+        pending = self._get_pending_submission(outcome.result.message.round_number)
+        entry = await self._record_outcome(self.pool, outcome, pending, failure)
+        self.delay_cause = None
+        if pending is not None:
+            await self.store.update_state(pending=None)
+        await asyncio.to_thread(self.store.remove_round_directories)
+        return entry
+
+    async def _record_outcome(
+        self, pool: PoolClient, outcome: RoundOutcome, pending: PendingSubmission | None, failure: Exception | None
+    ) -> HistoryEntry:
         receipt = None if pending is None else pending.receipt
         if receipt is None and outcome.submission is not None:
             receipt = outcome.submission.receipt
         record = None if pending is None else pending.record
-        verdict, evidence = (
-            (None, None) if receipt is None else await check_outcome(self.pool, outcome, receipt, record)
-        )
+        verdict, evidence = (None, None) if receipt is None else await check_outcome(pool, outcome, receipt, record)
         if receipt is None and isinstance(failure, RefusalError) and failure.reason == Reason.LATE:
             failure = self.delay_cause or failure
         error_code = error_message = None
@@ -303,7 +376,7 @@ class SiteClient(PoolFollower):
         elif failure is not None:
             error_code, error_message = classify_failure(failure)
         entry = HistoryEntry(
-            round_number,
+            outcome.result.message.round_number,
             get_unix_time_ms(),
             None if outcome.revision is None else outcome.revision.message.number,
             outcome.result.message.skip,
@@ -314,8 +387,4 @@ class SiteClient(PoolFollower):
             error_message,
         )
         await asyncio.to_thread(self.store.append_history, entry)
-        self.delay_cause = None
-        if pending is not None:
-            await self.store.update_state(pending=None)
-        await asyncio.to_thread(self.store.remove_round_directories)
         return entry

@@ -20,6 +20,7 @@ __all__ = ["Attempt", "ClientOptions", "Connection", "Request"]
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 FIRST_WARNING_DELAY_S = 5.0
+LASTING_FAILURE_S = 5.0
 WARNING_INTERVAL_S = 60.0
 
 logger = structlog.get_logger()
@@ -35,6 +36,7 @@ class Connection(ClientState):
         self._watchdog = Watchdog(self, self.should_avoid_node)
         self._node_order: list[int] = []
         self._warned_at = float("-inf")
+        self.lasting_failure = asyncio.Event()  # Set at each retry of an operation that fails for LASTING_FAILURE_S.
         self.node_urls = tuple(credentials.identity.node_urls)
         self.node_index = self._rank = 0
         self.select_node(int(credentials.key.public_key[:8], 16))
@@ -109,6 +111,8 @@ class Connection(ClientState):
             if first_failure_at is None or attempt.has_download_advanced:
                 first_failure_at = failed_at
             self._check_retry_timeout(failed_at - first_failure_at, failure, errors)
+            if failed_at - first_failure_at >= LASTING_FAILURE_S:
+                self.lasting_failure.set()
             failure_count += 1
             node_failure_count += 1
             stall_count += isinstance(failure, StallError)

@@ -44,6 +44,7 @@ CORRUPT_HISTORY_FILE_NAME = f"{HISTORY_FILE_NAME}.corrupt"
 MAX_HISTORY_LENGTH = 1000
 DISCLOSURE_LIMIT_CODE = "disclosure_limit"
 LOCAL_ERROR_CODE = "local_error"
+UNCHECKED_CODE = "outcome_unavailable"
 LOCK_TIMEOUT_S = 0.2
 
 T = TypeVar("T")
@@ -68,6 +69,7 @@ class SiteState(Message, frozen=True):
     version: Literal[1] = 1
     # A node's Unix time at the newest commitment. It counts only in place of a time that is in the future.
     node_commitment_time_ms: Count | UnsetType = UNSET
+    unchecked: tuple[PendingSubmission, ...] | UnsetType = UNSET  # Of ended rounds whose outcome was unavailable.
 
 
 class HistoryEntry(Message, frozen=True):
@@ -95,8 +97,9 @@ def read_state(directory: Path) -> SiteState:
     state = _read_file(path, SiteState)
     if state == SiteState() and path.exists() and not is_message_file(path, SiteState):
         raise IntegrityError(f"{path} was not written by Coframe; move it, or use another site directory")
-    pending = state.pending
-    messages = [state.head, state.record, *((pending.record, pending.receipt) if pending else ())]
+    messages: list[Signed[Any] | None] = [state.head, state.record]
+    for submission in filter(None, (state.pending, *(state.unchecked or ()))):
+        messages += [submission.record, submission.receipt]
     if defect := _find_missing_key(path, state) or _find_forgery(directory, messages) or _find_contradiction(state):
         raise IntegrityError(f"{path} is damaged: {defect}; delete it once the pool's current round has ended")
     return state
@@ -209,6 +212,7 @@ class SiteStore:
         self.directory = directory
         self.work_directory = get_work_directory(directory)
         self._write_lock = threading.Lock()
+        self._history_lock = threading.Lock()
         self._lock_descriptor = _lock_directory(directory, fcntl.LOCK_EX, LOCK_TIMEOUT_S)
         if self._lock_descriptor is None:
             raise DirectoryLockedError(f"another process is using the site directory {directory}")
@@ -248,7 +252,11 @@ class SiteStore:
                 write_file_atomically(self.directory / STATE_FILE_NAME, encode_message(self.state), PRIVATE_FILE_MODE)
 
     def append_history(self, entry: HistoryEntry) -> None:
-        """Add ``entry`` unless its round has one already, and drop the oldest entries."""
+        """Add ``entry`` unless its round has a final one already, and drop the oldest entries."""
+        with self._history_lock:
+            self._append_history(entry)
+
+    def _append_history(self, entry: HistoryEntry) -> None:
         path = self.work_directory / HISTORY_FILE_NAME
         try:
             entries = read_history(self.directory).entries
@@ -256,8 +264,9 @@ class SiteStore:
             # No promise depends on the history, so it must not keep the site from finishing a round.
             path.replace(path.with_name(CORRUPT_HISTORY_FILE_NAME))
             entries = ()
-        if all(other.round_number != entry.round_number for other in entries):
-            history = History((*entries, entry)[-MAX_HISTORY_LENGTH:])
+        by_round = {other.round_number: other for other in entries}
+        if (known := by_round.get(entry.round_number)) is None or known.error_code == UNCHECKED_CODE:
+            history = History(tuple((by_round | {entry.round_number: entry}).values())[-MAX_HISTORY_LENGTH:])
             write_file_atomically(path, encode_message(history), PRIVATE_FILE_MODE)
 
     def append_revisions(self, revisions: Sequence[Signed[Revision]]) -> None:

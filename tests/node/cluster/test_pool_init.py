@@ -18,6 +18,7 @@ from coframe.cli.pool.storage_estimate import estimate_storage
 from coframe.cli.syntax.pool import POOL_GROUP
 from coframe.node.settings import NodeOptions, build_address, read_settings, resolve_worker_counts, save_settings
 from coframe.protocol.config_files import ConfigError
+from coframe.protocol.encoding import encode_message
 from coframe.protocol.model_config import MODEL_PRESETS, Recipe
 from coframe.simulation.genesis import create_open_config, create_pool_definition, get_cache_directory
 from coframe.storage.blobs import StorageOptions
@@ -97,6 +98,7 @@ def test_the_estimate_follows_the_redundancy_and_the_capacity(tmp_path):
 
     single = estimate_for_nodes(1, "coded")
     assert single.round_count == 10**12 // single.node_bytes_per_round
+    assert 400 * len(encode_message({"site-0000": "0" * 64})) < single.node_bytes_per_archived_round < 100_000
     assert estimate_for_nodes(5, "coded").node_bytes_per_round == pytest.approx(single.node_bytes_per_round / 3, 0.01)
     assert estimate_for_nodes(5, "full_copies").node_bytes_per_round == pytest.approx(
         single.node_bytes_per_round * 0.6, 0.01

@@ -14,6 +14,8 @@ from coframe.storage.blobs import Redundancy
 
 REPORT_BYTES = 25_000
 REPORT_BYTES_PER_SITE = 1500
+METADATA_BYTES_PER_ROUND = 4000
+ROSTER_BYTES_PER_SITE = 100
 
 
 class StorageEstimate(Message, frozen=True):
@@ -22,6 +24,7 @@ class StorageEstimate(Message, frozen=True):
     node_capacity_bytes: int | None  # None if the nodes' disks are on other machines.
     round_count: int | None
     node_bytes_per_expired_round: int  # The revision and the report, which a retention window keeps.
+    node_bytes_per_archived_round: int  # The metadata, and the roster if the membership changes in every round.
 
 
 def estimate_submission_size(config: PoolConfig) -> int:
@@ -38,15 +41,17 @@ def estimate_storage(plan: PoolPlan, config: PoolConfig, directory: Path) -> Sto
     node_share = majority / node_count if storage.redundancy is Redundancy.FULL_COPIES else 1 / majority
     round_format, weight_count = get_round_format(config.version), get_parameter_count(config.model)
     update_bytes = round_format.combining.update_codec.estimate_size(weight_count, config.gates.update_bits)
-    kept_bytes = 4 * weight_count + update_bytes + REPORT_BYTES + site_count * REPORT_BYTES_PER_SITE
+    permanent_bytes = METADATA_BYTES_PER_ROUND + site_count * ROSTER_BYTES_PER_SITE
+    kept_bytes = 4 * weight_count + update_bytes + REPORT_BYTES + site_count * REPORT_BYTES_PER_SITE + permanent_bytes
     round_bytes = round(site_count * estimate_submission_size(config) * node_share) + kept_bytes
     capacity_bytes: int | None = storage.capacity_bytes or None
     if capacity_bytes is None and is_local(parse_hosts(plan.hosts)):
         capacity_bytes = shutil.disk_usage(directory).free // node_count
     if capacity_bytes is None:
-        return StorageEstimate(site_count, round_bytes, None, None, kept_bytes)
-    usable_bytes = max(0, capacity_bytes - storage.effective_reserved_bytes)
-    return StorageEstimate(site_count, round_bytes, capacity_bytes, usable_bytes // round_bytes, kept_bytes)
+        return StorageEstimate(site_count, round_bytes, None, None, kept_bytes, permanent_bytes)
+    genesis_bytes = config.assets.size + 4 * weight_count
+    round_count = max(0, capacity_bytes - storage.effective_reserved_bytes - genesis_bytes) // round_bytes
+    return StorageEstimate(site_count, round_bytes, capacity_bytes, round_count, kept_bytes, permanent_bytes)
 
 
 def describe_estimate(estimate: StorageEstimate) -> str:
@@ -57,5 +62,6 @@ def describe_estimate(estimate: StorageEstimate) -> str:
     return (
         f"With {estimate.site_count:,} {noun}, a round takes about {round_bytes / 1e6:,.1f} MB on each node, so "
         f"{round_count:,} rounds fit in {capacity}. Beyond that, the pool needs an archive. A retention window "
-        f"deletes only submissions, and leaves {estimate.node_bytes_per_expired_round / 1e6:,.1f} MB of each round."
+        f"deletes only submissions, and leaves {estimate.node_bytes_per_expired_round / 1e6:,.1f} MB of each round. "
+        f"An archive leaves at most {estimate.node_bytes_per_archived_round / 1e3:,.0f} kB."
     )
