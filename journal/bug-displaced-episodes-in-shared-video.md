@@ -6,7 +6,7 @@
 
 **Cause.** Any difference between the video's duration and the ranges was taken to be at its end.
 
-**Fix.** LeRobot concatenates one clip for each episode, so a keyframe that ends a GOP early marks an episode's start. A video that is too short, or has another rate and duration, is read up to the last boundary that such a keyframe confirms. This replaces the rule that a subsampled video may be half as long again as its ranges. A surplus at the end is common, so a longer video loses only the episodes that its keyframes show to be displaced.
+**Fix.** LeRobot concatenates one clip for each episode, so a keyframe that ends a GOP early marks an episode's start. A video that is too short, or has another rate and duration, is read up to the last boundary that such a keyframe confirms. This replaces the rule that a subsampled video may be half as long again as its ranges. A surplus at the end is common, so a longer video loses only the episodes that its keyframes show to be displaced. At another rate, no clip may start inside a range either: a first version took one coincidence for a confirmation, which the property test found.
 
 On 96 videos of real frames from SVT-AV1, x264 and x265, no episode was misread after a missing frame, and none was refused for a surplus end or a deletion.
 

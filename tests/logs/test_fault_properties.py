@@ -24,7 +24,7 @@ from tests.logs.indexed_writers import (
 from tests.logs.test_damaged_logs import CODECS
 from tests.logs.test_hdf5_links import write_merged_file
 
-SEEDS = (*range(13), 24, 95, 308)
+SEEDS = (*range(13), 24, 95, 308, 1232, 1291)
 
 
 def choose_video_options(generator):

@@ -167,3 +167,8 @@ def test_short_clock_step_next_to_lost_frames_is_found(tmp_path):
 def test_late_message_during_a_brief_rise_of_the_frame_rate_is_read(tmp_path):
     times_ms, frame_ids = np.cumsum(np.repeat([80, 40, 80], [30, 4, 30])), np.r_[:31, 32, 31, 33:64]
     assert count_unreadable_episodes(tmp_path, frame_ids, times_ms[frame_ids].tolist()) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of two chunks in reverse order")
+def test_clock_step_that_ends_one_period_before_an_earlier_stretch_is_found(tmp_path):
+    assert count_unreadable_episodes(tmp_path, range(40), [*range(800, 1600, 40), *range(0, 800, 40)]) == 1

@@ -205,7 +205,10 @@ class VideoAligner:
         if has_other_rate:
             # The ranges can be times of the video, or frame indices divided by fps if the header's rate is wrong.
             has_equal_end = abs(surplus_s) <= period_s or abs(video_stop_s - row_stop_s) <= 1 / self._fps
-            is_valid = has_equal_end or position < self._clips.confirmed_count
+            # Clips of equal length match some boundaries in both cases, so no clip may contradict the ranges.
+            is_valid = has_equal_end or (
+                surplus_s > 0 and self._clips.fits_ranges and position < self._clips.confirmed_count
+            )
             if abs(period_s * self._fps - 1) > _EXACT_TOLERANCE:
                 is_valid &= not self._clips.has_interior_restart(np.rint(self._starts * self._fps).astype(np.intp))
         elif abs(surplus_s) <= _TIME_TOLERANCE * period_s:

@@ -37,6 +37,7 @@ class ClipBoundaries:
         self._interior_restarts, self._interior_owners = self._restarts[is_interior], owners[is_interior]
         # With as many as there are episodes, the encoder inserted keyframes itself, and a match can be a coincidence.
         self._has_few_restarts = len(self._interior_restarts) < len(starts)
+        self.fits_ranges = not is_interior.any()
         self.confirmed_count = self._count_confirmed_episodes()
         self.undisplaced_count = self.confirmed_count + 1 if self._is_displaced_by_surplus() else len(starts)
 

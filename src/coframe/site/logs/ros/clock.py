@@ -20,6 +20,7 @@ _MIN_LONG_STEP_COUNT = 3
 _MAX_BURST_PERIODS = 0.1  # The longest interval between messages that arrive together.
 _PHASE_MESSAGE_COUNT = 48  # On each side of a fall.
 _MIN_PHASE_MESSAGE_COUNT = 4
+_MIN_PAUSE_NS = 5_000_000_000  # Messages beyond a pause have another phase.
 _MIN_PHASE_STEP_PERIODS = 0.6
 _MIN_DOUBLED_RATE_COUNT = 6  # Two stretches that share more messages can fit one line of twice the rate.
 _MAX_PHASE_ERROR_PERIODS = 0.6
@@ -104,6 +105,8 @@ def _measure_phase_step(times: Times, start: int) -> float | None:
     if the sorted times do not scatter independently around such a line, as after a loss or a change of rate.
     """
     indices = np.arange(max(0, start - _PHASE_MESSAGE_COUNT), min(len(times), start + _PHASE_MESSAGE_COUNT))
+    runs = np.cumsum(np.diff(times[indices], prepend=times[indices[0]]) > _MIN_PAUSE_NS)
+    indices = indices[runs == runs[start - indices[0]]]
     indices = indices[np.abs(indices - start + 0.5) > 2]  # Sorting mixes the two stretches here.
     if min((indices < start).sum(), (indices >= start).sum()) < _MIN_PHASE_MESSAGE_COUNT:
         return None
