@@ -92,7 +92,14 @@ async def test_a_lost_delta_and_a_lost_report_do_not_block_a_removal(pool_path):
             return (await node_changes.fetch_node_status(pool.administrator)).pending_step is None
 
         await wait_until(is_finished, 60)
-        assert (await pool.administrator.request("GET", STATUS_PATH, PoolStatus)).durability.lost_blob_count >= 2
+
+        async def has_available_node() -> bool:
+            """The node's core worker can start later than its maintenance finishes."""
+            status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
+            assert status.durability.lost_blob_count >= 2 or not status.nodes[0].is_available
+            return status.nodes[0].is_available
+
+        await wait_until(has_available_node, 60)
         await resizing.run_round()
 
 
