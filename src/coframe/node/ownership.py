@@ -121,6 +121,23 @@ def _read_owner(path: Path, file_name: str = OWNER_FILE_NAME) -> DiskOwner | Non
         return None
 
 
+def _has_flipped_bit(directory: NodeDirectory, path: Path, expected: DiskOwner) -> bool:
+    """Return whether the owner file of ``path`` is this node's, but for one bit. It may then name another owner."""
+    contents, expected_content = {}, encode_message(expected)
+    for volume in _list_volumes(directory):
+        with suppress(OSError):
+            contents[volume] = (volume / OWNER_FILE_NAME).read_bytes()
+    content = contents.get(path, b"")
+    difference = int.from_bytes(content) ^ int.from_bytes(expected_content)
+    if difference.bit_count() != 1 or expected_content not in contents.values():
+        return False
+    if b'"node_index":%d,' % expected.node_index in content:
+        return True
+    # Another node's file can also differ in one bit, so only the content decides.
+    indices = infer_node_indices(path) if path == directory.blobs_directory else _infer_member_indices(directory)
+    return indices == {expected.node_index}
+
+
 def _has_state(directory: NodeDirectory, path: Path) -> bool:
     if path == directory.blobs_directory:
         return any((path / PIECES_DIRECTORY_NAME).glob("*/*/*"))
@@ -172,7 +189,9 @@ def claim_data_directory(directory: NodeDirectory, node_index: int) -> None:
     owner = _build_owner(directory, node_index)
     unclaimed_paths = []
     for path in _list_volumes(directory):
-        if (actual := _read_owner(path)) is not None:
+        if _has_flipped_bit(directory, path, owner):
+            log.error("owner_file_damaged", error=f"{path / OWNER_FILE_NAME} has one changed bit")
+        elif (actual := _read_owner(path)) is not None:
             _check_owner(path, actual, owner)
             continue
         _check_content(directory, path, owner)

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import subprocess
+from itertools import product
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import OWNER_FILE_NAME, ForeignDiskError, claim_data_directory
 from coframe.protocol.encoding import encode_message
 from coframe.replay.verification import replay_pool
+from coframe.storage.blobs.directory import infer_node_indices
 from tests.node.cluster.metadata_cluster import build_untrained_definition, wait_until
 from tests.node.cluster.training_pool import TrainingPool
 from tests.release.stored_pool import extract_archive
@@ -43,6 +45,23 @@ def check_refusal(node_path: Path, node_index: int, other_path: Path, volume: st
         claim_data_directory(NodeDirectory(node_path), node_index)
     assert list_file_versions(node_path) == versions
     swap_paths(node_path / volume, other_path / volume)
+
+
+async def test_no_changed_bit_of_an_owner_file_makes_a_node_refuse_its_own_disk(pool_path):
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        directory = cluster.get_node_directory(0)
+        await wait_until(lambda: asyncio.to_thread(infer_node_indices, directory.blobs_directory))
+        await cluster.stop_node(0)
+    for volume in VOLUMES:
+        content = (path := directory.path / volume / OWNER_FILE_NAME).read_bytes()
+        index_offset = content.index(b'"node_index":') + len(b'"node_index":')
+        for offset, bit in product((2, index_offset, index_offset + 12, len(content) - 20, len(content) - 2), range(8)):
+            path.write_bytes(content[:offset] + bytes([content[offset] ^ 1 << bit]) + content[offset + 1 :])
+            claim_data_directory(directory, 0)
+            assert path.read_bytes() == content
+        check_refusal(directory.path, 0, pool_path / "node-1", volume, "belongs to node 1")
 
 
 async def test_a_node_refuses_the_volumes_of_other_nodes_and_pools(pool_path):
