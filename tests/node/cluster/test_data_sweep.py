@@ -1,0 +1,276 @@
+"""Each kind of file under one node's ``data/`` gets a changed bit, is truncated, or fails its reads, during a round.
+
+By default only ``SHORT_CASES`` run. ``COFRAME_DAMAGE_SEED=N`` runs all of them, with that seed.
+"""
+
+import asyncio
+import os
+import random
+import shutil
+import subprocess
+from contextlib import AsyncExitStack, suppress
+from fnmatch import fnmatch
+from itertools import count, product
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.admin.local_cluster import LocalCluster
+from coframe.concurrency.tasks import run_until_first
+from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
+from coframe.node.runtime import open_metadata
+from coframe.node.settings import NodeOptions
+from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.status import STATUS_PATH, PoolStatus
+from coframe.replay.verification import replay_pool
+from coframe.site.credentials import Credentials
+from coframe.site.transport import ClientOptions, PoolClient
+from coframe.storage.blobs import StorageOptions
+from tests.node.cluster.metadata_cluster import wait_until
+from tests.node.cluster.test_damage_sweep import ETCD_FILE_PATTERNS, SEED, flip_bit, truncate_file
+from tests.node.cluster.test_damaged_metadata import make_unreadable
+from tests.node.cluster.training_pool import TrainingPool
+
+RECOVERY_TIMEOUT_S = 180
+SINGLE_NODE_TIMEOUT_S = 30  # A single node need not recover, so this only bounds how long its replies are checked.
+PIECE_PATTERNS = tuple(
+    f"blobs/pieces-v1/{name}/*" for name in ("submission/*", "revision/*", "record/0", "record/[1-9]*")
+)
+COMMON_PATTERNS = (
+    *PIECE_PATTERNS,
+    "owner.json",
+    "blobs/owner.json",
+    "blobs/status.json",
+    "blobs/recoding.json",
+    "blobs/partial/*",
+    "blobs/quarantine/*",
+    "blobs/working-v1/files/*",
+    "blobs/working-v1/[!f]*/*",
+    "etcd/owner.json",
+    "metrics/*",
+    "round-index-v2.sqlite*",
+)
+SNAPSHOT_PATTERNS = ("state/member/snap/*.snap", "previous/member/snap/*.snap")
+FILE_PATTERNS = {
+    1: (*COMMON_PATTERNS, *(f"metadata.sqlite{suffix}" for suffix in ("", "-wal", "-shm", "-revision"))),
+    3: (*COMMON_PATTERNS, *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS))),
+}
+# Files that are being written or deleted, a recovery's copy of a log, and logs that earlier cases have set aside.
+UNSWEPT_PATTERNS = ("*.tmp", "*.snap.db", "etcd/discarded-*", "etcd/extraction/*", "etcd/retained-*")
+
+SHORT_CASES = {  # By the node count and the restarted nodes.
+    (3, "none"): [("blobs/working-v1/files/*", "flip_bit"), ("blobs/pieces-v1/record/0/*", "fail_reads")],
+    (3, "one"): [("blobs/pieces-v1/revision/*/*", "truncate_file")],
+    (3, "all"): [("etcd/state/member/wal/*.wal", "flip_bit")],
+    (1, "none"): [("blobs/working-v1/files/*", "fail_reads")],
+    (1, "one"): [("metadata.sqlite-wal", "truncate_file")],
+}
+
+
+class Case(NamedTuple):
+    pattern: str
+    damage: str
+    restarted_nodes: str
+
+
+def list_files(directory: Path, *patterns: str) -> set[Path]:
+    """Return the files that have a set bit."""
+    paths = set()
+    for path in (path for pattern in patterns for path in directory.glob(pattern)):
+        with suppress(OSError), path.open("rb") as file:
+            paths |= {path} if any(file.read(1 << 18)) else set()
+    return paths
+
+
+class SweptPool(AsyncExitStack):
+    """Two sites run rounds, while a client of each node compares the signed messages of all nodes."""
+
+    def __init__(self, directory: Path, node_count: int, library_path: Path) -> None:
+        super().__init__()
+        storage = StorageOptions(scrub_interval_s=2, scrub_bytes_per_s=200_000_000)
+        options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
+        self.pool = TrainingPool(directory / "pool", node_count, quorum=2, options=options)
+        self._fault_directory = directory / "read-faults"
+        self._fault_directory.mkdir()
+        environment = {"LD_PRELOAD": str(library_path), "READ_FAULT_DIRECTORY": str(self._fault_directory)}
+        self.cluster = LocalCluster(self.pool.directory, environment)
+        self._data_directory = self.cluster.get_data_directory(0)
+        self._round_number = 0
+        self._hashes: dict[tuple[str, int], str] = {}
+        self._head_number = 0
+
+    async def start(self) -> None:
+        await self.enter_async_context(self.pool)
+        await self.enter_async_context(self.cluster)
+        await self.pool.enroll_sites("a", "b")
+        self._round_number += 1
+        await self.pool.run_round(self._round_number)
+
+    async def _check_replies(self, node_index: int) -> None:
+        """``PoolClient`` raises ``IntegrityError`` for a wrong signature."""
+        credentials = self.pool.credentials
+        identity = replace(credentials.identity, node_urls=(credentials.identity.node_urls[node_index],))
+        options = ClientOptions(retry_timeout_s=0)
+        async with PoolClient(Credentials(identity, credentials.name, credentials.key), options) as client:
+            while True:
+                with suppress(RefusalError):
+                    min_number, head = self._head_number, (await client.get_head()).message
+                    assert head.number >= min_number, f"node {node_index} returned an earlier head"
+                    self._head_number = max(self._head_number, head.number)
+                    self._check_message("revision", head.number, head)
+                    record = (await client.get_round()).record.message
+                    self._check_message("record", record.round_number, record)
+                    for result in await client.list_results(1):
+                        self._check_message("result", result.message.round_number, result.message)
+                await asyncio.sleep(0.5)
+
+    def _check_message(self, kind: str, number: int, message: object) -> None:
+        assert self._hashes.setdefault((kind, number), hash_message(message)) == hash_message(message), (kind, number)
+
+    def _create_leftover_file(self, pattern: str) -> None:
+        """Create what a killed writer, or a temporary read error, leaves."""
+        names = {"blobs/partial/*": "0-{0:032}", "blobs/quarantine/*": "0-2-1-{1}"}
+        if pattern in names:
+            piece = min(self._data_directory.glob("blobs/pieces-v1/record/0/*"), key=lambda path: path.stat().st_size)
+            shutil.copy(piece, self._data_directory / pattern.replace("*", names[pattern].format(0, piece.name)))
+
+    def _damage_files(self, case: Case, generator: random.Random, descriptors: AsyncExitStack) -> dict[Path, int]:
+        """Return the inode of each damaged file. Its open descriptor keeps a new file from getting that inode."""
+        self._create_leftover_file(case.pattern)
+        paths, inodes = sorted(list_files(self._data_directory, case.pattern)), {}
+        for path in generator.sample(paths, min(len(paths), 4)):
+            inodes[path] = os.fstat(descriptors.enter_context(path.open("rb")).fileno()).st_ino
+            if case.damage != "fail_reads":
+                {"flip_bit": flip_bit, "truncate_file": truncate_file}[case.damage](path, generator)
+            elif "/member/" in case.pattern and case.restarted_nodes != "none":
+                make_unreadable(path)  # etcd is linked statically, so LD_PRELOAD does not apply to it.
+            else:
+                (marker := self._fault_directory / str(inodes[path])).touch()
+                descriptors.callback(marker.unlink, missing_ok=True)
+        return inodes
+
+    async def _inject_fault(self, case: Case, generator: random.Random, descriptors: AsyncExitStack) -> dict[Path, int]:
+        directory, cluster = self._data_directory, self.cluster
+        node_indices = {"none": [], "one": [0], "all": range(cluster.node_count)}[case.restarted_nodes]
+        for node_index in {0, *node_indices}:
+            cluster.pause_node(node_index)
+        patterns = (*FILE_PATTERNS[cluster.node_count], *UNSWEPT_PATTERNS)
+        for path in list_files(directory, "**/*"):
+            assert any(fnmatch(str(path.relative_to(directory)), pattern) for pattern in patterns), path
+        for node_index in node_indices:
+            cluster.kill_node(node_index)
+        inodes = self._damage_files(case, generator, descriptors)
+        cluster.resume_node(0)
+        for node_index in node_indices:
+            cluster.start_node(node_index)
+        return inodes
+
+    async def _wait_for_recovery(self, case: Case, inodes: dict[Path, int]) -> None:
+        def is_replaced(path: Path) -> bool:
+            with suppress(FileNotFoundError):
+                return path.stat().st_ino != inodes[path]
+            return True
+
+        async def is_recovered() -> bool:
+            durability = (await self.pool.administrator.request("GET", STATUS_PATH, PoolStatus)).durability
+            if durability.lost_blob_count:
+                raise RefusalError(Reason.NOT_FOUND, durability.description)
+            return not durability.is_degraded and durability.tolerated_failure_count == self.cluster.node_count // 2
+
+        while case.pattern in PIECE_PATTERNS and not all(map(is_replaced, inodes)):
+            await asyncio.sleep(0.2)
+        await self.cluster.wait_until_ready()
+        await wait_until(is_recovered, RECOVERY_TIMEOUT_S)
+
+    async def _wait_for_exit(self) -> None:
+        while self.cluster.get_process_id(0) is not None:
+            await asyncio.sleep(0.1)
+
+    async def _restart_first_node(self) -> None:
+        """Each start after the first leaves the node a previous log."""
+        self.cluster.kill_node(0)
+        self.cluster.start_node(0)
+        await self.cluster.wait_until_ready()
+
+    async def _start_round(self, pattern: str) -> None:
+        """Return in a round in which site a has its receipt, site b has sent nothing, and node 0 has such a file."""
+        site = self.pool.sites["a"]
+        while True:
+            while pattern.startswith("etcd/") and not list_files(self._data_directory, pattern):
+                async with open_metadata(self.cluster.get_node_directory(1)) as store:
+                    for index in range(SNAPSHOT_ENTRY_COUNT if pattern.endswith(".snap") else 0):
+                        with suppress(UnavailableError):
+                            await store.transact({}, {"test/padding": b"%d" % index})
+                await self._restart_first_node()
+            self._round_number += 1
+            await self.pool.allow_rounds(self._round_number)
+            submission = await site.prepare_submission(await site.wait_for_round())
+            site.pool.connection.select_node(0)
+            await site.submit(submission)
+            self._create_leftover_file(pattern)
+            if list_files(self._data_directory, pattern):  # A site and a write avoid a node that is slow.
+                return
+            await self.pool.run_round(self._round_number)
+
+    async def run_case(self, case: Case, generator: random.Random) -> bool:
+        """Return whether the pool has recovered."""
+        await asyncio.wait_for(self._start_round(case.pattern), RECOVERY_TIMEOUT_S)
+        pool, round_number = self.pool, self._round_number
+
+        async def finish_round() -> bool:
+            entries = await asyncio.gather(*(site.run_round() for site in pool.sites.values()))
+            assert [(entry.revision, entry.verdict.refusal) for entry in entries] == [(round_number, None)] * 2
+            await self._wait_for_recovery(case, inodes)
+            assert (await replay_pool(pool.administrator, 1, first_round=round_number)).accepted_count == 2
+            return True
+
+        async def wait_for_refusal() -> bool:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._wait_for_exit(), SINGLE_NODE_TIMEOUT_S)
+                assert f"error: {self._data_directory}" in self.cluster.get_log_path(0).read_text()
+            return False
+
+        async with AsyncExitStack() as descriptors, asyncio.timeout(RECOVERY_TIMEOUT_S):
+            inodes = await self._inject_fault(case, generator, descriptors)
+            checks = [self._check_replies(index) for index in range(self.cluster.node_count)]
+            if self.cluster.node_count > 1:
+                return await run_until_first(finish_round(), *checks)
+            try:
+                return await run_until_first(finish_round(), wait_for_refusal(), *checks)
+            except (RefusalError, IntegrityError) as error:  # A single node has no other copy of a damaged file.
+                if isinstance(error, IntegrityError) and f"{Reason.NOT_FOUND}: no node has" not in str(error):
+                    raise
+                return False
+
+
+@pytest.fixture(scope="module")
+def library_path(tmp_path_factory) -> Path:
+    path = tmp_path_factory.mktemp("read-faults") / "read_faults.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", path, Path(__file__).with_name("read_faults.c"), "-ldl"], check=True
+    )
+    return path
+
+
+@pytest.mark.timeout(600 if SEED is None else 7200)
+@pytest.mark.parametrize(("node_count", "restarted_nodes"), SHORT_CASES)
+async def test_one_damaged_file_changes_no_signed_message(pool_path, library_path, node_count, restarted_nodes):
+    generator, pool_indices = random.Random(f"{SEED or 1} {node_count} {restarted_nodes}"), count()
+    damages = ("flip_bit", "truncate_file", "fail_reads")
+    pairs = product(FILE_PATTERNS[node_count], damages) if SEED else SHORT_CASES[node_count, restarted_nodes]
+    cases = [Case(*pair, restarted_nodes) for pair in pairs]
+    generator.shuffle(cases)
+    while cases:
+        (directory := pool_path / str(next(pool_indices))).mkdir(parents=True)
+        async with SweptPool(directory, node_count, library_path) as pool:
+            await pool.start()
+            is_recovered = True
+            while cases and is_recovered:
+                print(case := cases.pop())
+                is_recovered = await pool.run_case(case, generator)
+            if node_count > 1:
+                await replay_pool(pool.pool.administrator, 1)
+        shutil.rmtree(directory)
