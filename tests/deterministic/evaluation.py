@@ -106,7 +106,16 @@ class SimulatedContext:
     def split_stripes(self, count: int) -> list[Stripe]:
         return [Stripe(WEIGHT_COUNT * index // count, WEIGHT_COUNT * (index + 1) // count) for index in range(count)]
 
-    def combine_stripe(self, stripe: Stripe, exports: Sequence[bytes], _: Sequence[Submission]) -> tuple[bytes, int]:
+    def list_capped_deltas(self, _: Sequence[Submission]) -> list[Submission]:
+        return []  # All simulated deltas have the same weight.
+
+    def combine_stripe(
+        self,
+        stripe: Stripe,
+        exports: Sequence[bytes],
+        _accepted: Sequence[Submission],
+        _capped_payloads: Sequence[bytes],
+    ) -> tuple[bytes, int]:
         if exports is not self._last_exports:  # A node encodes each stripe twice.
             self._world.record_event("stripe_combined", round=self.record.round_number, start=stripe.start)
         self._last_exports = exports
