@@ -1,4 +1,4 @@
-"""Compare the combining rules of format versions 3 and 4 in small pools. journal/combining-attempts.md has the figures.
+"""Compare the combining rules of format versions 3 and 4 in small pools. journal/version4-combining.md has the figures.
 
 python -m experiments.version4_rules {real,pinning,synthetic,poisoner} --seeds 4 5 6 [--logs LOGS]
 """

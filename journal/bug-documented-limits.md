@@ -23,7 +23,7 @@ The text now says what the code does. X4 also needed [a fix](bug-revoked-key-rea
 | X5 | `replay --help` | Which verdicts cannot be rechecked |
 | X6 | api.md | `malformed_request` is a verdict too, and `validation_limit` covers five gates. |
 | X7 | operations.md | An upgrade from 0.2.0 keeps publishing while enough sites submit. |
-| X8 | administration.md | Results are published regardless after eight reverts, which is [an open bug](bug-harm-within-the-gates.md). |
+| X8 | administration.md | Which pools publish worse results after eight reverts. Format version 4 [fixes that](bug-harm-within-the-gates.md) for those with withheld episodes. |
 | X9 | formats/README.md | The versions of `site.toml` and of evidence |
 | X10 | access.md | A backup holds no error reports or private keys. |
 | X11 | site.md | A site uses HTTP in a pool without TLS. |

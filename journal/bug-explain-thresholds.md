@@ -16,7 +16,8 @@ All four were one delta with an increase of 0.0142, in a round that regressed.
 | 0.02 (chosen) | 0 | 370 | 0 |
 
 **Open.** A harmful delta of that run had 0.0132, less than the honest one, so no threshold on one round separates them. Such a round has
-"no known cause". Evidence over several rounds was not tried: the benchmark's rounds share their deltas, and cannot score it.
+"no known cause". [Evidence over eight rounds](detection-attempts.md#evidence-over-several-rounds) fails too: a site that negates a quarter of its actions averaged 0.0103, and an honest one
+with a faster robot 0.0102.
 
 **Tests.** `test_weakest_honest_delta_is_no_cause`, and the expected failure `test_weakly_harmful_delta_is_named`, in `tests/administration/test_explanation_causes.py`.
 

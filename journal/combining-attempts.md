@@ -1,6 +1,6 @@
 # Four changes of the combining rules
 
-None is adopted: each needs a new round format. `experiments/combining_rules.py` runs them with the `small` preset, in one process and without audits.
+[Format version 4](version4-combining.md) adopts the first, and a form of the last. "Current" means version 3. `experiments/combining_rules.py` runs them with the `small` preset, in one process and without audits.
 Pairs of figures are held-out ratios at 1 and 5 steps. No parameter was tuned.
 
 ## The rate after a revert
@@ -61,4 +61,4 @@ run reached eight reverts, after which the best revision loses its status, and w
 
 ## Not tried
 
-Evidence across rounds against coalitions, a lower outer rate, decoy weights, noise only in the directions that show floor plans, and distillation for the conversion from version 1.
+[Three further attempts](detection-attempts.md) concern single sites. Not tried: evidence across rounds against coalitions, a lower outer rate, decoy weights, noise only in the directions that show floor plans, and distillation for the conversion from version 1.

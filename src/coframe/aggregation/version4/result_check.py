@@ -1,4 +1,4 @@
-"""The check of a round's result in format version 4. journal/combining-attempts.md has the measured values."""
+"""The check of a round's result in format version 4. journal/version4-combining.md has the measured values."""
 
 from msgspec import UNSET
 from msgspec.structs import replace
