@@ -40,6 +40,34 @@ def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed):
     assert report.revision is not None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node encodes each stripe")
+def test_error_that_one_node_repeats_in_both_encodings_is_not_published():
+    combine_stripe = SimulatedContext.combine_stripe
+
+    def combine_with_bit_flip(*arguments):
+        data, checksum = combine_stripe(*arguments)
+        return bytes([data[0] ^ (PROCESS.get().host == 1)]) + data[1:], checksum
+
+    with replace_attributes([(SimulatedContext, "combine_stripe", combine_with_bit_flip)]):
+        _, _, violation = run_honest_round(World(0, node_count=3))
+    assert violation is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node evaluates each delta")
+def test_bit_flip_during_an_evaluation_is_not_published():
+    run_gates, remaining_flips = SimulatedContext._run_gates, [1]
+
+    def run_gates_with_bit_flip(context, commitment, payload, partial_sum):
+        payload = bytes(payload)
+        if remaining_flips:
+            payload = payload[:-1] + bytes([payload[-1] ^ remaining_flips.pop()])
+        return run_gates(context, commitment, payload, partial_sum)
+
+    with replace_attributes([(SimulatedContext, "_run_gates", run_gates_with_bit_flip)]):
+        _, _, violation = run_honest_round(World(0, node_count=3))
+    assert violation is None
+
+
 def test_core_worker_exits_if_its_base_weights_change_in_memory():
     combine_stripe = SimulatedContext.combine_stripe
 
