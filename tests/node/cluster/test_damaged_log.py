@@ -8,6 +8,7 @@ from coframe.node.etcd.log_store import EpochFile, LogStore
 from coframe.node.etcd.protobuf import encode_fields
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH, SNAPSHOT_PATH, WAL_PATH, encode_segment
 from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import NodeSettings, build_address
 from coframe.protocol.errors import IntegrityError
 from tests.node.cluster.test_guard import (
     build_entry,
@@ -18,6 +19,7 @@ from tests.node.cluster.test_guard import (
     write_segments,
 )
 
+NODE_SETTINGS = NodeSettings(node_index=0, nodes=(build_address("127.0.0.1", 7400),))
 SEGMENT_PATHS = [WAL_PATH / f"{index:016x}-{0:016x}.wal" for index in range(3)]
 SNAPSHOT_FILE_PATH = SNAPSHOT_PATH / f"{2:016x}-{6:016x}.snap"
 
@@ -48,7 +50,7 @@ def write_log(directory) -> None:
 @pytest.mark.parametrize("log_name", ["state", "previous"])
 async def test_a_damaged_log_counts_as_a_lost_disk_until_the_next_member_starts(tmp_path, name, damage, log_name):
     directory = NodeDirectory(tmp_path)
-    logs, path = LogStore(directory, None), directory.etcd_directory / log_name / name
+    logs, path = LogStore(directory, NODE_SETTINGS), directory.etcd_directory / log_name / name
     write_log(directory.etcd_directory / log_name)
     assert (await logs.find_best_log()).position == (2, 12)
     path.write_bytes(damage(path.read_bytes())) if damage else path.unlink()

@@ -24,7 +24,7 @@ from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.test_damaged_database import damage_database
-from tests.node.cluster.test_damaged_log import SEGMENT_PATHS, SNAPSHOT_FILE_PATH, write_log
+from tests.node.cluster.test_damaged_log import NODE_SETTINGS, SEGMENT_PATHS, SNAPSHOT_FILE_PATH, write_log
 from tests.node.cluster.test_recovery import read_everywhere
 from tests.node.cluster.training_pool import TrainingPool
 
@@ -188,7 +188,7 @@ def make_unreadable(path) -> None:
 
 async def test_no_changed_bit_of_an_epoch_file_changes_the_rank_of_a_log(tmp_path):
     directory = NodeDirectory(tmp_path)
-    logs = LogStore(directory, None)
+    logs = LogStore(directory, NODE_SETTINGS)
     logs.start_log(None, EpochFile(1))
     write_log(directory.etcd_state_directory)
     content = (path := directory.etcd_state_directory / EPOCH_FILE_NAME).read_bytes()
@@ -201,7 +201,7 @@ async def test_no_changed_bit_of_an_epoch_file_changes_the_rank_of_a_log(tmp_pat
 @pytest.mark.parametrize("name", [SEGMENT_PATHS[1], SNAPSHOT_FILE_PATH, EPOCH_FILE_NAME])
 async def test_an_unreadable_log_counts_as_a_lost_disk(tmp_path, name):
     directory = NodeDirectory(tmp_path)
-    logs = LogStore(directory, None)
+    logs = LogStore(directory, NODE_SETTINGS)
     logs.start_log(None, EpochFile(1))
     write_log(directory.etcd_state_directory)
     make_unreadable(directory.etcd_state_directory / name)
@@ -212,7 +212,7 @@ async def test_an_unreadable_log_counts_as_a_lost_disk(tmp_path, name):
 @pytest.mark.parametrize("has_caught_up", [False, True])
 async def test_a_damaged_previous_log_matters_only_until_the_current_one_has_caught_up(tmp_path, has_caught_up):
     directory = NodeDirectory(tmp_path)
-    logs = LogStore(directory, None)
+    logs = LogStore(directory, NODE_SETTINGS)
     logs.start_log(None, EpochFile(1))
     write_log(directory.etcd_state_directory)
     logs.start_log(await logs.find_best_log(), EpochFile(1))

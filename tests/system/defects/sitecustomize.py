@@ -43,8 +43,8 @@ def sign_second_revision() -> None:
 def combine_with_other_weights() -> None:
     from coframe.aggregation.context import RoundContext
 
-    def count_twice(original: Any, context: RoundContext, stripe: Any, exports: Any, accepted: Any) -> Any:
-        return original(context, stripe, exports, [*accepted, *accepted])
+    def count_twice(original: Any, context: RoundContext, stripe: Any, exports: Any, accepted: Any, *rest: Any) -> Any:
+        return original(context, stripe, exports, [*accepted, *accepted], *rest)
 
     wrap_attribute(RoundContext, "combine_stripe", count_twice)
 
