@@ -64,6 +64,7 @@ SIGNED_ENDPOINTS = {
     ("PUT", "/v1/admin/settings"): ADMINISTRATOR,
     ("PUT", "/v1/admin/config"): ADMINISTRATOR,
     ("GET", "/v1/admin/nodes"): STATUS_READERS,
+    ("GET", "/v1/admin/nodes/storage"): ADMINISTRATOR,
     ("PUT", "/v1/admin/nodes"): ADMINISTRATOR,
     ("POST", "/v1/admin/rounds/{round_number}/abort"): ADMINISTRATOR,
     ("PUT", "/v1/admin/assets"): ADMINISTRATOR,

@@ -1,7 +1,7 @@
 """A repeated ``add-node`` or ``remove-node`` continues the interrupted change, and ``cluster up`` follows a move."""
 
 from contextlib import nullcontext
-from unittest.mock import AsyncMock
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -11,9 +11,9 @@ from coframe.admin.pool_directory import create_pool
 from coframe.admin.ports import allocate_loopback_address
 from coframe.cli.pool import nodes
 from coframe.node.settings import read_node_set, save_node_set
-from coframe.protocol.errors import CoframeError
-from coframe.protocol.nodes import NodeSet, NodeSetStatus
-from coframe.protocol.status import Durability
+from coframe.protocol.errors import CoframeError, UnavailableError
+from coframe.protocol.nodes import NODE_STORAGE_PATH, NodeSet, NodeSetStatus, NodeStorage
+from coframe.protocol.status import STATUS_PATH, Durability
 from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.transport import PoolClient
 from tests.node.cluster.metadata_cluster import build_untrained_definition
@@ -25,9 +25,18 @@ class RecodingPool:
     def __init__(self, directory, monkeypatch) -> None:
         create_pool(directory, build_untrained_definition(), 5)
         self.status = NodeSetStatus(read_node_set(directory / "node-0"), None)
+        self.storage = NodeStorage(0, "")
+        # The replies to successive status requests. The last one repeats.
+        self.pool_statuses = [SimpleNamespace(nodes=[], durability=Durability(0, 2, False, "Nothing is lost."))]
         monkeypatch.setattr(PoolClient, "request", self.handle_request)
 
-    async def handle_request(self, method, _target, _reply_type, message=None):
+    async def handle_request(self, method, target, _reply_type, message=None):
+        if target == STATUS_PATH:
+            return self.pool_statuses.pop(0) if len(self.pool_statuses) > 1 else self.pool_statuses[0]
+        if target == NODE_STORAGE_PATH:
+            if self.storage is None:
+                raise UnavailableError("no node answers")
+            return self.storage
         if method == "GET":
             return self.status
         generation = message.generation + 1
@@ -41,11 +50,11 @@ class RecodingPool:
 def test_repeated_command_changes_the_node_count_once(tmp_path, monkeypatch, command, expected_count, is_complete):
     pool = RecodingPool(directory := tmp_path / "pool", monkeypatch)
 
-    def run_command() -> None:
+    def run_command(node_count: int | None = None) -> None:
         if command == "add":
-            nodes.add_nodes(directory, (), None, None, False, True)
+            nodes.add_nodes(directory, (), node_count, None, False, True)
         else:
-            nodes.remove_nodes(directory, None, None, False, True)
+            nodes.remove_nodes(directory, node_count, None, False, True)
 
     def interrupt_command(*_arguments) -> None:
         raise KeyboardInterrupt
@@ -55,7 +64,10 @@ def test_repeated_command_changes_the_node_count_once(tmp_path, monkeypatch, com
         run_command()
     if is_complete:
         pool.status = replace(pool.status, pending_step=None)
-    run_command()
+        for _ in range(2):  # The caller may expect a further change, so the command must not succeed without one.
+            with pytest.raises(CoframeError, match=f"nothing was changed; give --nodes {expected_count}"):
+                run_command()
+    run_command(expected_count if is_complete else None)
     assert len(pool.status.node_set.target) == expected_count
     if not is_complete:  # The command has succeeded, so this is another one.
         with pytest.raises(CoframeError, match=f"the change to {expected_count} nodes is pending"):
@@ -107,8 +119,8 @@ def test_credentials_learn_the_nodes_of_a_restored_pool(tmp_path, monkeypatch):
 
 
 def test_wait_fails_if_blobs_were_lost_during_the_change(tmp_path, monkeypatch):
-    RecodingPool(directory := tmp_path / "pool", monkeypatch)
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch)
     durabilities = [Durability(0, 1, False, "Nothing is lost."), Durability(3, 0, True, "3 blobs are lost.")]
-    monkeypatch.setattr(nodes, "_fetch_durability", AsyncMock(side_effect=durabilities))
+    pool.pool_statuses = [SimpleNamespace(nodes=[], durability=durability) for durability in durabilities]
     with pytest.raises(CoframeError, match="3 blobs are lost"):
         nodes.show_nodes(directory / "admin", True, True)

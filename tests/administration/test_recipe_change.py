@@ -1,6 +1,7 @@
 """``pool configure`` calibrates the gates again when the recipe changes."""
 
 import dataclasses
+import re
 import tomllib
 from pathlib import Path
 
@@ -27,6 +28,24 @@ def test_recipe_change_gives_the_gates_of_a_new_pool(tmp_path: Path) -> None:
         assert "gates.clip_norm from" in pool.run_command("configure", tmp_path / "pool.toml")
         chosen = {"max_coalition_penalty": 3, "regression_limit": 1, "residual_limit": 2}
         assert tomllib.loads(pool.run_command("configure"))["gates"] == expected | chosen
+
+
+def test_saved_file_never_restores_the_gates_of_an_earlier_recipe(tmp_path: Path) -> None:
+    with start_pool(tmp_path, create_definition(local_steps=500, quorum=1)) as pool:
+        original, path = pool.run_command("configure"), tmp_path / "pool.toml"
+
+        def apply_file(text: str) -> dict:
+            path.write_text(text)
+            pool.run_command("configure", path)
+            return tomllib.loads(pool.run_command("configure"))["gates"]
+
+        old_gates = tomllib.loads(original)["gates"]
+        new_gates = apply_file(edited := original.replace("local_steps = 500", "local_steps = 20"))
+        assert apply_file(edited) == new_gates != old_gates
+        saved_again = pool.run_command("configure")
+        assert apply_file(re.sub("clip_norm = .*", "clip_norm = 3", edited)) == new_gates | {"clip_norm": 3}
+        with_old_norm = re.sub("clip_norm = .*", f"clip_norm = {old_gates['clip_norm']}", saved_again)
+        assert apply_file(with_old_norm) == new_gates | {"clip_norm": old_gates["clip_norm"]}
 
 
 def test_recipe_change_keeps_a_given_gate_that_has_its_present_value(tmp_path: Path) -> None:

@@ -48,11 +48,16 @@ class BackupManifest(Message, frozen=True):
     has_submissions: bool
     version: Literal[1] = 1
     signature: Signature | UnsetType = UNSET  # The pool's, of a ``BackupState``. Releases before 0.4.0 gave none.
+    expired_round: Count | UnsetType = UNSET  # This and the next field are those of ``BackupState``.
+    retention_round_count: Count | UnsetType = UNSET
 
     def verify_signature(self) -> None:
         """Raise ``IntegrityError`` if the manifest has a signature that does not match."""
         if self.signature is not UNSET:
-            signed = Signed(BackupState(self.members, self.settings, self.opened_round), self.signature)
+            state = BackupState(
+                self.members, self.settings, self.opened_round, self.expired_round, self.retention_round_count
+            )
+            signed = Signed(state, self.signature)
             try:
                 verify_message(signed, self.history.pool)
             except RefusalError as error:
@@ -267,7 +272,14 @@ async def _fetch_manifest(client: PoolClient, has_submissions: bool) -> BackupMa
             break
     history = await fetch_history(client)
     return BackupManifest(
-        history, state.members, state.settings, state.opened_round, has_submissions, signature=signature
+        history,
+        state.members,
+        state.settings,
+        state.opened_round,
+        has_submissions,
+        signature=signature,
+        expired_round=state.expired_round,
+        retention_round_count=state.retention_round_count,
     )
 
 

@@ -27,6 +27,14 @@ def start_change(pool_directory: Path, status: NodeSetStatus, is_growth: bool, i
         started = read_message_file(path, StartedChange)
         difference = len(node_set.target) - started.initial_count
         if started.is_growth == is_growth and difference != 0 and (difference > 0) == is_growth:
+            if is_relative and (status.pending_step is None or node_set.list_replaced_indices()):
+                # A further change is as likely as a repetition, and its caller would stop nodes that still serve.
+                count = len(node_set.target)
+                raise CoframeError(
+                    f"an interrupted command has already requested the change from {started.initial_count} to {count} "
+                    f"nodes, so nothing was changed; give --nodes {count} to finish that command, or another --nodes "
+                    "for a further change"
+                )
             return True
     if is_relative and node_set.is_stable and status.pending_step is not None:
         raise CoframeError(

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from coframe.admin.node_storage import choose_storage_options, fetch_node_storage
 from coframe.admin.pool_directory import (
     check_empty_directory,
     issue_node_certificates,
@@ -17,27 +18,55 @@ from coframe.admin.pool_directory import (
 )
 from coframe.admin.ports import allocate_loopback_address, is_local
 from coframe.node.node_directory import NodeDirectory, get_node_directory
-from coframe.node.settings import SETTINGS_FILE_NAME, read_node_set, read_settings_file, save_node_set, save_settings
+from coframe.node.settings import (
+    SETTINGS_FILE_NAME,
+    NodeSettings,
+    read_node_set,
+    read_settings_file,
+    save_node_set,
+    save_settings,
+)
 from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
-from coframe.protocol.nodes import NODE_COUNTS, NODES_PATH, NodeAddress, NodeSet, NodeSetStatus, TargetRequest
+from coframe.protocol.nodes import (
+    NODE_COUNTS,
+    NODES_PATH,
+    NodeAddress,
+    NodeSet,
+    NodeSetStatus,
+    NodeStorage,
+    TargetRequest,
+)
 from coframe.protocol.releases import UNREPORTED_RELEASES
 from coframe.site.transport import PoolClient
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 NODE_COUNT_STEP = 2
 RELEASE_TIMEOUT_S = 3.0
+INCOMPLETE_MARKER_NAME = ".coframe-incomplete"  # Lets a repeated `replace-node` write its output directory again.
 
 
 async def fetch_node_status(client: PoolClient) -> NodeSetStatus:
     return await client.request("GET", NODES_PATH, NodeSetStatus)
 
 
-def _write_node(pool_directory: Path, node_set: NodeSet, node_index: int, output_directory: Path) -> None:
+def find_settings_source(pool_directory: Path, node_index: int) -> Path:
+    """Return the node directory whose settings a new node ``node_index`` starts from."""
+    path = get_node_directory(pool_directory, node_index)
+    return path if (path / SETTINGS_FILE_NAME).exists() else get_node_directory(pool_directory, 0)
+
+
+def _choose_settings(pool_directory: Path, node_index: int, running: NodeStorage | None) -> NodeSettings:
+    settings = read_settings_file(source := find_settings_source(pool_directory, node_index))
+    return replace(settings, storage=choose_storage_options(settings.storage, source / SETTINGS_FILE_NAME, running))
+
+
+def _write_node(
+    pool_directory: Path, node_set: NodeSet, node_index: int, options: NodeSettings, output_directory: Path
+) -> None:
     """Write the files of node ``node_index`` of ``node_set.target``. It copies its data from the other nodes."""
-    source, output = NodeDirectory(get_node_directory(pool_directory, node_index)), NodeDirectory(output_directory)
+    output = NodeDirectory(output_directory)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
-    options = read_settings_file((source if (source.path / SETTINGS_FILE_NAME).exists() else first_node).path)
     settings = replace(options, node_index=node_index, nodes=node_set.target)
     record, secrets = first_node.load_pool_record(), first_node.load_secrets()
     if first_node.restored_marker_path.exists():  # A volume from before the restore could be attached to this node too.
@@ -130,9 +159,11 @@ async def add_nodes(
     paths = {index: get_node_directory(pool_directory, index) for index in range(first_index, node_count)}
     for path in paths.values():
         _check_unused_directory(NodeDirectory(path), client.credentials.identity.public_key)
+    running = await fetch_node_storage(client)
+    options = {node_index: _choose_settings(pool_directory, node_index, running) for node_index in paths}
     node_set = await _request_target(client, pool_directory, current, tuple(target))
     for node_index, path in paths.items():
-        _write_node(pool_directory, node_set, node_index, path)
+        _write_node(pool_directory, node_set, node_index, options[node_index], path)
     return node_set
 
 
@@ -148,19 +179,39 @@ async def remove_nodes(client: PoolClient, pool_directory: Path, node_count: int
     return await _request_target(client, pool_directory, current, current.target[:node_count])
 
 
-def _check_replacement(node_set: NodeSet, node_index: int, output_directory: Path) -> None:
+def _check_replacement(pool_directory: Path, node_set: NodeSet, node_index: int, output_directory: Path) -> None:
     if len(node_set.target) == 1:
         raise CoframeError("the only node of a pool has no peer to copy from; run `coframe pool restore`")
     if not 0 <= node_index < len(node_set.target):
         raise CoframeError(f"the node index is {node_index}, expected 0 to {len(node_set.target) - 1}")
-    check_empty_directory(output_directory)
+    output = NodeDirectory(output_directory)
+    if (output_directory / INCOMPLETE_MARKER_NAME).exists() and not output.data_directory.exists():
+        if output.pool_record_path.exists():
+            pool = list_node_directories(pool_directory)[0].load_pool_record().identity.public_key
+            _check_unused_directory(output, pool)
+    else:
+        check_empty_directory(output_directory)
 
 
-def write_replacement_node(pool_directory: Path, node_index: int, output_directory: Path) -> None:
+def _start_replacement(output_directory: Path) -> None:
+    create_directory(output_directory, PRIVATE_DIRECTORY_MODE)
+    (output_directory / INCOMPLETE_MARKER_NAME).touch(PRIVATE_FILE_MODE)
+
+
+def _finish_replacement(output_directory: Path) -> None:
+    (output_directory / INCOMPLETE_MARKER_NAME).unlink()
+
+
+def write_replacement_node(
+    pool_directory: Path, node_index: int, output_directory: Path, running: NodeStorage | None = None
+) -> None:
     """Write a node directory with the old address, new key pairs and no data. The pool need not be running."""
     node_set = read_node_set(list_node_directories(pool_directory)[0].path)
-    _check_replacement(node_set, node_index, output_directory)
-    _write_node(pool_directory, node_set, node_index, output_directory)
+    _check_replacement(pool_directory, node_set, node_index, output_directory)
+    options = _choose_settings(pool_directory, node_index, running)
+    _start_replacement(output_directory)
+    _write_node(pool_directory, node_set, node_index, options, output_directory)
+    _finish_replacement(output_directory)
 
 
 async def move_node(
@@ -168,14 +219,18 @@ async def move_node(
 ) -> NodeSet:
     """Like ``write_replacement_node``, but the replacement has a new address, which the pool must record."""
     current = (await fetch_node_status(client)).node_set
-    _check_replacement(current, node_index, output_directory)
+    _check_replacement(pool_directory, current, node_index, output_directory)
+    check_pool_directory(client, pool_directory)
+    options = _choose_settings(pool_directory, node_index, await fetch_node_storage(client))
     target = (*current.target[:node_index], address, *current.target[node_index + 1 :])
     node_set = await _request_target(client, pool_directory, current, target)
-    _write_node(pool_directory, node_set, node_index, output_directory)
+    _start_replacement(output_directory)
+    _write_node(pool_directory, node_set, node_index, options, output_directory)
     # The administrator's copy is the source of the node's future certificates.
     copy = NodeDirectory(get_node_directory(pool_directory, node_index))
     with suppress(NodeRunningError), lock_node_directory(copy):
         settings = read_settings_file(output_directory)
         save_settings(copy.path, settings)
         issue_node_certificates(copy, settings, load_authorities(pool_directory))
+    _finish_replacement(output_directory)
     return node_set

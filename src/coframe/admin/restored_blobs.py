@@ -4,9 +4,13 @@ import asyncio
 import errno
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import compress
 from pathlib import Path
 
+from msgspec import UNSET
+
 from coframe.admin.backup import Backup
+from coframe.concurrency.tasks import map_concurrently
 from coframe.node.settings import SETTINGS_FILE_NAME, NodeSettings
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import CoframeError, IntegrityError
@@ -19,14 +23,32 @@ from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.blobs.store import choose_at_rest_piece
 
 COPY_THREAD_COUNT = 8  # Overlaps the fsyncs. Each thread holds one blob in memory.
+ARCHIVE_READ_CONCURRENCY = 4
 
 
 async def _find_archived_blobs(options: StorageOptions, blobs: Sequence[BlobRef]) -> set[BlobRef]:
+    """Return those of ``blobs`` whose object has the right hash. The backup may have the last copy of another."""
     sizes: dict[str, int] = {}
-    if (archive := open_archive(options)) is not None:
-        for round_number in {blob.round_number for blob in blobs}:
-            sizes |= await archive.list_sizes(round_number)
-    return {blob for blob in blobs if sizes.get(format_key(blob)) == blob.size}
+    if (archive := open_archive(options)) is None:
+        return set()
+    for round_number in {blob.round_number for blob in blobs}:
+        sizes |= await archive.list_sizes(round_number)
+
+    async def is_object_intact(blob: BlobRef) -> bool:
+        return sizes.get(format_key(blob)) == blob.size and await archive.read_blob(blob) is not None
+
+    return set(compress(blobs, await map_concurrently(is_object_intact, blobs, ARCHIVE_READ_CONCURRENCY)))
+
+
+def _check_retention(backup: Backup, retention_round_count: int) -> None:
+    """A pool directory's settings may be outdated, and the archive may have the only copy of what they let expire."""
+    expected = backup.manifest.retention_round_count
+    if expected is not UNSET and not 0 < expected <= retention_round_count:
+        raise CoframeError(
+            f"each {SETTINGS_FILE_NAME} has a retention_round_count of at most {retention_round_count}, but the pool "
+            f"had {expected or '0 (all rounds)'} at the backup, so the nodes would delete archived deltas; set that "
+            "value, and lower it after the restore if they may be deleted"
+        )
 
 
 class BlobPlacement:
@@ -36,6 +58,10 @@ class BlobPlacement:
         self._backup, self._settings = backup, all_settings
         self._required_blobs = set(backup.list_required_blobs())
         self.warnings: list[str] = []
+        counts = [settings.storage.retention_round_count for settings in all_settings]
+        if all(counts) and any(settings.storage.archive_url for settings in all_settings):
+            _check_retention(backup, max(counts))
+        self.expired_round = max(0, len(backup.manifest.history.results) - max(counts)) if all(counts) else 0
         self._blobs = self._select_blobs()
         self.node_sizes = [0] * len(all_settings)
         for index in range(len(self._blobs)):
@@ -54,12 +80,10 @@ class BlobPlacement:
     def _select_blobs(self) -> list[BlobRef]:
         """Leave out what the nodes would delete at their start: expired submissions, and what the archive has."""
         results, options = self._backup.manifest.history.results, [settings.storage for settings in self._settings]
-        retention_counts = [item.retention_round_count for item in options]
-        expired_count = len(results) - max(retention_counts) if all(retention_counts) else 0
         blobs = [
             blob
             for blob in self._backup.list_blobs()
-            if blob.kind is not BlobKind.SUBMISSION or blob.round_number > expired_count
+            if blob.kind is not BlobKind.SUBMISSION or blob.round_number > self.expired_round
         ]
         if any(item.archive_url != options[0].archive_url for item in options):
             return blobs

@@ -24,7 +24,8 @@ from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.ownership import claim_data_directory
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords
-from coframe.node.state.reconciliation import RestoreState
+from coframe.node.state.reconciliation import BACKUP_RETENTION_KEY, RestoreState
+from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import Message, encode_message
 from coframe.protocol.errors import CoframeError
@@ -67,7 +68,9 @@ def _recover_members(backup: Backup, checkpoint: Checkpoint | None) -> Collectio
     return merge_members(members, checkpoint.members if checkpoint and is_newer else ()).values()
 
 
-def build_initial_records(backup: Backup, recovered: Collection[Member], administrator: Member) -> InitialRecords:
+def build_initial_records(
+    backup: Backup, recovered: Collection[Member], administrator: Member, expired_round: int
+) -> InitialRecords:
     manifest, report = backup.manifest, backup.read_last_report()
     members = {member.name: member for member in (*map(revoke_reader, recovered), administrator)}.values()
     others = sorted({item.name for item in recovered if item.is_active_administrator} - {administrator.name})
@@ -91,6 +94,10 @@ def build_initial_records(backup: Backup, recovered: Collection[Member], adminis
     }
     records = {key: encode_message(message).decode() for key, message in messages.items()}
     records |= {ledger.MEMBER_KEY_PREFIX + item.public_key: item.name for item in members if item.public_key}
+    if expired_round:
+        records[EXPIRED_ROUND_KEY] = str(expired_round)
+    if manifest.retention_round_count:
+        records[BACKUP_RETENTION_KEY] = str(manifest.retention_round_count)
     return InitialRecords(records | {ledger.READ_ONLY_KEY: READ_ONLY_REASON}, final_key=ledger.STATE_KEY)
 
 
@@ -122,7 +129,8 @@ def restore_pool(
         members, load_credentials(pool_directory / ADMIN_DIRECTORY_NAME), backup.manifest.opened_round
     )
     placement = BlobPlacement(backup, all_settings)
-    initial_records = encode_message(build_initial_records(backup, members, administrator))
+    expired_round = max(backup.manifest.expired_round or 0, placement.expired_round)
+    initial_records = encode_message(build_initial_records(backup, members, administrator, expired_round))
     # A new authority and token keep a surviving node of the old cluster out of the new one.
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))

@@ -1,6 +1,7 @@
 """``node.toml``: the settings of one node, which its operator may edit."""
 
 import json
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from coframe.concurrency.resources import count_available_cores
 from coframe.protocol.config_files import load_config
 from coframe.protocol.encoding import Count, Message, encode_message, hash_bytes
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.nodes import NODE_COUNTS, NodeAddress, NodeSet, format_url, is_valid_host
 from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
@@ -148,9 +150,12 @@ def _hash_node_set_file(node_directory: Path) -> str:
     return hash_bytes(path.read_bytes() if path.exists() else b"")
 
 
-def save_node_set_hashes(node_directory: Path, *next_contents: bytes) -> None:
-    """Declare the current ``nodes.json`` intact, and ``next_contents`` too, since a crash may leave any of them."""
-    lines = (_hash_node_set_file(node_directory), *map(hash_bytes, next_contents), "")
+def save_node_set_hashes(node_directory: Path, next_node_set: NodeSet | None = None) -> None:
+    """Declare the current ``nodes.json`` intact, and ``next_node_set`` too, since a crash may leave either."""
+    lines = [_hash_node_set_file(node_directory)]
+    if next_node_set is not None:
+        lines.append(hash_bytes(encode_message(next_node_set)))
+    lines.append(f"generation {next_node_set.generation if next_node_set else 0}\n")
     write_file_atomically(node_directory / NODE_SET_HASHES_FILE_NAME, "\n".join(lines).encode(), PRIVATE_FILE_MODE)
 
 
@@ -162,9 +167,27 @@ def is_node_set_file_intact(node_directory: Path) -> bool:
     return _hash_node_set_file(node_directory).encode() in path.read_bytes()
 
 
+def has_outdated_hashes(node_directory: Path) -> bool:
+    """Return whether a release before 0.4.0, which ignores ``nodes.hashes``, has saved a later node set.
+
+    That has a higher generation and differs in another field too. Damage to one field never has both effects.
+    """
+    hashes = (node_directory / NODE_SET_HASHES_FILE_NAME).read_bytes()
+    try:
+        node_set = read_node_set(node_directory)
+    except IntegrityError:
+        return False
+    match = re.search(rb"^generation (\d{1,16})$", hashes, re.MULTILINE)
+    if match is None or node_set.generation <= int(match[1]):
+        return False
+    # A crash may have left the content of any generation before the recorded one.
+    candidates = (replace(node_set, generation=number) for number in range(int(match[1]) + 1))
+    return not any(hash_bytes(encode_message(candidate)).encode() in hashes for candidate in candidates)
+
+
 def save_node_set(node_directory: Path, node_set: NodeSet) -> None:
-    save_node_set_hashes(node_directory, content := encode_message(node_set))
-    write_file_atomically(node_directory / NODE_SET_FILE_NAME, content, PRIVATE_FILE_MODE)
+    save_node_set_hashes(node_directory, node_set)
+    write_file_atomically(node_directory / NODE_SET_FILE_NAME, encode_message(node_set), PRIVATE_FILE_MODE)
 
 
 def is_listed(settings: NodeSettings, nodes: tuple[NodeAddress, ...]) -> bool:

@@ -1,5 +1,7 @@
 """Refuses a node whose ``node.toml``, keys and ``pool.json`` do not describe the same node, before it joins a pool."""
 
+from contextlib import suppress
+
 from cryptography import x509
 
 from coframe.node.etcd.write_ahead_log import WAL_PATH
@@ -10,8 +12,10 @@ from coframe.node.settings import (
     NODE_SET_HASHES_FILE_NAME,
     SETTINGS_FILE_NAME,
     NodeSettings,
+    has_outdated_hashes,
     is_node_set_file_intact,
     read_node_set,
+    save_node_set,
 )
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import check_distinct_ports, check_host
@@ -44,7 +48,11 @@ def _check_certificate(directory: NodeDirectory, settings: NodeSettings) -> None
 def prepare_stored_state(directory: NodeDirectory) -> None:
     """The caller holds the directory's lock. A node set spreads to every node on which it is the newest."""
     is_restored = directory.initial_records_path.exists()
-    if not is_node_set_file_intact(directory.path):
+    is_intact = is_node_set_file_intact(directory.path)
+    if not is_intact and not is_restored and has_outdated_hashes(directory.path):
+        with suppress(OSError):  # On a full disk the node still starts.
+            save_node_set(directory.path, read_node_set(directory.path))
+    elif not is_intact:
         path = directory.path / NODE_SET_FILE_NAME
         if not is_restored:
             raise CoframeError(

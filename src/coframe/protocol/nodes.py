@@ -14,6 +14,7 @@ from coframe.protocol.errors import Reason, RefusalError
 
 NODE_COUNTS = (1, 3, 5, 7)
 NODES_PATH = "/v1/admin/nodes"
+NODE_STORAGE_PATH = "/v1/admin/nodes/storage"
 NODE_URLS_PATH = "/v1/node-urls"
 
 MAX_HOST_LENGTH = 253
@@ -168,3 +169,10 @@ class TargetRequest(Message, frozen=True):
 class NodeSetStatus(Message, frozen=True):
     node_set: NodeSet
     pending_step: str | None  # None once the nodes are the target, and every blob survives a minority of them.
+
+
+class NodeStorage(Message, frozen=True):
+    """The ``[storage]`` settings of the running nodes that decide which blobs a new node deletes."""
+
+    retention_round_count: Count  # The longest among the serving nodes; 0 keeps all rounds.
+    archive_url: str  # Of the node that replies.

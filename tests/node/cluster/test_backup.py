@@ -11,14 +11,17 @@ from coframe.admin.backup import Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
 from coframe.admin.restored_pool import restore_pool
-from coframe.node.settings import read_settings_file, save_settings
+from coframe.node.settings import NodeOptions, read_settings_file, save_settings
 from coframe.protocol.backups import BACKUP_STATE_PATH
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.replay import bundle
 from coframe.replay.bundle import get_blob_path
+from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.options import StorageOptions
+from tests.node.cluster.metadata_cluster import wait_until
+from tests.node.cluster.test_restore import report_heads, run_command
 from tests.node.cluster.training_pool import TrainingPool
 
 
@@ -143,6 +146,56 @@ async def test_restored_nodes_hold_no_more_than_the_lost_ones(pool, tmp_path):
     with pytest.raises(CoframeError, match="capacity_bytes = 1000;"):
         restore_three_nodes("full", capacity_bytes=1000)
     assert not (tmp_path / "full").exists()
+
+
+def copy_pool_directory(pool, path, **options):
+    shutil.copytree(pool.directory, path, ignore=shutil.ignore_patterns("data"))
+    save_settings(path / "node-0", replace(read_settings_file(path / "node-0"), storage=StorageOptions(**options)))
+    return path
+
+
+async def test_restore_gives_up_no_blob_of_the_archive(pool, tmp_path):
+    await write_backup(pool.administrator, tmp_path / "backup")
+    backup, archive_url = Backup(tmp_path / "backup"), str(tmp_path / "archive")
+    for blob in (blobs := backup.read_last_report().list_submitted_blobs()):
+        (path := tmp_path / "archive" / format_key(blob)).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(backup.read_blob(blob))
+    flip_bit(tmp_path / "archive" / format_key(blobs[0]))
+    restore_pool(backup, copy_pool_directory(pool, tmp_path / "current", archive_url=archive_url), tmp_path / "new")
+    pieces = tmp_path.glob("new/node-0/data/blobs/pieces-v1/submission/*/*")
+    assert [path.name[:64] for path in pieces] == [blobs[0].digest]
+    outdated = copy_pool_directory(pool, tmp_path / "outdated", archive_url=archive_url, retention_round_count=1)
+    with pytest.raises(CoframeError, match="would delete archived deltas"):
+        restore_pool(backup, outdated, tmp_path / "refused")
+
+
+async def test_expired_submissions_are_not_lost_after_a_restore(pool_path, tmp_path):
+    options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=StorageOptions(retention_round_count=1))
+
+    async def has_deleted_first_round() -> bool:
+        return not any(pool_path.glob("node-0/data/blobs/pieces-v1/submission/1/*"))
+
+    async def has_checked_all_rounds() -> bool:
+        status = read_maintenance_status(restored_path / "node-0/data/blobs")
+        return bool(status and (status.lost_count or status.is_repair_complete))
+
+    async with TrainingPool(pool_path, 1, 1, options=options) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+            await pool.run_round(2)
+            await wait_until(has_deleted_first_round)
+            await write_backup(pool.administrator, tmp_path / "backup")
+            await pool.run_round(3)
+        source, restored_path = copy_pool_directory(pool, tmp_path / "source"), pool_path.with_name("restored")
+        restore_pool(Backup(tmp_path / "backup"), source, restored_path)
+        async with LocalCluster(restored_path):
+            await wait_until(has_checked_all_rounds)
+            assert read_maintenance_status(restored_path / "node-0/data/blobs").lost_count == 0
+            await report_heads(pool, "a")
+            await run_command(restored_path, "reconcile")
+            # Round 2 expired after the backup. The lost nodes would have deleted it from an archive.
+            assert (await write_backup(pool.administrator, tmp_path / "next"))[0].expired_round == 2
 
 
 async def test_export_refuses_a_manifest_that_no_reader_accepts(pool, tmp_path, monkeypatch):

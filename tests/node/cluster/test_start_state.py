@@ -161,11 +161,26 @@ async def test_a_restored_node_ignores_the_write_ahead_log_of_a_surviving_machin
 def test_a_damaged_node_set_is_refused_but_not_an_interrupted_write(directory):
     save_node_set(directory.path, node_set := replace(read_node_set(directory.path), generation=1))
     prepare_stored_state(directory)
-    save_node_set_hashes(directory.path, encode_message(replace(node_set, generation=2)))
+    save_node_set_hashes(directory.path, replace(node_set, generation=2))
     prepare_stored_state(directory)
     (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(replace(node_set, generation=5)))
     with pytest.raises(CoframeError, match="is damaged"):
         prepare_stored_state(directory)
+
+
+@pytest.mark.parametrize("hashed_generation", [0, 1])
+def test_a_node_set_that_an_earlier_release_saved_without_hashes_is_accepted(directory, hashed_generation):
+    node_set, path = read_node_set(directory.path), directory.path / NODE_SET_FILE_NAME
+    save_node_set_hashes(directory.path)  # As after `pool restore`.
+    if hashed_generation:  # As after `pool add-node`.
+        save_node_set(directory.path, replace(node_set, generation=hashed_generation))
+    path.write_bytes(encode_message(later := replace(node_set, generation=3, worker_generation=3)))
+    prepare_stored_state(directory)
+    assert read_node_set(directory.path) == later
+    for damaged in (replace(later, generation=7), replace(later, worker_generation=7)):
+        path.write_bytes(encode_message(damaged))
+        with pytest.raises(CoframeError, match="is damaged"):
+            prepare_stored_state(directory)
 
 
 class ResetClock(datetime):

@@ -11,10 +11,12 @@ from coframe.audit.coverage import check_audit_coverage
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
+from coframe.cli.pool.stale_gates import find_stale_gates, record_stale_gates
 from coframe.formats import get_round_format
 from coframe.formats.budget import describe_shortening
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.config_files import ConfigError, read_toml
+from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.pool_file import apply_sources, describe_config, format_config, list_changes
@@ -39,6 +41,12 @@ def configure_pool(
     async def set_config(client: PoolClient, settings: PoolSettings) -> PoolSettings:
         before = await client.download_message(settings.config, PoolConfig)
         after = apply_sources(before, sources)
+        file_gates = sources[0][0].get("gates", {}) if path and _is_saved_copy(before, sources[0][0]) else {}
+        if stale := find_stale_gates(credentials, after, file_gates):
+            gates = {key: value for key, value in file_gates.items() if key not in stale.values}
+            after = apply_sources(before, [(sources[0][0] | {"gates": gates}, str(path)), *sources[1:]])
+            names = ", ".join(stale.values)
+            click.echo(f"Ignoring an earlier recipe's gates in {path}: {names}. --set applies such a value.", err=True)
         if after.rounds.quorum > before.rounds.quorum:
             await _check_quorum(client, before.rounds.quorum, after.rounds.quorum, is_forced)
         if validation_logs is not None:
@@ -49,6 +57,8 @@ def configure_pool(
             from coframe.cli.pool.recalibration import recalibrate_config
 
             after = await recalibrate_config(client, before, after, _list_given_gates(before, sources))
+            recipe_hash = stale.recipe_hash if stale else hash_message(before.recipe)
+            record_stale_gates(credentials, recipe_hash, after, file_gates)
         attempts.append((before, after))
         return settings if after == before else replace(settings, config=await client.put_config(after))
 
@@ -72,7 +82,7 @@ def configure_pool(
 
         warn_of_site_limits(after)
     if path and "gates" in sources[0][0] and after.recipe != before.recipe:
-        click.echo(f"{path} holds the previous recipe's gates. Save it again before you apply it again.", err=True)
+        click.echo(f"{path} holds the previous recipe's gates. Save it again before you edit or share it.", err=True)
     if as_json:
         print_json(describe_config(after))
     elif not sources and validation_logs is None:
@@ -83,15 +93,13 @@ def configure_pool(
         click.echo("The pool already has these values.")
 
 
+def _is_saved_copy(config: PoolConfig, tables: dict[str, Any]) -> bool:
+    return "format_version" in tables or describe_config(config)["gates"].keys() <= tables.get("gates", {}).keys()
+
+
 def _list_given_gates(config: PoolConfig, sources: Sequence[tuple[dict[str, Any], str]]) -> set[str]:
     """A saved copy of the configuration repeats every gate, so in it only a changed value counts as given."""
-    all_keys = describe_config(config)["gates"].keys()
-    return {
-        key
-        for tables, _ in sources
-        if "format_version" not in tables and not all_keys <= tables.get("gates", {}).keys()
-        for key in tables.get("gates", {})
-    }
+    return {key for tables, _ in sources if not _is_saved_copy(config, tables) for key in tables.get("gates", {})}
 
 
 async def _check_quorum(client: PoolClient, current_quorum: int, quorum: int, is_forced: bool) -> None:

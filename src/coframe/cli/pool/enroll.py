@@ -1,7 +1,6 @@
 """``coframe pool enroll``."""
 
 import re
-import secrets
 import shlex
 import sys
 from collections.abc import Mapping, Sequence
@@ -15,8 +14,9 @@ from coframe.admin.node_changes import fetch_node_status
 from coframe.cli.addresses import DEFAULT_FIRST_PORT, parse_address
 from coframe.cli.client import change_members, run_with_checkpoint
 from coframe.cli.output import print_json, print_table, write_csv
+from coframe.cli.pool.invitation_seed import SEED_FILE_NAME, hold_invitation_seed
 from coframe.cli.pool.roster import RosterEntry, load_roster, parse_entry
-from coframe.protocol.encoding import hash_bytes
+from coframe.protocol.encoding import derive_bytes, encode_message, hash_bytes
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member, Role, has_enrollment, hash_replaced_members
 from coframe.protocol.nodes import format_url
@@ -71,6 +71,7 @@ async def _enroll_entries(
     output_directory: Path,
     is_reissue: bool,
     addresses: Sequence[tuple[str, int]],
+    seed: bytes = b"",
 ) -> list[Enrollment]:
     """Enroll the entries that are new. A repeated call changes nothing, so an interrupted one can be rerun."""
     existing = {member.name.casefold(): member for member in await client.list_members()}
@@ -78,6 +79,12 @@ async def _enroll_entries(
         if is_reissue and entry.name == client.credentials.name:
             raise CoframeError(f"{entry.name!r} is the caller; use `coframe pool rotate-key` to replace its key")
         _check_entry(entry, existing.get(entry.name.casefold()), is_reissue)
+    has_invitations = any(
+        entry.public_key is None and (is_reissue or entry.name.casefold() not in existing) for entry in entries
+    )
+    if not seed and (has_invitations or (output_directory / SEED_FILE_NAME).exists()):
+        with hold_invitation_seed(output_directory) as seed:  # The run that held it may have changed the members.
+            return await _enroll_entries(client, entries, output_directory, is_reissue, addresses, seed)
 
     identity, node_set = client.credentials.identity, (await fetch_node_status(client)).node_set
     tls = identity.ca_certificate is not None
@@ -96,7 +103,10 @@ async def _enroll_entries(
             enrollments.append(Enrollment(entry.name, role, f"already {state}", None))
             continue
         if entry.public_key is None:
-            token, path = secrets.token_bytes(32), output_directory / _format_file_name(entry.name)
+            # ``previous`` has the hash of the invitation that a reissue replaces, so the new token differs from it.
+            parts = identity.public_key.encode(), entry.name.encode(), encode_message(previous) if previous else b""
+            token = derive_bytes("invitation token", seed, role.encode(), *parts, length=32)
+            path = output_directory / _format_file_name(entry.name)
             if (other := invitations.get(path.name)) is not None:
                 raise CoframeError(f"{entry.name!r} and {other.name!r} would share the file {path}; change one name")
             invitations[path.name] = Invitation(identity, entry.name, role, token.hex())

@@ -7,19 +7,22 @@ from contextlib import suppress
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from coframe.admin import node_changes
 from coframe.admin.interrupted_changes import finish_change, start_change
 from coframe.admin.key_rotation import AuthorityStep, rotate_certificates
-from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME
+from coframe.admin.node_storage import fetch_node_storage
+from coframe.admin.pool_directory import ADMIN_DIRECTORY_NAME, list_node_directories
 from coframe.admin.ports import is_local
 from coframe.cli.addresses import parse_hosts
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, print_table
 from coframe.node.node_directory import get_node_directory
+from coframe.node.settings import SETTINGS_FILE_NAME, read_settings_file
 from coframe.protocol.errors import CoframeError, UnavailableError
-from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus, format_url
-from coframe.protocol.status import STATUS_PATH, Durability, PoolStatus
+from coframe.protocol.nodes import NodeAddress, NodeSet, NodeSetStatus, NodeStorage, format_url
+from coframe.protocol.status import STATUS_PATH, Durability, NodeStatus, PoolStatus
 from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.transport import PoolClient
 from coframe.storage.blobs.layout import get_fault_tolerance
@@ -33,32 +36,59 @@ def _describe_role(node_set: NodeSet, address: NodeAddress) -> str:
     return "joining" if address in node_set.target else "draining"
 
 
-async def _wait_for_change(client: PoolClient) -> NodeSetStatus:
-    status, reported_step = await node_changes.fetch_node_status(client), None
+def _is_node_repaired(node: NodeStatus) -> bool:
+    """A lost blob keeps the repair incomplete for ever, so it counts as ended once no other blob lacks a piece."""
+    if not node.is_available or node.health is None or (check := node.health.maintenance) is None:
+        return False
+    return check.is_repair_complete or bool(check.lost_count and check.is_conclusive and not check.missing_blob_count)
+
+
+async def _fetch_progress(client: PoolClient) -> tuple[NodeSetStatus, Durability | None]:
+    """Return the durability too, unless the node set has a pending step.
+
+    A replacement at the old address does not change the node set, so only the nodes' checks show its progress.
+    """
+    status = await node_changes.fetch_node_status(client)
+    if status.pending_step is not None:
+        return status, None
+    pool_status = await client.request("GET", STATUS_PATH, PoolStatus)
+    durability, indices = (
+        pool_status.durability,
+        [node.index for node in pool_status.nodes if not _is_node_repaired(node)],
+    )
+    if indices and durability.tolerated_failure_count < get_fault_tolerance(status.node_set.serving_count):
+        absent = [node.index for node in pool_status.nodes if not node.is_available]
+        step = f"waiting for nodes {absent or indices} to {'serve' if absent else 'check and repair their blobs'}"
+        status = replace(status, pending_step=step)
+    return status, durability
+
+
+async def _wait_for_change(client: PoolClient) -> tuple[NodeSetStatus, Durability | None]:
+    (status, durability), reported_step = await _fetch_progress(client), None
     while status.pending_step is not None:
         if status.pending_step != reported_step:
             click.echo(f"Pending: {status.pending_step}.", err=True)
         reported_step = status.pending_step
         await asyncio.sleep(POLL_INTERVAL_S)
         try:
-            status = await node_changes.fetch_node_status(client)
+            status, durability = await _fetch_progress(client)
         except UnavailableError as error:
             click.echo(f"Still waiting: {error}", err=True)
-    return status
+    return status, durability
 
 
 async def _fetch_durability(client: PoolClient) -> Durability | None:
     return (await client.request("GET", STATUS_PATH, PoolStatus)).durability
 
 
-async def _wait_without_loss(client: PoolClient) -> NodeSetStatus:
+async def _wait_without_loss(client: PoolClient) -> tuple[NodeSetStatus, Durability | None]:
     before = await _fetch_durability(client)
-    status = await _wait_for_change(client)
-    if (after := await _fetch_durability(client)) is not None and after.lost_blob_count:
+    status, after = await _wait_for_change(client)
+    if after is not None and after.lost_blob_count:
         if before is not None and after.lost_blob_count > before.lost_blob_count:
             raise CoframeError(f"blobs were lost during the change; erase no old disk. {after.description}")
         click.echo(f"warning: {after.description}", err=True)
-    return status
+    return status, after
 
 
 def _update_node_urls(credentials: Path, node_set: NodeSet) -> None:
@@ -71,7 +101,7 @@ def _update_node_urls(credentials: Path, node_set: NodeSet) -> None:
 
 
 def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
-    status = run_with_client(credentials, _wait_without_loss if should_wait else node_changes.fetch_node_status)
+    status, durability = run_with_client(credentials, _wait_without_loss if should_wait else _fetch_progress)
     node_set = status.node_set
     _update_node_urls(credentials, node_set)
     if as_json:
@@ -80,9 +110,10 @@ def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
     nodes = sorted(dict.fromkeys([*enumerate(node_set.nodes), *enumerate(node_set.target)]), key=lambda item: item[0])
     rows = [(index, address.host, address.api_port, _describe_role(node_set, address)) for index, address in nodes]
     print_table([">Node", "Host", ">API port", "Role"], rows)
-    if status.pending_step is None:
-        count = node_set.serving_count
-        click.echo(f"No change is pending. The pool can lose {get_fault_tolerance(count)} of {count} nodes.")
+    if status.pending_step is None and durability is not None:
+        margin, count = durability.tolerated_failure_count, node_set.serving_count
+        reason = f" {durability.description}" if margin < get_fault_tolerance(count) else ""
+        click.echo(f"No change is pending. The pool can lose {margin} of {count} nodes.{reason}")
     else:
         command = f"coframe pool nodes --wait -c {shlex.quote(str(credentials))}"
         click.echo(f"Pending: {status.pending_step}. Follow it with: {command}")
@@ -101,6 +132,23 @@ async def _find_interrupted_change(
     return status.node_set
 
 
+def _report_retention(path: Path, *expected_counts: int) -> None:
+    """Name the retention of the new node in ``path`` if it differs from any of ``expected_counts``."""
+    count = read_settings_file(path).storage.retention_round_count
+    if other_counts := set(expected_counts) - {count}:
+        click.echo(
+            f"warning: {path / SETTINGS_FILE_NAME} has retention_round_count = {count}, not {min(other_counts)}, which "
+            "the pool directory and the running nodes do not both confirm. The longest setting applies to the whole "
+            "pool, and 0 keeps all rounds; edit the file if older rounds may be deleted.",
+            err=True,
+        )
+
+
+def _list_retention_counts(pool_directory: Path, node_index: int, running: NodeStorage | None) -> list[int]:
+    copy = read_settings_file(node_changes.find_settings_source(pool_directory, node_index)).storage
+    return [item.retention_round_count for item in (copy, running) if item is not None]
+
+
 def add_nodes(
     pool_directory: Path,
     hosts: Sequence[str],
@@ -110,10 +158,12 @@ def add_nodes(
     as_json: bool,
 ) -> None:
     credentials, addresses = credentials or pool_directory / ADMIN_DIRECTORY_NAME, parse_hosts(hosts)
+    retention_counts: list[int] = []
 
     async def request_growth(client: PoolClient) -> NodeSet:
         is_relative = node_count is None and not addresses
         requested = await _find_interrupted_change(client, pool_directory, True, node_count, is_relative)
+        retention_counts.extend(_list_retention_counts(pool_directory, 0, await fetch_node_storage(client)))
         if requested is None:
             return await node_changes.add_nodes(client, pool_directory, addresses, node_count)
         if requested.serving_count == len(requested.target) and set(addresses) <= set(requested.target):
@@ -125,6 +175,7 @@ def add_nodes(
     node_set = run_with_client(credentials, request_growth)
     for index in range(node_set.serving_count, len(node_set.target)):
         path = get_node_directory(pool_directory, index)
+        _report_retention(path, *retention_counts)
         if is_local(node_set.target):
             click.echo(
                 f"Unless `cluster up` is running, start node {index}: coframe node run {shlex.quote(str(path))}",
@@ -157,14 +208,28 @@ def remove_nodes(
 def replace_node(
     pool_directory: Path, node_index: int, output_directory: Path, host: str | None, credentials: Path | None
 ) -> None:
-    if host is None:
-        node_changes.write_replacement_node(pool_directory, node_index, output_directory)
+    credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
+    address = None if host is None else parse_hosts([host])[0]
+    list_node_directories(pool_directory)  # Raises for any other directory.
+
+    async def fetch_storage(client: PoolClient) -> NodeStorage | None:
+        node_changes.check_pool_directory(client, pool_directory)
+        return await fetch_node_storage(client)
+
+    running = None
+    with suppress(CoframeError, OSError):  # Without ``host``, the command needs neither credentials nor a running pool.
+        running = run_with_client(credentials, fetch_storage)
+    retention_counts = _list_retention_counts(pool_directory, node_index, running)
+    if address is None:
+        node_changes.write_replacement_node(pool_directory, node_index, output_directory, running)
     else:
-        [address] = parse_hosts([host])
-        run_with_client(
-            credentials or pool_directory / ADMIN_DIRECTORY_NAME,
+        node_set = run_with_client(
+            credentials,
             lambda client: node_changes.move_node(client, pool_directory, node_index, address, output_directory),
         )
+        if node_set.serving_count == len(node_set.nodes) == len(node_set.target):
+            finish_change(pool_directory)  # The next `add-node` or `remove-node` repeats no earlier one.
+    _report_retention(output_directory, *retention_counts)
     command = f"coframe node run {shlex.quote(str(output_directory))}"
     click.echo(f"Start it at {host or f'the address of node {node_index}'}: {command}")
 

@@ -7,6 +7,7 @@ import click
 from msgspec.structs import replace
 
 from coframe.cli.client import check_revision_number, run_with_checkpoint, run_with_client
+from coframe.cli.pool.started_commands import StartedAbort, StartedRevert
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
@@ -17,15 +18,40 @@ from coframe.site.transport import PoolClient
 UPDATE_ATTEMPT_COUNT = 3
 
 
+async def _is_revert_requested(client: PoolClient, credentials: Path, started: StartedRevert) -> bool:
+    """Return whether the revert of ``started`` is pending. Raises ``CoframeError`` if a round has completed it."""
+    settings = await client.get_settings()
+    for signed in await client.list_revisions(started.head_revision + 1):
+        if started.revision == signed.message.base_revision < signed.message.number - 1:
+            StartedRevert.delete_record(credentials)
+            raise CoframeError(
+                f"an interrupted command has already reverted round {signed.message.round_number} to revision "
+                f"{started.revision}, so nothing was changed; run the command again for a further revert"
+            )
+    return settings.revert_to == started.revision and hash_message(settings) != started.settings_hash
+
+
 def revert_pool(revision: int | None, credentials: Path, is_cancelled: bool) -> None:
     if (revision is None) != is_cancelled:
         raise CoframeError("give either a revision or --cancel")
 
     async def set_revert(client: PoolClient, settings: PoolSettings) -> PoolSettings:
-        check_revision_number(revision, (await client.get_head()).message.number)
+        check_revision_number(revision, head_revision := (await client.get_head()).message.number)
+        if revision is not None:
+            StartedRevert(revision, head_revision, hash_message(settings)).save_record(credentials)
         return replace(settings, revert_to=revision)
 
+    started = StartedRevert.load_record(credentials)
+    if (
+        started is not None
+        and started.revision == revision
+        and run_with_checkpoint(credentials, lambda client: _is_revert_requested(client, credentials, started))
+    ):
+        StartedRevert.delete_record(credentials)
+        click.echo(f"An interrupted command has already requested the revert to revision {revision}. It is pending.")
+        return
     update_settings(credentials, set_revert, is_revert=revision is not None)
+    StartedRevert.delete_record(credentials)
     base = "the newest revision" if revision is None else f"revision {revision}"
     click.echo(f"The next round starts from the weights of {base}. A round that is open now ends as usual.")
 
@@ -49,13 +75,23 @@ def resume_pool(credentials: Path) -> None:
 
 def abort_round(credentials: Path) -> None:
     async def request_abort(client: PoolClient) -> RoundResult:
-        status = await client.get_round()
+        status, started = await client.get_round(), StartedAbort.load_record(credentials)
         if status.record is None or status.phase == "ended":
+            StartedAbort.delete_record(credentials)
             raise CoframeError("no round is in progress")
-        target = f"/v1/admin/rounds/{status.record.message.round_number}/abort"
+        round_number = status.record.message.round_number
+        if started is not None and started.round_number < round_number:
+            StartedAbort.delete_record(credentials)
+            raise CoframeError(
+                f"round {started.round_number}, which an interrupted command was to abort, has ended, so nothing was "
+                f"changed; run the command again to abort round {round_number}"
+            )
+        StartedAbort(round_number).save_record(credentials)
+        target = f"/v1/admin/rounds/{round_number}/abort"
         return (await client.request("POST", target, Signed[RoundResult])).message
 
     result = run_with_client(credentials, request_abort)
+    StartedAbort.delete_record(credentials)
     if result.skip is None or result.skip.reason is not Reason.ROUND_ABORTED:
         raise CoframeError(
             f"round {result.round_number} ended by itself first; the head is revision {result.head_revision}"

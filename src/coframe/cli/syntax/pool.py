@@ -39,7 +39,7 @@ _POOL_DIRECTORY_ARGUMENT = Argument(["pool_directory"], type=DIRECTORY, help="Th
 _ADMIN_CREDENTIALS_OPTION = Option(
     ["--credentials", "-c"], type=DIRECTORY, help="An administrator's credentials; by default POOL_DIRECTORY/admin."
 )
-_WAIT_OPTION = Option(["--wait", "should_wait"], is_flag=True, help="Return only once no change is pending.")
+_WAIT_OPTION = Option(["--wait", "should_wait"], is_flag=True, help="Return only once no change or repair is pending.")
 _NAMES_ARGUMENT = Argument(["names"], metavar="NAME...", nargs=-1, required=True, help="The names of members.")
 
 _SETUP_COMMANDS = (

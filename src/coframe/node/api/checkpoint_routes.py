@@ -2,9 +2,12 @@
 
 from contextlib import suppress
 
+from msgspec import UNSET
+
 from coframe.node.api.calls import ANY_ROLE, STATUS_READER_ROLES, Call, Route
 from coframe.node.api.context import ApiContext
 from coframe.node.state.ledger import RoundState
+from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX, get_longest_retention
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.checkpoints import CHECKPOINT_REVISION_COUNT, Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
@@ -73,7 +76,12 @@ async def get_checkpoint(call: Call, member: Member) -> EncryptedCheckpoint | No
 async def get_backup_state(call: Call, _: Member) -> Signed[BackupState]:
     ledger = call.context.ledger
     opened_round = (await ledger.get_state()).round_number
-    state = BackupState(tuple(await ledger.list_members()), await ledger.get_settings(), opened_round)
+    runtime = call.context.runtime
+    retention = get_longest_retention(await runtime.metadata.get_prefix(RETENTION_PREFIX), runtime.settings.node_count)
+    expired_round = int(await runtime.metadata.get(EXPIRED_ROUND_KEY) or 0) or UNSET
+    state = BackupState(
+        tuple(await ledger.list_members()), await ledger.get_settings(), opened_round, expired_round, retention
+    )
     return call.context.runtime.signing_key.sign_message(state)
 
 

@@ -15,9 +15,18 @@ from coframe.node.etcd.supervisor_api import fetch_statuses
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import NodeRuntime
 from coframe.node.state.node_set import fetch_node_set, swap_node_set
+from coframe.node.state.retention import RETENTION_PREFIX, get_longest_retention
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
 from coframe.protocol.members import Member
-from coframe.protocol.nodes import NODES_PATH, NodeSet, NodeSetStatus, TargetRequest, format_url
+from coframe.protocol.nodes import (
+    NODE_STORAGE_PATH,
+    NODES_PATH,
+    NodeSet,
+    NodeSetStatus,
+    NodeStorage,
+    TargetRequest,
+    format_url,
+)
 
 
 async def _fetch_current_node_set(runtime: NodeRuntime) -> NodeSet:
@@ -41,6 +50,11 @@ async def fetch_node_set_status(runtime: NodeRuntime) -> NodeSetStatus:
 async def get_nodes(call: Call, _: Member) -> NodeSetStatus:
     status = await fetch_node_set_status(call.context.runtime)
     return NodeSetStatus(status.node_set, status.pending_step or await describe_pending_announcement(call.context))
+
+
+async def get_node_storage(call: Call, _: Member) -> NodeStorage:
+    settings, records = call.context.runtime.settings, await call.context.runtime.metadata.get_prefix(RETENTION_PREFIX)
+    return NodeStorage(get_longest_retention(records, settings.node_count), settings.storage.archive_url)
 
 
 async def put_target(call: Call, _: Member) -> NodeSet:
@@ -67,5 +81,6 @@ async def put_target(call: Call, _: Member) -> NodeSet:
 ROUTES = [
     *address_routes.ROUTES,
     Route("GET", NODES_PATH, STATUS_READER_ROLES, get_nodes),
+    Route("GET", NODE_STORAGE_PATH, ADMINISTRATOR_ROLE, get_node_storage),
     Route("PUT", NODES_PATH, ADMINISTRATOR_ROLE, put_target),
 ]

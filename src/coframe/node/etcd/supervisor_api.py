@@ -14,17 +14,26 @@ from coframe.node.etcd.guard import MemberStatus
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
 from coframe.protocol.encoding import decode_message, encode_message
-from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.errors import CoframeError, RefusalError, UnavailableError
 from coframe.protocol.nodes import NodeAddress, NodeSet
 from coframe.storage.metadata.gateway import EtcdGateway
 
 STATUS_PATH = "/status"
 NODE_SET_PATH = "/node-set"
+NODE_INDEX_HEADER = "Coframe-Node-Index"  # Of the node that sends a status. Releases before 0.4.0 omit it.
 STATUS_TIMEOUT_S = 1.0
 # A ValueError comes from a malformed host, which 0.2.0 accepted into the node set.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError, ValueError)
 
 OwnCalls = Mapping[str, Callable[[bytes], Awaitable[object]]]
+
+
+class OtherNodeError(CoframeError):
+    """A node with another index answers at the address, as one that the pool has removed does until it is stopped."""
+
+    def __init__(self, actual_index: str, expected_index: int, status: MemberStatus) -> None:
+        super().__init__(f"node {actual_index} answers at the address of node {expected_index}")
+        self.status = status
 
 
 @asynccontextmanager
@@ -39,7 +48,8 @@ async def serve_supervisor_api(
     """``own_calls`` has the methods of ``supervisor_calls.py``. Each gets the request's body."""
 
     async def handle_status(_request: web.Request) -> web.Response:
-        return web.Response(body=encode_message(get_status()), content_type="application/json")
+        headers = {NODE_INDEX_HEADER: str(settings.node_index)}
+        return web.Response(body=encode_message(get_status()), content_type="application/json", headers=headers)
 
     async def handle_node_set(request: web.Request) -> web.Response:
         adopt_node_set(decode_message(await request.read(), NodeSet))
@@ -80,14 +90,16 @@ def open_status_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
 async def fetch_replies(session: aiohttp.ClientSession, nodes: Sequence[NodeAddress]) -> list[MemberStatus | Exception]:
     """Return every node's status, or the error if it does not reply within ``STATUS_TIMEOUT_S``."""
 
-    async def fetch_reply(node: NodeAddress) -> MemberStatus | Exception:
+    async def fetch_reply(index: int, node: NodeAddress) -> MemberStatus | Exception:
         try:
             async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(node.supervisor_url + STATUS_PATH) as response:
-                return decode_message(await response.read(), MemberStatus)
+                status = decode_message(await response.read(), MemberStatus)
+                actual_index = response.headers.get(NODE_INDEX_HEADER, str(index))
+                return status if actual_index == str(index) else OtherNodeError(actual_index, index, status)
         except (*CONNECTION_ERRORS, RefusalError) as error:
             return error
 
-    return list(await asyncio.gather(*map(fetch_reply, nodes)))
+    return list(await asyncio.gather(*map(fetch_reply, range(len(nodes)), nodes)))
 
 
 async def send_node_set(session: aiohttp.ClientSession, node: NodeAddress, node_set: NodeSet) -> None:

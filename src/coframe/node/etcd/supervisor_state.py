@@ -13,7 +13,7 @@ from coframe.concurrency.tasks import Notifier
 from coframe.node.certificates import append_advice, describe_invalid_certificate
 from coframe.node.etcd.guard import MemberStatus
 from coframe.node.etcd.steps import ResizingStep
-from coframe.node.etcd.supervisor_api import fetch_replies, send_node_set
+from coframe.node.etcd.supervisor_api import OtherNodeError, fetch_replies, send_node_set
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings, is_listed, read_node_set, save_node_set
 from coframe.protocol.nodes import NodeAddress, NodeSet
@@ -89,6 +89,8 @@ class SupervisorState:
                 self._peer_certificate_problem = f"node {index}'s certificate is invalid: {reply.certificate_error}"
             elif isinstance(reply, MemberStatus):
                 self.adopt_node_set(reply.node_set or None)
+            elif isinstance(reply, OtherNodeError):
+                self.adopt_node_set(reply.status.node_set or None)
             statuses.append(reply if isinstance(reply, MemberStatus) else None)
         if is_listed(self.settings, tuple(nodes)):
             own_reply = statuses[self.settings.node_index]
@@ -96,6 +98,7 @@ class SupervisorState:
                 self.member.run_id,
                 self.member.state,
             )
+            self.has_duplicate |= isinstance(replies[self.settings.node_index], OtherNodeError)
             statuses[self.settings.node_index] = self.build_status()
         return statuses
 

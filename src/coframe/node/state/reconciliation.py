@@ -32,6 +32,7 @@ from coframe.node.state.ledger import (
 )
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
+from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.node.state.rollback_check import TRUSTED_DISKS_REASON, is_state_behind
 from coframe.protocol.api import MAX_PAGE_SIZE, PoolSettings
 from coframe.protocol.blobs import BlobRef, describe_blob
@@ -49,6 +50,7 @@ RESTORE_PREFIX = "restore/"
 REPORT_PREFIX = RESTORE_PREFIX + "sites/"  # A site's name to the newest revision number that it knows of.
 DISMISSED_PREFIX = RESTORE_PREFIX + "dismissed/"  # The members that the administrator has revoked in the restored pool.
 WEIGHTS_PREFIX = RESTORE_PREFIX + "weights/"  # A revision's number to the weights that a site has supplied.
+BACKUP_RETENTION_KEY = RESTORE_PREFIX + "retention"  # In decimal: the pool's ``retention_round_count`` at the backup.
 LOST_ROUND_CONCURRENCY = 8
 OLD_DISKS_REASON = "it was recovered from old disks; run `coframe pool reconcile`"
 
@@ -468,6 +470,10 @@ class Reconciliation:
             # Sites hold the real record of the last round, and would take another one for a reissued round.
             record = state.record if state.record and state.record.round_number == lost_rounds[-1] else report.record
             puts[STATE_KEY] = encode_message(RoundState("ended", head, record, result=result))
+            if retention_count := int(await self._metadata.get(BACKUP_RETENTION_KEY) or 0):
+                # The lost nodes went on deleting expired rounds from the archive after the backup.
+                expired_round = int(await self._metadata.get(EXPIRED_ROUND_KEY) or 0)
+                puts[EXPIRED_ROUND_KEY] = b"%d" % max(expired_round, state.round_number - retention_count)
         expected = {RESTORE_KEY: encode_message(state), SETTINGS_KEY: encode_message(settings)}
         await self._metadata.transact(expected, puts, prefixes, [READ_ONLY_KEY])
 

@@ -11,6 +11,7 @@ from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.reconciliation import list_supplied_weights
 from coframe.node.state.records import Records
+from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX, get_longest_retention
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
@@ -20,8 +21,6 @@ from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
 from coframe.storage.metadata import MetadataStore
 
-RETENTION_PREFIX = "nodes/retention/"  # By node index, in decimal; absent for 0.
-EXPIRED_ROUND_KEY = "nodes/expired_round"  # In decimal: the newest round whose submissions a retention has deleted.
 REPORT_EVICTION_PREFIX = "nodes/report_eviction/"  # By node index: the node's release expects evicted reports.
 
 
@@ -43,8 +42,7 @@ class LedgerCatalog:
             with suppress(RefusalError):  # A pool whose metadata is full still needs its repair.
                 await self._metadata.transact({key: values.get(key)}, {key: value})
         values[key] = value
-        counts = [int(values.get(f"{RETENTION_PREFIX}{index}", 0)) for index in range(peers.node_count)]
-        return max(counts) if all(counts) else 0
+        return get_longest_retention(values, peers.node_count)
 
     async def _exchange_expired_round(self, round_number: int) -> int:
         """Record that the rounds up to ``round_number`` have expired, and return the newest that ever has."""

@@ -1,0 +1,13 @@
+# An outdated `nodes.hashes` kept an upgraded node from starting
+
+**IDs:** operator-c 6. **Found by:** a model testing the operator's tools. Its report was lost, so the trigger below was found again from a one-line summary.
+
+**How it showed.** This release's `replace-node --host` moved a node of a pool of 0.3.0. At its upgrade, the new node exited with "nodes.json does not match nodes.hashes".
+
+**Cause.** The command writes both files, and 0.3.0 then replaces only `nodes.json`. `add-node` and `restore` write the hashes too.
+
+**Fix.** `nodes.hashes` also has the generation. A valid node set with a higher one that differs in another field too is an earlier release's write, and the node hashes it again. Damage to one field is refused as before.
+
+**Test.** `tests/node/cluster/test_start_state.py::test_a_node_set_that_an_earlier_release_saved_without_hashes_is_accepted`.
+
+**Cost.** Damage that raises the generation and changes a second field to a valid value passes. A change that 0.3.0 started and cancelled can alter only the generation, which cannot be told from a bit flip; the node then exits and names the file to delete.
