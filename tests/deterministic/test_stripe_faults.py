@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import SUM_STRIPE_PATH
 from coframe.protocol.encoding import FORMAT_VERSION
+from coframe.protocol.errors import Reason, RefusalError
+from tests.deterministic.blobs import SimulatedBlobStore
 from tests.deterministic.control import SimulatedControlClient
 from tests.deterministic.evaluation import SimulatedContext
 from tests.deterministic.injection import replace_attributes
@@ -147,3 +149,22 @@ def test_reduction_whose_stripes_stop_arriving_is_taken_over():
         yield data, True
 
     assert len(run_round_with_slow_stripes(World(0, node_count=3), read_or_hang)) > 1
+
+
+@pytest.mark.parametrize(("node_count", "full_nodes", "slow_nodes"), [(3, {0}, {1}), (3, {0}, {0}), (5, {1, 2}, {4})])
+def test_slow_node_stores_the_revision_that_a_full_node_cannot(monkeypatch, node_count, full_nodes, slow_nodes):
+    initialize_store, put_local = SimulatedBlobStore.__init__, SimulatedBlobStore.put_local
+
+    def initialize_with_votes(store, *arguments):
+        initialize_store(store, *arguments)
+        store.peers.get_lagging_votes = lambda: frozenset(slow_nodes)
+
+    async def put_unless_full(store, *arguments):
+        if PROCESS.get().host in full_nodes:
+            raise RefusalError(Reason.STORAGE_FULL, "0 bytes are free")
+        return await put_local(store, *arguments)
+
+    monkeypatch.setattr(SimulatedBlobStore, "__init__", initialize_with_votes)
+    monkeypatch.setattr(SimulatedBlobStore, "put_local", put_unless_full)
+    # Each attempt outlasts SLOW_NODE_EXPIRY_S, so a vote that expires would not suffice.
+    assert run_round_with_slow_stripes(World(0, node_count=node_count), lambda data: read_slowly(data, duration_s=35))

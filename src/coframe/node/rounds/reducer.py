@@ -31,7 +31,7 @@ from coframe.node.rounds.stage_times import StageTimes
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.buffers import allocate_buffer
 from coframe.protocol.encoding import Bytes, Count, Message, decode_message
-from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError, UnavailableError
 from coframe.protocol.rounds import Submission
 from coframe.storage.blobs import BlobStore
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -284,7 +284,11 @@ class Reducer:
 
     async def _store_revision(self, plan: Plan, update: Bytes, weights: NDArray[np.int32]) -> Sequence[BlobRef]:
         store_blob = partial(self._blobs.put_local, BlobKind.REVISION, plan.round_number)
-        return await asyncio.gather(store_blob(update), store_blob(weights.data.cast("B")))
+        try:
+            return await asyncio.gather(store_blob(update), store_blob(weights.data.cast("B")))
+        except RefusalError:
+            self._peers.unstored_round_number = max(self._peers.unstored_round_number, plan.round_number)
+            raise
 
 
 def _get_stripe(active: ActiveRound, plan: Plan, node_index: int) -> Stripe:
