@@ -8,7 +8,11 @@ from coframe.node.dashboard.health import measure_health
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.rounds.peers import Heartbeat
 from coframe.node.runtime import open_runtime
+from coframe.node.settings import NodeOptions
+from coframe.storage.blobs import StorageOptions
+from coframe.storage.blobs.space import measure_directory_size
 from tests.node.cluster.test_pool_init import build_untrained_definition
+from tests.storage.blobs.store_cluster import wait_until
 
 
 @pytest.mark.parametrize(
@@ -27,3 +31,14 @@ async def test_health_reports_the_fullest_volume(tmp_path, monkeypatch, other_to
         monkeypatch.setattr(shutil, "disk_usage", measure_volume)
         health = measure_health(runtime, Heartbeat(True, False, True), False)
     assert (health.disk_free_bytes, health.disk_total_bytes) == expected
+
+
+async def test_health_reports_capacity_bytes_as_the_size_of_the_blob_volume(tmp_path):
+    options = NodeOptions(storage=StorageOptions(capacity_bytes=50_000_000))
+    create_pool(tmp_path / "pool", build_untrained_definition(), 1, options=options)
+    directory = NodeDirectory(tmp_path / "pool/node-0")
+    async with open_runtime(directory.path) as runtime:
+        expected_free_bytes = 50_000_000 - measure_directory_size(directory.blobs_directory)
+        await wait_until(lambda: runtime.blobs.directory.space.measure_free_bytes() == expected_free_bytes)
+        health = measure_health(runtime, Heartbeat(True, False, True), False)
+    assert (health.disk_free_bytes, health.disk_total_bytes) == (expected_free_bytes, 50_000_000)

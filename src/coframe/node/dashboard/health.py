@@ -27,11 +27,14 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) ->
     """Blocks for some milliseconds. The caller is a child of the node's supervisor."""
     directory = NodeDirectory(runtime.directory)
     disk = shutil.disk_usage(directory.blobs_directory if directory.blobs_directory.exists() else directory.path)
+    free_bytes, total_bytes, space = disk.free, disk.total, runtime.blobs.directory.space
+    with suppress(FileNotFoundError):  # These also apply ``capacity_bytes``.
+        free_bytes, total_bytes = space.measure_free_bytes(), space.measure_capacity()
     # Each directory may be a volume. That of the blobs grows, so another counts only if it is fuller by both measures.
     for path in filter(Path.exists, (directory.data_directory, directory.etcd_directory)):
         other = shutil.disk_usage(path)
-        if other.free < disk.free and other.free * disk.total < disk.free * other.total:
-            disk = other
+        if other.free < free_bytes and other.free * total_bytes < free_bytes * other.total:
+            free_bytes, total_bytes = other.free, other.total
     supervisor, resident_bytes = psutil.Process().parent() or psutil.Process(), 0
     for process in (supervisor, *supervisor.children()):
         with suppress(psutil.Error):
@@ -46,8 +49,8 @@ def measure_health(runtime: NodeRuntime, heartbeat: Heartbeat, is_full: bool) ->
     return NodeHealth(
         heartbeat.is_available,
         not is_full,
-        disk.free,
-        disk.total,
+        free_bytes,
+        total_bytes,
         resident_bytes,
         int(expires_at.timestamp()),
         maintenance,
