@@ -16,6 +16,7 @@ from coframe.storage.blobs.erasure import MAX_SHARD_COUNT
 from coframe.storage.blobs.file_io import run_disk_task
 from coframe.storage.blobs.layout import FULL_COPY, Holdings, Piece, count_tolerated_losses, get_fault_tolerance
 from coframe.storage.blobs.messages import ListPieces
+from coframe.storage.blobs.space import WriteClass
 from coframe.storage.blobs.store import BlobStore
 from coframe.storage.blobs.throttle import Throttle
 
@@ -100,6 +101,7 @@ class Repairer:
         self._node_count = store.peers.node_count
         self._silence_start_time: float | None = None  # Since when some readable node has not listed its pieces.
         self._listing_time = 0.0
+        self._max_shard_size = 0
 
     async def fetch_inventory(self, round_number: int) -> Inventory:
         peers = self._store.peers
@@ -144,7 +146,11 @@ class Repairer:
                 check.tolerated_loss_count = min(check.tolerated_loss_count, count_tolerated_losses(holdings))
 
     async def recode_blobs(self, blobs: Iterable[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
-        """Replace full copies and degraded writes with one shard a node. The round must have ended."""
+        """Replace full copies and degraded writes with one shard a node. The round must have ended.
+
+        A blob frees space only once every node has its shard, so disks that fill with shards of different blobs would
+        deadlock. The last space is therefore taken only to replace a piece, and only in the order of the node indices.
+        """
         # All nodes use one order, so that even nearly full disks complete some blob, which frees its full copies.
         for blob in sorted(blobs, key=lambda blob: blob.digest):
             holdings, piece = inventory.holdings[blob], self._store.get_at_rest_piece(blob)
@@ -152,13 +158,15 @@ class Repairer:
                 continue
             code = piece.data_shard_count
             own_codes = holdings.get(self._node_index, set())
+            self._max_shard_size = max(self._max_shard_size, 0 if code in own_codes else piece.size)
             # Nodes without a piece go first. If one of them is full, the others' shards would only take space.
             if own_codes - {code} and not holdings.keys() >= set(range(self._node_count)):
                 if own_codes >= {FULL_COPY, code} and code != FULL_COPY:
                     await self._drop_shard_beside_copy(piece)
                 check.is_work_left = True
                 continue
-            if code not in own_codes and not await self._add_piece(piece, holdings, check):
+            is_in_order = bool(own_codes) and all(code in holdings.get(index, ()) for index in range(self._node_index))
+            if code not in own_codes and not await self._add_piece(piece, holdings, check, is_in_order):
                 continue
             obsolete_codes = holdings[self._node_index] - {code}
             if all(code in holdings.get(node_index, ()) for node_index in range(self._node_count)):
@@ -173,8 +181,13 @@ class Repairer:
             if await run_disk_task(self._store.directory.confirm_piece, Piece(shard.blob, FULL_COPY)):
                 await run_disk_task(self._store.directory.delete_piece, shard)
 
-    async def _add_piece(self, piece: Piece, holdings: dict[int, set[int]], check: RoundCheck) -> bool:
+    async def _add_piece(
+        self, piece: Piece, holdings: dict[int, set[int]], check: RoundCheck, may_use_last_space: bool = True
+    ) -> bool:
         try:
+            if not may_use_last_space:  # An eighth of a small reserve does not hold a shard.
+                byte_count = piece.size + self._max_shard_size
+                await run_disk_task(self._store.directory.space.require_space, byte_count, WriteClass.RECODING)
             async with self._throttle.yield_to_traffic():
                 data = await self._store.read_blob(piece.blob)
                 await run_disk_task(self._store.directory.store_piece, piece, data)

@@ -21,6 +21,7 @@ class WriteClass(IntEnum):
 
     NEW_PAYLOAD = 8  # Also every stripe of a working copy.
     STARTED_PAYLOAD = 6  # A holder that refused a piece midway would force a code that takes more space.
+    RECODING = 5  # A shard that is out of node order. See ``Repairer.recode_blobs``.
     ANSWER = 4  # Also the repair of submissions. No write that a site causes goes below this.
     ESSENTIAL = 2  # Revisions, and the records of round 0.
     REPORT = 1  # It ends a round, also an aborted one. The last eighth is for etcd.
