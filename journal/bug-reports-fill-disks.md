@@ -6,7 +6,7 @@
 
 **Cause.** Reports were archived, but never evicted.
 
-**Fix.** Reports beyond 5% of the capacity are evicted, oldest first, and all but the newest two when a round does not fit and [nothing else is left to evict](bug-evicted-reports-need-the-archive.md). A report goes only after the rest of its round. Earlier releases would count an evicted report as missing, so eviction starts once every node has set `nodes/report_eviction/I`. `pool init` and docs/sizing.md count the reports, and say what a retention window keeps.
+**Fix.** Reports beyond 5% of the capacity are evicted, oldest first, and all but the newest two when a round does not fit and [nothing else is left to evict](bug-evicted-reports-need-the-archive.md). A report goes only after the rest of its round. Earlier releases would count an evicted report as missing, so eviction starts once [the upgrade is complete](bug-reports-evicted-during-upgrade.md). `pool init` and docs/sizing.md count the reports, and say what a retention window keeps.
 
 **Test.** `tests/storage/blobs/test_archive_faults.py::test_reports_take_a_bounded_share_of_the_disk`.
 

@@ -1,6 +1,7 @@
 """What the catalog lets maintenance delete although no current report omits it."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -8,6 +9,7 @@ from coframe.node.workers import maintenance_worker
 from coframe.node.workers.maintenance_worker import LedgerCatalog
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import Refusal
+from coframe.storage.metadata.checksums import STAGE_KEY
 
 
 @pytest.mark.parametrize(
@@ -51,3 +53,21 @@ async def test_only_this_pools_report_of_a_lost_round_names_submissions(monkeypa
     catalog = LedgerCatalog(None, SimpleNamespace(read_blob=read_report))
     catalog._ledger = SimpleNamespace(get_state=get_state, get_result=get_result)
     assert await catalog.list_lost_submissions(1, {"own", "other"}) == expected
+
+
+@pytest.mark.parametrize("is_upgrade_complete", [False, True])
+async def test_reports_are_evicted_only_once_no_node_can_return_to_an_earlier_release(is_upgrade_complete):
+    """The node has run this release in both cases."""
+    records = {STAGE_KEY: b"1"} if is_upgrade_complete else {}
+    metadata = SimpleNamespace(
+        get=AsyncMock(side_effect=records.get),
+        get_prefix=AsyncMock(
+            side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}
+        ),
+        transact=AsyncMock(side_effect=lambda _, puts: records.update(puts)),
+    )
+    blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(retention_round_count=0))
+    catalog = LedgerCatalog(metadata, blobs)
+    catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+    catalog._list_config_blobs = AsyncMock(return_value=[])
+    assert [(await catalog.get_progress()).may_evict_reports for _ in range(2)] == [is_upgrade_complete] * 2

@@ -20,8 +20,7 @@ from coframe.protocol.rounds import RoundReport
 from coframe.storage.blobs import BlobStore
 from coframe.storage.blobs.maintenance import Maintenance, PoolProgress, UnreadableReportError
 from coframe.storage.metadata import MetadataStore
-
-REPORT_EVICTION_PREFIX = "nodes/report_eviction/"  # By node index: the node's release expects evicted reports.
+from coframe.storage.metadata.checksums import STAGE_KEY
 
 
 class LedgerCatalog:
@@ -52,14 +51,10 @@ class LedgerCatalog:
                 await self._metadata.transact({EXPIRED_ROUND_KEY: value}, {EXPIRED_ROUND_KEY: b"%d" % round_number})
         return max(round_number, int(value or 0))
 
-    async def _exchange_report_eviction(self) -> bool:
-        """Publish that this node expects evicted reports, and return whether all nodes do."""
+    async def _check_report_eviction(self) -> bool:
+        """Return whether all nodes expect evicted reports. Until ``STAGE_KEY`` exists, one can return to 0.3.0."""
         if self._blobs.archive is not None and not self._may_evict_reports:
-            peers, values = self._blobs.peers, await self._metadata.get_prefix(REPORT_EVICTION_PREFIX)
-            if (key := f"{REPORT_EVICTION_PREFIX}{peers.node_index}") not in values:
-                with suppress(RefusalError):
-                    await self._metadata.transact({key: None}, {key: b"1"})
-            self._may_evict_reports = all(f"{REPORT_EVICTION_PREFIX}{i}" in values for i in range(peers.node_count))
+            self._may_evict_reports = await self._metadata.get(STAGE_KEY) is not None
         return self._may_evict_reports
 
     async def _list_config_blobs(self, config: BlobRef) -> list[BlobRef]:
@@ -82,7 +77,7 @@ class LedgerCatalog:
             state.phase == "closed",
             frozenset(filter(None, blobs_in_use)),
             await self._exchange_retention(),
-            may_evict_reports=await self._exchange_report_eviction(),
+            may_evict_reports=await self._check_report_eviction(),
         )
         return replace(progress, deleted_round_count=await self._exchange_expired_round(progress.expired_round_count))
 
