@@ -15,6 +15,6 @@
 
 **Tried or rejected.** The first version repaired into an emptied directory. The case of the move then lost 25 of 36 blobs: the directory was a detached volume's mount point, and the next mount hid the rebuilt pieces. A directory without `owner.json` is now left alone until a restart.
 
-**Test.** `tests/storage/blobs/test_margin.py`, with a seeded campaign on 3 and 5 stores in one process, `tests/node/cluster/test_failure_margin.py` and `tests/administration/test_full_node.py`.
+**Test.** `tests/storage/blobs/test_margin.py`, with a seeded campaign on 3 and 5 stores in one process, `tests/node/cluster/test_failure_margin.py` and `tests/administration/test_full_node.py`. [A campaign on real nodes](storage-campaigns.md) is `tests/node/cluster/test_margin_campaign.py`.
 
 **Cost.** The margin reads 0 more often: during any check, and on disks without room for a degraded round. The status asks each node for its free space, for up to 2 s. No message has a new field, because earlier releases refuse those; they read -2 as no margin.

@@ -12,6 +12,7 @@ The summary can also mean both faults on one node. That did not reproduce: at 0.
 
 **Rejected.** The vote of `record_lag` expires, and its expiry would cancel a reduction that waits for the slow link.
 
-**Test.** `tests/deterministic/test_stripe_faults.py::test_slow_node_stores_the_revision_that_a_full_node_cannot`. With the fix, the real nodes published 28 s after the opening, under both faults.
+**Test.** `tests/deterministic/test_stripe_faults.py::test_slow_node_stores_the_revision_that_a_full_node_cannot`. With the fix, the real nodes published 28 and 26 s after the opening, under both faults.
+In one run at 0.1 MB/s, the uploads lasted until the faults ended: each needs a copy on the slow node, which kept losing its connections at that rate. All three deltas were then accepted.
 
 **Cost.** One failed attempt in each such round. Until the round ends, the full node may lose its sites and etcd's leadership.

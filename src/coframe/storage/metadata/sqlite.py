@@ -72,7 +72,7 @@ class _Connection:
             self._connection.execute("PRAGMA synchronous = FULL")
             (version,) = self._connection.execute("PRAGMA user_version").fetchone()
         except DATABASE_ERRORS as error:
-            raise CoframeError(f"cannot open the metadata database {path}: {error}") from error
+            raise CoframeError(f"{path} cannot be opened as the metadata database: {error}") from error
         if version != SCHEMA_VERSION:
             self._connection.close()
             raise CoframeError(f"{path} has schema version {version}, expected {SCHEMA_VERSION} {UPGRADE_ADVICE}")
