@@ -7,12 +7,17 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
+from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import READ_ONLY_KEY
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.node.state.start_check import START_CHECK_PREFIX, begin_start_check
+from coframe.protocol.checkpoints import EncryptedCheckpoint
+from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
 from coframe.site import follower
+from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint, update_checkpoint
 from coframe.site.evidence import load_evidence
 from coframe.site.node_addresses import follow_node_urls
+from coframe.site.transport import ClientOptions, PoolClient
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.test_recovery import A, B, C, commit_then_roll_back
 from tests.node.cluster.test_restore import open_next_round, report_heads, run_command
@@ -78,7 +83,7 @@ async def test_a_pool_from_snapshots_opens_no_round_before_a_running_site_has_an
         snapshot_path.rename(pool_path)
         cluster.start()
         await pool.allow_rounds(2)
-        assert (await pool.administrator.get_round(1, 500)).record.message.round_number == 1
+        assert (await pool.administrator.get_round(1, 1500)).record.message.round_number == 1
 
         # The one request of a daemon that is training.
         poller = asyncio.create_task(follow_node_urls(pool.sites["a"].pool, pool.sites["a"].store.directory))
@@ -88,6 +93,25 @@ async def test_a_pool_from_snapshots_opens_no_round_before_a_running_site_has_an
             poller.cancel()
             await asyncio.wait([poller])
         assert (await pool.administrator.get_round()).record.message.round_number == 1
+
+
+async def test_no_checkpoint_is_replaced_during_the_start_check(pool_path, tmp_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        save_checkpoint(tmp_path, newer := EncryptedCheckpoint("1" * 64, b"of a round that old disks would lack"))
+        site, options = pool.sites["a"], ClientOptions(retry_timeout_s=0)
+        site.pool.connection.on_start_check = None  # The check lasts until its timeout.
+        async with open_metadata(cluster.get_node_directory(0)) as store:
+            await begin_start_check(store)
+            await update_checkpoint(site.pool, tmp_path)
+            assert load_checkpoint(tmp_path) == newer
+            async with PoolClient(pool.administrator.credentials, options) as administrator:
+                with pytest.raises(UnavailableError, match="start check"):
+                    await update_checkpoint(administrator, tmp_path)
+            await store.transact({}, {}, [START_CHECK_PREFIX])
+        await update_checkpoint(site.pool, tmp_path)
+        assert load_checkpoint(tmp_path) != newer
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True])

@@ -11,7 +11,7 @@ from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX, ge
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.checkpoints import CHECKPOINT_REVISION_COUNT, Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
@@ -57,8 +57,14 @@ async def _build_checkpoint(context: ApiContext) -> Checkpoint:
 async def get_checkpoint(call: Call, member: Member) -> EncryptedCheckpoint | None:
     """Return None if the caller has the current one, or if it may have a better one than this restored pool."""
     context = call.context
+    # In this order: a site's proof makes the pool read-only before the start check ends.
+    may_be_outdated = bool(call.request.query.get("known")) and await context.ledger.is_awaiting_sites()
     if await context.ledger.get_read_only_reason() is not None:
         return None
+    if may_be_outdated:
+        if member.role == Role.SITE:  # The daemon's next poll gets it. A command has no later poll, so it retries.
+            return None
+        raise UnavailableError("the nodes have restarted, and give no checkpoint until the start check has ended")
 
     async def read_checkpoint() -> EncryptedCheckpoint:
         return encrypt_checkpoint(context.runtime.signing_key, await _build_checkpoint(context))

@@ -12,30 +12,32 @@ from contextlib import suppress
 import structlog
 
 from coframe.concurrency.tasks import Notifier, run_until_first
-from coframe.node.state.ledger import START_CHECK_KEY, Ledger
+from coframe.node.state.ledger import REVISION_PREFIX, START_CHECK_KEY, Ledger, format_numbered_key
 from coframe.node.state.site_releases import RELEASE_PREFIX, read_site_releases
 from coframe.protocol.errors import RefusalError
-from coframe.protocol.releases import get_release_order
 from coframe.storage.metadata import MetadataStore
 
 START_CHECK_PREFIX = "start_check/"
 CONFIRMATION_PREFIX = START_CHECK_PREFIX + "sites/"  # A site's name to the ID of the check that it has answered.
 START_CHECK_TIMEOUT_S = 10.0  # A running site repeats a failed request within 2 s.
 RETRY_DELAY_S = 0.5
-FIRST_ANSWERING_RELEASE = (0, 4, 0)
+# A key under either shows that a site has followed the pool. Nodes before release 0.3.0 recorded no site's release.
+SITE_ACTIVITY_PREFIXES = (RELEASE_PREFIX, format_numbered_key(REVISION_PREFIX, 1))
 
 log = structlog.get_logger()
 
 
 def build_start_check_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
     """Return what a store with ``records`` needs to begin a check. A pool that no site has followed needs none."""
-    has_sites = any(key.startswith(RELEASE_PREFIX) for key in records)
+    has_sites = any(key.startswith(SITE_ACTIVITY_PREFIXES) for key in records)
     return {START_CHECK_KEY: secrets.token_hex(16).encode()} if has_sites else {}
 
 
 async def begin_start_check(store: MetadataStore) -> None:
-    if puts := build_start_check_records(await store.get_prefix(RELEASE_PREFIX)):
-        await store.transact({}, puts)
+    for prefix in SITE_ACTIVITY_PREFIXES:
+        if puts := build_start_check_records(await store.get_prefix(prefix)):
+            await store.transact({}, puts)
+            return
 
 
 async def record_confirmation(store: MetadataStore, check_id: str, site: str) -> None:
@@ -97,12 +99,12 @@ class StartCheck:
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def _list_awaited_sites(self) -> list[str]:
+        """A site of a release before 0.4.0 never answers, but it may have been upgraded since a snapshot."""
         releases = await read_site_releases(self._store)
         return [
             member.name
             for member in await Ledger(self._store).list_members()
-            if member.is_active_site and member.name in releases
-            if get_release_order(releases[member.name].release) >= FIRST_ANSWERING_RELEASE
+            if member.is_active_site and (member.name in releases or not releases)
         ]
 
     async def _end_check(self, check_id: str, deadline: float) -> None:
