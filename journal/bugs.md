@@ -28,9 +28,9 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 4, cluster 5 | open in part | [forks-from-old-disks](bug-forks-from-old-disks.md) | `node/test_start_check.py`, `node/cluster/test_old_disks.py` |
-| cluster 6 | open | [restore-limits](bug-restore-limits.md) | `node/cluster/test_reconciliation.py` |
+| cluster 6 | open in part | [restore-limits](bug-restore-limits.md) | `node/cluster/test_reconciliation.py` |
 | cluster 7, model 26 | open in part | [restore-limits](bug-restore-limits.md) | `node/cluster/test_reconciliation.py` |
-| cluster 8 | fixed | [old-state-under-restored-node](bug-old-state-under-restored-node.md) | `node/cluster/test_start_state.py` |
+| cluster 8 | open in part | [old-state-under-restored-node](bug-old-state-under-restored-node.md) | `node/cluster/test_start_state.py` |
 | cluster 9 | open | [running-majority-stays-down](bug-running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
 | cluster 10 | open in part | [slow-minorities](bug-slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
 | cluster 11 | fixed | [slow-minorities](bug-slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
@@ -65,6 +65,8 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | core 1 | fixed | [diverged-etcd-member](bug-diverged-etcd-member.md) | `node/cluster/test_damaged_metadata.py` |
 | core 3 | fixed | [failed-request-counted-as-piece](bug-failed-request-counted-as-piece.md) | `storage/blobs/test_damage.py` |
 | core 5 | fixed | [failing-reducer](bug-failing-reducer.md) | `deterministic/test_node_faults.py` |
+| core-c 1 | fixed | [full-node-beside-slow-node](bug-full-node-beside-slow-node.md) | `deterministic/test_stripe_faults.py` |
+| core-c 2 | fixed | [recoding-deadlock](bug-recoding-deadlock.md) | `storage/blobs/test_recoding.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py` |
@@ -126,7 +128,9 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
 | lead: a bad read-back deletes an archive object | fixed | [archive-object-deleted](bug-archive-object-deleted.md) | `storage/blobs/test_archive_faults.py` |
 | lead: a pending revert's weights | fixed | [archive-reads-fill-disks](bug-archive-reads-fill-disks.md) | `storage/blobs/test_archive_faults.py` |
+| lead: disk gauges | fixed | [disk-gauges-ignore-capacity](bug-disk-gauges-ignore-capacity.md) | `node/test_disk_usage.py` |
 | lead: emptied volume | fixed | [false-failure-margin](bug-false-failure-margin.md) | `storage/blobs/test_margin.py`, `node/cluster/test_failure_margin.py`, `administration/test_full_node.py` |
+| lead: eviction during an upgrade | fixed | [reports-evicted-during-upgrade](bug-reports-evicted-during-upgrade.md) | `node/test_ledger_catalog.py` |
 | lead: two records of a restored pool's last round | fixed | [outdated-member-stops-pool](bug-outdated-member-stops-pool.md) | `node/test_rollback_proof.py` |
 | libaom false gaps | fixed | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
 | logs 1 | fixed | [bag-clock-step](bug-bag-clock-step.md) | `logs/test_bag_faults.py` |
@@ -187,11 +191,19 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | operations 5 | fixed | [repeated-revert](bug-repeated-revert.md) | `node/cluster/test_reconciliation.py` |
 | operations 6 | fixed | [late-member-request](bug-late-member-request.md) | `node/test_member_writes.py` |
 | operations 7 and 13, node-changes 9 | fixed | [commands-before-reconcile](bug-commands-before-reconcile.md) | `node/cluster/test_reconciliation.py`, `protocol/test_checkpoints.py` |
-| operations 8 | fixed | [old-state-under-restored-node](bug-old-state-under-restored-node.md) | `node/cluster/test_start_state.py` |
+| operations 8 | open in part | [old-state-under-restored-node](bug-old-state-under-restored-node.md) | `node/cluster/test_start_state.py` |
 | operations 9, 10 and 14, pilot 1 and 13 | fixed | [restore-names-lost-blobs](bug-restore-names-lost-blobs.md) | `node/cluster/test_reconciliation.py`, `release/test_upgrade.py` |
 | operations 11, node-changes 4 and 8, and the leads on the order of reads and on the manifest size | fixed | [incomplete-backup](bug-incomplete-backup.md) | `node/cluster/test_backup.py` |
 | operations 12, configurations 4 | fixed | [configure-discards-quorum-percent](bug-configure-discards-quorum-percent.md) | `administration/test_pool_config_file.py` |
 | operations 15, and the lead on `--via` addresses | fixed | [repeated-node-change](bug-repeated-node-change.md) | `administration/test_interrupted_changes.py` |
+| operator-c 1 | fixed | [margin-after-replace-node](bug-margin-after-replace-node.md) | `administration/test_node_replacement.py` |
+| operator-c 2 | fixed | [new-node-has-stale-storage-settings](bug-new-node-has-stale-storage-settings.md) | `administration/test_node_replacement.py`, `node/cluster/test_backup.py` |
+| operator-c 3 | fixed | [repeated-configure-restores-gates](bug-repeated-configure-restores-gates.md) | `administration/test_recipe_change.py` |
+| operator-c 4 | fixed | [removed-node-answers-for-replacement](bug-removed-node-answers-for-replacement.md) | `administration/test_node_replacement.py` |
+| operator-c 5 | fixed | [expired-blobs-lost-after-restore](bug-expired-blobs-lost-after-restore.md) | `node/cluster/test_backup.py` |
+| operator-c 6 | fixed | [stale-node-set-hashes](bug-stale-node-set-hashes.md) | `node/cluster/test_start_state.py` |
+| operator-c 7 | fixed | [second-remove-node-removes-nothing](bug-second-remove-node-removes-nothing.md) | `administration/test_interrupted_changes.py` |
+| operator-c 8 | fixed | [restore-trusts-archive-listing](bug-restore-trusts-archive-listing.md) | `node/cluster/test_backup.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
@@ -201,6 +213,8 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | pilot 12 | fixed | [explain-names-honest-site](bug-explain-names-honest-site.md) | `administration/test_explanation_causes.py` |
 | pilot 14 | fixed | [printed-commands-unquoted](bug-printed-commands-unquoted.md) | `site/test_enrollment.py` |
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
+| repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
+| repeated commands: enroll | fixed | [overlapping-enrollments](bug-overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](bug-full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 4, lead 3 | fixed | [hung-api-workers](bug-hung-api-workers.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
@@ -265,6 +279,8 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | site leads (join, rotate-key) | fixed | [interrupted-key-change](bug-interrupted-key-change.md) | `site/test_enrollment.py` |
 | slow rejoin of a young cluster | fixed | [slow-rejoin](bug-slow-rejoin.md) | `node/test_catch_up.py`, `node/cluster/test_rejoin_transfer.py` |
 | SQLite WAL reset | fixed | [sqlite-log-bit-flip](bug-sqlite-log-bit-flip.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damage_sweep.py` |
+| start-check review 1, operator-d 1 | fixed | [start-check-trusts-stored-releases](bug-start-check-trusts-stored-releases.md) | `node/test_start_check.py` |
+| start-check review 2 | fixed | [old-disks-replace-checkpoints](bug-old-disks-replace-checkpoints.md) | `node/cluster/test_old_disks.py` |
 | storage 1, core 2 | fixed | [unchecked-working-copy](bug-unchecked-working-copy.md) | `storage/blobs/test_damage.py`, `storage/blobs/test_margin.py` |
 | storage 2 | fixed | [epoch-file-bit-flip](bug-epoch-file-bit-flip.md) | `node/cluster/test_damaged_metadata.py`, `node/cluster/test_start_state.py` |
 | storage 3, core 6, dependencies 1 | fixed | [unreadable-piece](bug-unreadable-piece.md) | `storage/blobs/test_damage.py`, `storage/blobs/test_margin.py` |
