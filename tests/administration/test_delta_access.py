@@ -1,7 +1,9 @@
 """Who reads a delta, a site's replay and the auditors' cosignatures, on a real pool."""
 
+import asyncio
 import json
 import shutil
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
@@ -14,7 +16,7 @@ from coframe.formats import get_round_format
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.cosignatures import Cosignature
 from coframe.protocol.encoding import Bytes, encode_message, hash_message
-from coframe.protocol.errors import IntegrityError, Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Standing
 from coframe.protocol.report_extracts import build_extract
 from coframe.protocol.rounds import Receipt, Refusal, RoundReport, Verdict
@@ -29,6 +31,7 @@ from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.settings import load_settings
 from coframe.site.state import HistoryEntry, SiteStore
+from coframe.site.transport import PoolClient
 from coframe.storage.files import read_message_file
 from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, invoke_command, start_pool
@@ -282,6 +285,29 @@ def test_following_auditor_catches_up_over_a_link_that_fails_in_every_second_rou
     assert read_message_file(auditor_directory / "cosignature.json", Signed[Cosignature]).message.round_number == 3
 
 
+def test_following_auditor_continues_through_key_rotations(
+    auditor_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    recompute_round, remaining_rounds = verification.recompute_round, {1, 2}
+
+    async def rotate_key_in_round(recomputer: Recomputer, report: RoundReport) -> None:
+        if report.record.round_number in remaining_rounds:
+            remaining_rounds.remove(report.record.round_number)
+            arguments = "-m", "coframe", "site", "rotate-key", "-d", auditor_directory
+            assert await (await asyncio.create_subprocess_exec(sys.executable, *arguments)).wait() == 0
+            async with PoolClient(credentials[-1]) as client:
+                with pytest.raises(RefusalError, match="replaced"):
+                    await client.get_member()
+            credentials.append(load_credentials(auditor_directory))
+        await recompute_round(recomputer, report)
+
+    credentials = [load_credentials(auditor_directory)]
+    monkeypatch.setattr(verification, "recompute_round", rotate_key_in_round)
+    invoke_command("replay", "--credentials", auditor_directory, "--follow", "--last-round=3")
+    cosignature = read_message_file(auditor_directory / "cosignature.json", Signed[Cosignature]).message
+    assert (cosignature.round_number, cosignature.public_key) == (3, credentials[2].key.public_key)
+
+
 def test_required_auditor_is_not_hidden_by_another(pool: LivePool, auditor_directory: Path) -> None:
     run_replay(auditor_directory, "--first-round=3")
     run_replay(pool.add_member("thorough", "--role", "auditor"))
@@ -315,3 +341,7 @@ def test_site_replay_names_an_aborted_round(tmp_path: Path) -> None:
         pool.run_command("abort")
         pool.finish_round()
         assert "the verdicts of round 1, which an administrator aborted" in run_replay(directory)["unchecked"]
+        pool.run_command("export", bundle_directory := tmp_path / "bundle")
+    assert "which an administrator aborted" in invoke_command("replay", bundle_directory)
+    with pytest.raises(CoframeError, match="does not hold the model of revision 0"):
+        invoke_command("model", "export", tmp_path / "model", "--bundle", bundle_directory)

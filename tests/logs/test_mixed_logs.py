@@ -1,5 +1,7 @@
 """Trees whose recordings differ in their cameras, actions or units."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -11,13 +13,22 @@ from tests.logs.bag_writers import build_joint_state, list_images, write_humble_
 POOL_CAMERA = "/camera/color/image_raw"
 
 
-def write_bag(directory, name, cameras=(POOL_CAMERA,), write_file=write_mcap, scale=1, topics=("/arm/commands",)):
+def write_bag(
+    directory,
+    name,
+    cameras=(POOL_CAMERA,),
+    write_file=write_mcap,
+    scale=1,
+    topics=("/arm/commands",),
+    joints=("lift", "tilt"),
+):
     """The first of `cameras` shows noise, and the others are black."""
     generator = np.random.default_rng(0)
     frames = generator.integers(1, 256, (60, 4, 4, 3), np.uint8)
     messages = [item for index, camera in enumerate(cameras) for item in list_images(frames * (index == 0), camera)]
     for index, (lift, tilt) in enumerate(scale * generator.uniform(-1, 1, (60, 2))):
-        messages += [build_joint_state(100 * index, {"lift": lift, "tilt": tilt}, topic) for topic in topics]
+        positions = {joint: {"lift": lift, "tilt": tilt}.get(joint, 0.5) for joint in joints}
+        messages += [build_joint_state(100 * index, positions, topic) for topic in topics]
     write_file(directory / name, messages)
 
 
@@ -97,3 +108,29 @@ def test_other_unit_is_found_despite_a_pause_in_the_middle(tmp_path, stem):
     ]
     write_mcap(tmp_path, messages + list_images(np.zeros((192, 4, 4, 3), np.uint8), POOL_CAMERA))
     assert find_unit_mismatches(open_logs(tmp_path), stem.inputs).keys() == {0}
+
+
+def test_column_that_the_pool_does_not_use_excludes_no_recording(tmp_path, stem):
+    for name in ("a", "b"):
+        write_bag(tmp_path, name, joints=("gripper", "tilt", "lift"))
+    write_bag(tmp_path, "c")
+    write_bag(tmp_path, "d", joints=("gripper", "lift"))
+    logs = match_site_logs(tmp_path, stem).logs
+    assert (logs.episode_count, len(logs.unreadable)) == (3, 1) and str(tmp_path / "d") in logs.unreadable[0]
+    first, _, last = (logs.read_vectors(episode, range(10)).actions for episode in logs.episodes)
+    np.testing.assert_array_equal(first, last)
+
+
+def test_unreadable_file_of_a_selected_episode_excludes_no_other(tmp_path):
+    for name in ("a", "b", "c"):
+        write_bag(tmp_path, name)
+        next((tmp_path / name).rglob("*.mcap")).rename(tmp_path / f"{name}.mcap")
+    damaged, intact, _ = open_logs(tmp_path).episodes
+    with pytest.raises(LogError, match="has no episode mistyped"):
+        open_logs(tmp_path, LogOptions(episodes=("mistyped", intact.name)))
+    Path(damaged.path).write_bytes(b"damaged")
+    logs = open_logs(tmp_path, LogOptions(episodes=(damaged.name, intact.name)))
+    assert [episode.name for episode in logs.episodes] == [intact.name]
+    assert damaged.path in logs.unreadable[0] and f"no readable episode {damaged.name}" in logs.findings.missing[-1]
+    with pytest.raises(LogError, match="a file that may hold it is unreadable"):
+        open_logs(tmp_path, LogOptions(episodes=(damaged.name,)))

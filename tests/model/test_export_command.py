@@ -4,7 +4,13 @@ import pytest
 
 from coframe.model.world_model import WorldModel
 from coframe.protocol.errors import CoframeError
-from tests.administration.live_pool import OPEN_GATES, create_definition, invoke_command, start_pool
+from tests.administration.live_pool import (
+    OPEN_GATES,
+    WrongRootContributor,
+    create_definition,
+    invoke_command,
+    start_pool,
+)
 
 
 def test_pool_and_bundle_export_the_same_revisions(tmp_path):
@@ -22,6 +28,11 @@ def test_pool_and_bundle_export_the_same_revisions(tmp_path):
         head, genesis = export_revision("-c", site_directory), export_revision("-c", site_directory, "--revision", 0)
         with pytest.raises(CoframeError, match="revision 2 does not exist; the newest is revision 1"):
             export_revision("-c", site_directory, "--revision", 2)
+        pool.run_command("configure", "--set=rounds.quorum=2", "--force")
+        pool.add_site("forger", WrongRootContributor(pool.create_source(7)))
+        pool.run_round()
+        pool.run_command("export", tmp_path / "skipped", "--first-round=2")
+    assert export_revision("--bundle", tmp_path / "skipped") == head  # It lacks the revision's own configuration.
     assert (genesis[0], head[0]) == (0, 1)
     assert genesis[2] != head[2]
     assert export_revision("--bundle", tmp_path / "bundle") == head

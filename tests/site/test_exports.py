@@ -3,11 +3,13 @@
 import asyncio
 import json
 import sys
+from contextlib import closing
 from dataclasses import dataclass
 
 import h5py
 import numpy as np
 import pytest
+import safetensors.numpy
 from msgspec.structs import replace
 
 from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
@@ -19,9 +21,18 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.warehouse import generate_raw_episodes
+from coframe.site.evaluation_files import FILE_NAMES, StoredRotation
+from coframe.site.input_layout import INPUT_LAYOUT_FILE_NAME
 from coframe.site.logs import LogOptions, open_logs, read_public_data
+from coframe.site.settings import SiteSettings, load_settings
+from coframe.site.site_export import build_site_export
+from coframe.site.site_frame import ANCHOR_FILE_NAME
+from coframe.site.site_logs import SiteLogs
+from coframe.site.site_model import load_action_map
+from tests.logs.writers import write_lerobot_episodes
 from tests.site import conftest
 from tests.site.mock_pool import MockPool, wait_until
 from tests.site.test_agent import run_audited_round, start_agent
@@ -30,6 +41,7 @@ from tests.site.test_commands import run_command
 pytestmark = pytest.mark.xdist_group("site_exports")
 
 POOL_OPTIONS = LogOptions(state="obs/joints", action_names="x,y,turn", state_names="p,q", fps=10)
+POOL_KEYS = "obs/front_image", "actions", "obs/joints"
 RAW = generate_raw_episodes(1, 120)
 STATES = np.stack([RAW.frames[..., :8, :, :].mean(axis=(2, 3, 4)), RAW.frames[..., :8, :].mean(axis=(2, 3, 4))], -1)
 
@@ -53,6 +65,7 @@ class LogVariant:
     action_matrix: np.ndarray  # From the pool's actions to the logged ones.
     state_matrix: np.ndarray
     frame_stride: int = 1
+    keys: tuple[str, ...] = POOL_KEYS  # With others, the pool's keys hold zeros.
 
     def build_values(self):
         """Return the frames, actions and states [episode, frame, ...] as the site logs them."""
@@ -61,9 +74,11 @@ class LogVariant:
 
     def write_logs(self, path):
         with h5py.File(path, "w") as file:
-            for key, values in zip(("obs/front_image", "actions", "obs/joints"), self.build_values(), strict=True):
+            for key, pool_key, values in zip(self.keys, POOL_KEYS, self.build_values(), strict=True):
                 for index, episode in enumerate(values):
                     file[f"data/demo_{index}/{key}"] = episode
+                    if key != pool_key:
+                        file[f"data/demo_{index}/{pool_key}"] = np.zeros_like(episode)
         return path
 
 
@@ -75,6 +90,14 @@ VARIANTS = {
         np.array([[0, 9, -2, 0], [0, 9, 0, 50], [50, 9, 0, 0]]),
         np.array([[0, 1000], [-1, 0]]),
         frame_stride=2,
+    ),
+    "other keys and a chosen stride": LogVariant(
+        'camera = "roof_image"\naction = "commands"\nstate = "obs/angles"\nframe_stride = 2\n'
+        + SAME_NAMES.replace("fps = 10", "fps = 24"),
+        np.eye(3),
+        np.eye(2),
+        frame_stride=2,
+        keys=("obs/roof_image", "commands", "obs/angles"),
     ),
     "an action rotation": LogVariant(SAME_NAMES, np.diag([-1, -1, 1]), np.eye(2)),
 }
@@ -179,3 +202,87 @@ async def test_export_gets_a_rotation_that_is_fitted_for_its_revision(pool, site
     agent.cancel()
     await asyncio.wait([agent])
     assert measure_logged_ratio(path, variant) < 0.7
+
+
+async def test_rotation_applies_only_while_it_is_intact_and_its_options_are_unchanged(
+    pool, site_directory, tmp_path, trained_model
+):
+    variant, path, settings_path = VARIANTS["an action rotation"], tmp_path / "model", site_directory / "site.toml"
+    settings_path.write_text(
+        f'data = "{variant.write_logs(tmp_path / "logs.hdf5")}"\n[disclosure]\nmin_transition_count = 0\n'
+        f"[logs]\n{variant.options}\n"
+    )
+    await run_audited_round(pool, site_directory)
+    arguments = site_directory, load_settings(site_directory), trained_model[2].stem
+    for option in ("check_ranges = false", "action_scale = { x = -1, y = -1 }"):
+        settings_path.write_text(f"{settings_path.read_text()}{option}\n")
+        await run_command("model", "export", path, "--credentials", site_directory)
+        assert measure_logged_ratio(path, variant) < 0.7, option
+    rotation_path = site_directory / FILE_NAMES[StoredRotation]
+    stored = json.loads(rotation_path.read_text())
+    stored["rows"][0][0] += 10_000
+    rotation_path.write_text(json.dumps(stored))
+    assert load_action_map(*arguments) is None
+    del stored["checksum"]
+    rotation_path.write_text(json.dumps(stored | {"version": 1}))  # As release 0.3.0 writes it.
+    assert load_action_map(*arguments) is not None
+
+
+def write_named_recording(path, action_names):
+    columns = dict(zip(("x", "y", "turn"), np.moveaxis(RAW.actions, -1, 0), strict=True), unused=RAW.actions[..., 0])
+    actions = np.stack([columns[name] for name in action_names], -1).astype(float)
+    episodes = [
+        {"front_image": RAW.frames[index, :-1], "action": actions[index], "joints": STATES[index, :-1]}
+        for index in range(2)
+    ]
+    write_lerobot_episodes(path, episodes, {"action": action_names, "joints": ["p", "q"]}, fps=10)
+
+
+def export_tensors(directory, trained_model, data, **options):
+    """Match the logs and export the model, as a daemon does after its start."""
+    model, weights, assets = trained_model
+    settings = SiteSettings(data, fixed_frame=True, logs=LogOptions(state="joints", check_ranges=False, **options))
+    with closing(SiteLogs(directory, settings, is_daemon=True)) as logs:
+        logs.select_stem(assets.stem)
+        export = build_site_export(
+            directory, settings, model, assets, weights, logs.resolve_layout(assets.stem), None, {}
+        )
+    return {name: tensor.tobytes() for name, tensor in safetensors.numpy.load(export.content).items()}
+
+
+@pytest.mark.parametrize("new_names", [["turn", "y", "x"], ["turn", "unused", "y", "x"]])
+def test_export_keeps_its_columns_after_new_recordings_a_move_and_other_options(tmp_path, trained_model, new_names):
+    write_named_recording((data := tmp_path / "logs") / "c", ["x", "y", "turn"])
+    expected = export_tensors(tmp_path, trained_model, data)
+    for name in ("a", "b"):
+        write_named_recording(data / name, new_names)
+    assert export_tensors(tmp_path, trained_model, data) == expected
+    data = data.rename(tmp_path / "moved")
+    assert export_tensors(tmp_path, trained_model, data) == expected
+    assert export_tensors(tmp_path, trained_model, data, episodes=("*",)) == expected
+
+
+def test_export_follows_exchanged_column_names(tmp_path, trained_model):
+    write_named_recording(data := tmp_path / "logs", ["x", "y", "turn"])
+    before = export_tensors(tmp_path, trained_model, data)
+    after = export_tensors(tmp_path, trained_model, data, rename={"x": "y", "y": "x"})
+    (tmp_path / INPUT_LAYOUT_FILE_NAME).unlink()
+    assert before != after == export_tensors(tmp_path, trained_model, data, rename={"x": "y", "y": "x"})
+
+
+@pytest.mark.parametrize(
+    ("name", "is_legacy"), [(INPUT_LAYOUT_FILE_NAME, False), (ANCHOR_FILE_NAME, False), (ANCHOR_FILE_NAME, True)]
+)
+def test_damaged_file_that_defines_the_exports_is_named_until_it_is_deleted(tmp_path, trained_model, name, is_legacy):
+    write_named_recording(data := tmp_path / "logs", ["x", "y", "turn"])
+    expected, path = export_tensors(tmp_path, trained_model, data), tmp_path / name
+    if is_legacy:  # Up to release 0.3.0, the anchor has no metadata.
+        path.write_bytes(safetensors.numpy.save(safetensors.numpy.load(path.read_bytes())))
+        assert export_tensors(tmp_path, trained_model, data) == expected
+    content = path.read_bytes()
+    for index in (*range(0, 280, 20), *range(0, len(content), len(content) // 10)):
+        path.write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
+        with pytest.raises(IntegrityError, match=name):
+            export_tensors(tmp_path, trained_model, data)
+    path.unlink()
+    assert export_tensors(tmp_path, trained_model, data) == expected

@@ -2,8 +2,10 @@
 
 import asyncio
 import fcntl
+import io
 import random
 import shutil
+import sqlite3
 import ssl
 from contextlib import closing
 from types import SimpleNamespace
@@ -12,10 +14,12 @@ import aiohttp
 import h5py
 import numpy as np
 import pytest
+import structlog
 from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from coframe.audit.trace_directory import TraceDirectory
+from coframe.cli.logging_setup import configure_logging
 from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
 from coframe.protocol.authorization import verify_authorization
@@ -26,8 +30,12 @@ from coframe.protocol.signatures import SigningKey
 from coframe.site.advice import get_advice, summarize_entry
 from coframe.site.client import SiteClient
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
+from coframe.site.key_recovery import CERTIFICATE_FILE_NAME
 from coframe.site.log_contributor import LogContributor
+from coframe.site.logs.disk_cache import MIN_FREE_SIZE, DiskCache
 from coframe.site.settings import load_settings
+from coframe.site.site_frame import align_to_site_frame
+from coframe.site.site_logs import HELD_OUT_FILE_NAME
 from coframe.site.state import DirectoryLockedError, HistoryEntry, SiteStore, read_history, read_state
 from coframe.site.status import read_status
 from coframe.site.work_directory import get_work_directory
@@ -241,25 +249,33 @@ async def test_no_flipped_bit_changes_a_signed_message_that_the_site_loads(pool,
         path.write_bytes(content)
 
 
-async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(pool, nodes, site_directory, tmp_path):
+@pytest.mark.parametrize("damage", ["flip", "truncate"])
+async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
+    pool, nodes, site_directory, tmp_path, pool_assets, damage
+):
     async def run_daemon():
         await start_agent(site_directory)
 
+    settings_path = site_directory / "site.toml"
+    settings_path.write_text(f'fixed_frame = true\nexport_path = "model"\n{settings_path.read_text()}')
     await run_audited_round(pool, site_directory)
     await interrupt_audit(pool, site_directory)
+    frame = align_to_site_frame(site_directory, pool.config.model, pool_assets, pool.get_weights(1)).rotation
     intact_directory, generator = site_directory.rename(tmp_path / "intact"), random.Random(1)
     names = sorted(
         path.relative_to(intact_directory)
         for path in intact_directory.rglob("*")
         if path.is_file() and path.stat().st_size
     )
-    assert len(names) > 20
+    assert len(names) > 20 and {"frame-anchor.safetensors", ".coframe-inputs.json", "model"} <= set(map(str, names))
     for name in (name for name in names if name.name != "site.toml"):
         shutil.rmtree(site_directory, ignore_errors=True)
         shutil.copytree(intact_directory, site_directory)
         content = bytearray((site_directory / name).read_bytes())
         for index in generator.sample(range(len(content)), 1 + len(content) // 1000):
             content[index] ^= 1
+        if damage == "truncate":
+            content = (site_directory / name).read_bytes()[: generator.randrange(len(content))]
         (site_directory / name).write_bytes(content)
         del pool.slots[2].answers[1:], pool.revisions[2:]
         pool.results.pop(2, None)
@@ -283,7 +299,7 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(pool, nodes
                 cause = str(error)
             assert pool.is_audited(2) or name.name in cause or f"{name.parent} " in cause, (name, cause)
         if pool.is_audited(2):
-            pool.verify_audit(2)
+            pool.verify_audit(2, frame)
         assert not (site_directory / "evidence").exists(), name
 
 
@@ -338,3 +354,88 @@ async def test_certificate_that_is_not_valid_yet_names_the_clock(site_directory,
     await wait_until(lambda: agent.done() or not read_status(site_directory, 1).notices)
     assert not agent.done()
     await stop_agent(agent)
+
+
+@pytest.mark.parametrize("writer", ["tempfile.TemporaryFile", "coframe.site.key_recovery.write_file_atomically"])
+async def test_daemon_that_restarts_on_a_full_disk_takes_part_once_it_has_space(
+    pool, site_directory, monkeypatch, writer
+):
+    def fail_to_write(*_, **__):
+        patches.undo()
+        failures.append(OSError(28, "No space left on device"))
+        raise failures[0]
+
+    await run_audited_round(pool, site_directory)
+    (site_directory / CERTIFICATE_FILE_NAME).unlink()
+    failures = []
+    with monkeypatch.context() as patches:
+        patches.setattr(writer, fail_to_write)
+        agent = start_agent(site_directory)
+        await wait_until(lambda: failures)
+        await run_audited_daemon_round(pool, agent)
+        await agent
+
+
+def test_log_line_that_cannot_be_written_is_dropped(monkeypatch):
+    class FullStream(io.StringIO):
+        def write(self, text):
+            if "first" in text:
+                raise OSError(28, "No space left on device")
+            return super().write(text)
+
+    configuration = structlog.get_config()
+    monkeypatch.setattr("sys.stderr", stream := FullStream())
+    try:
+        configure_logging()
+        structlog.get_logger().error("first")
+        structlog.get_logger().info("second")
+    finally:
+        structlog.configure(**configuration)
+    assert "second" in stream.getvalue()
+
+
+def test_cache_leaves_the_reserved_space_free(tmp_path, monkeypatch):
+    def fail_to_evict(*_):
+        error = sqlite3.OperationalError("database or disk is full")
+        error.sqlite_errorcode = sqlite3.SQLITE_FULL
+        raise error
+
+    cache, capacity, generator = DiskCache(tmp_path / "cache.sqlite"), MIN_FREE_SIZE + 500_000, random.Random(1)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=capacity - cache.get_size()))
+    cache.set_max_size(10**10, reserved_size=200_000)
+    for index in range(100):
+        cache.load_or_compute(bytes([index]), b"", lambda: generator.randbytes(10_000))
+    assert 200_000 < cache.get_size() <= 300_000
+    capacity -= 200_000  # Another program's files.
+    cache.set_max_size(10**10, reserved_size=200_000)
+    assert 0 < cache.get_size() <= 100_000
+    capacity = cache.get_size()
+    monkeypatch.setattr(cache, "_evict_entries", fail_to_evict)
+    cache.set_max_size(10**10, reserved_size=200_000)
+    assert cache.get_size() == 0
+
+
+@pytest.mark.parametrize("key", ["export_path", "tuned_export_path"])
+async def test_unwritable_export_costs_no_audit_and_no_report(pool, nodes, site_directory, tmp_path, key):
+    await interrupt_audit(pool, site_directory)
+    (path := tmp_path / "output" / "model").parent.touch()  # Unlike a mode, a file also stops the root user.
+    agent = start_agent(site_directory, None, **{key: path})
+    await wait_until(lambda: agent.done() or pool.is_audited(1))
+    pool.verify_audit(1)
+    assert "not a writable directory" in "".join(read_status(site_directory, 1).notices)
+    pool.end_round()
+    await wait_until(lambda: any(node.error_reports for node in nodes))
+    path.parent.unlink()
+    await run_audited_daemon_round(pool, agent)
+    await wait_until(lambda: path.exists() and not read_status(site_directory, 1).notices)
+    await stop_agent(agent)
+
+
+async def test_daemon_names_a_damaged_held_out_file_until_it_is_deleted(pool, site_directory):
+    await run_audited_round(pool, site_directory)
+    (path := site_directory / HELD_OUT_FILE_NAME).write_bytes(b"damaged")
+    agent = start_agent(site_directory)
+    await wait_until(lambda: agent.done() or str(path) in "".join(read_status(site_directory, 1).notices))
+    path.unlink()
+    await run_audited_daemon_round(pool, agent)
+    await agent

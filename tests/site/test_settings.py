@@ -141,3 +141,13 @@ def test_corrupt_history_is_set_aside(tmp_path):
     store.close()
     assert read_history(tmp_path).entries == (entry,)
     assert (get_work_directory(tmp_path) / "history.json.corrupt").read_text() == "corrupt"
+
+
+@pytest.mark.parametrize(
+    "header",
+    ["", "# Settings of this site; see docs/site.md. Restart `coframe site run` after a change.\nversion = 2\n"],
+)
+def test_quoted_limits_count_as_numbers(tmp_path, header):
+    (tmp_path / "site.toml").write_text(f'{header}[disclosure]\nmin_quorum = "12"\nmin_local_steps = "200"\n')
+    policy = load_settings(tmp_path).disclosure
+    assert (policy.min_quorum, policy.min_local_steps) == (12, 200)

@@ -4,6 +4,7 @@ import asyncio
 import os
 import secrets
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -38,22 +39,35 @@ def run_with_options(
 
 
 def run_with_client(
-    directory: Path, operation: Callable[[PoolClient], Awaitable[T]], network: NetworkSettings | None = None
+    directory: Path,
+    operation: Callable[[PoolClient], Awaitable[T]],
+    network: NetworkSettings | None = None,
+    is_repeatable: bool = False,
 ) -> T:
-    """Use the credentials in ``directory`` and, unless ``network`` is given, the network settings there."""
+    """Use the credentials in ``directory`` and, unless ``network`` is given, the network settings there.
+
+    ``operation`` runs again if the pool refuses a key that a rotation has replaced. With ``is_repeatable``, it does so
+    after any error during a rotation, because a refusal can reach the caller as another error.
+    """
     credentials = load_credentials(directory)
 
     async def run_operation(options: ClientOptions) -> T:
-        async with PoolClient(credentials, options) as client:
-            try:
-                return await operation(client)
-            except RefusalError as error:
-                if error.reason != Reason.UNAUTHENTICATED or not (
-                    await recover_key(client, directory) or await complete_key_change(directory, options)
-                ):
-                    raise
-        async with PoolClient(load_credentials(directory), options) as client:
-            return await operation(client)
+        current, has_recovered_key = credentials, False
+        while True:
+            async with PoolClient(current, options) as client:
+                try:
+                    return await operation(client)
+                except CoframeError as error:
+                    is_refused = isinstance(error, RefusalError) and error.reason == Reason.UNAUTHENTICATED
+                    if not (is_refused or is_repeatable):
+                        raise
+                    if is_refused and not has_recovered_key and await recover_key(client, directory):
+                        has_recovered_key = True
+                        continue
+                    with nullcontext() if is_refused else suppress(CoframeError):  # It must not hide another error.
+                        await complete_key_change(directory, options)  # It also waits for a rotation in progress.
+                    if (current := load_credentials(directory)).key.public_key == client.credentials.key.public_key:
+                        raise
 
     return run_with_options(network or load_network_settings(directory), credentials.identity, run_operation)
 

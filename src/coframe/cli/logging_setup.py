@@ -1,8 +1,19 @@
 """The log of a command."""
 
 import sys
+from contextlib import suppress
 
 import structlog
+
+
+class _BestEffortLogger(structlog.WriteLogger):
+    """Drops a line that cannot be written, so that a log file on a full disk does not end the process."""
+
+    def msg(self, message: str) -> None:
+        with suppress(OSError):
+            super().msg(message)
+
+    debug = info = warning = error = critical = exception = msg
 
 
 def configure_logging(is_json: bool = False) -> None:
@@ -14,5 +25,5 @@ def configure_logging(is_json: bool = False) -> None:
             structlog.processors.TimeStamper(fmt="iso" if is_json else "%Y-%m-%d %H:%M:%S"),
             structlog.processors.JSONRenderer() if is_json else console,
         ],
-        logger_factory=lambda *_: structlog.WriteLogger(sys.stderr),  # Looked up late: a caller may replace it.
+        logger_factory=lambda *_: _BestEffortLogger(sys.stderr),  # Looked up late: a caller may replace it.
     )

@@ -16,11 +16,13 @@ from coframe.model.export import export_model
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import Bytes, decode_message, hash_message
+from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
-from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.pool_config import PoolConfig, has_same_config_layout
 from coframe.protocol.rounds import Revision
-from coframe.replay.bundle import Bundle
+from coframe.replay.bundle import Bundle, get_blob_path
 from coframe.replay.history_checks import check_chain
+from coframe.replay.pool_history import is_round_aborted, is_round_lost
 from coframe.site.input_layout import load_input_layout
 from coframe.site.network_settings import SETTINGS_FILE_NAME
 from coframe.site.pool_cache import PoolCache
@@ -64,8 +66,25 @@ async def _export_from_bundle(directory: Path, number: int | None) -> Export:
         return bundle.read_blob(blob)
 
     revision = bundle.revisions[-1 if number is None else number].message
-    config = decode_message(bundle.read_blob(revision.config), PoolConfig)
-    return await _build_export(bundle.pool, revision, config, read_blob)
+    return await _build_export(bundle.pool, revision, _find_bundled_config(bundle, revision), read_blob)
+
+
+def _find_bundled_config(bundle: Bundle, revision: Revision) -> PoolConfig:
+    """Return a configuration with the model and the assets of ``revision``, which can predate the bundle's rounds."""
+    if get_blob_path(bundle.directory, revision.config).exists():
+        config = decode_message(bundle.read_blob(revision.config), PoolConfig)
+        if all(get_blob_path(bundle.directory, blob).exists() for blob in (config.assets, revision.weights)):
+            return config
+    for result in (signed.message for signed in reversed(bundle.results)):
+        if not (is_round_lost(result) or is_round_aborted(result)):
+            report = bundle.read_report(result)
+            has_weights = revision.number == 0 or revision.weights in report.list_weight_blobs()
+            if has_weights and has_same_config_layout(report.record.version, revision.version):
+                return decode_message(bundle.read_blob(report.record.config), PoolConfig)
+    raise CoframeError(
+        f"{bundle.directory} does not hold the model of revision {revision.number}, because no completed round in it "
+        "publishes or starts from that revision; use --credentials, or a bundle with such a round"
+    )
 
 
 async def _build_export(

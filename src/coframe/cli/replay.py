@@ -57,6 +57,7 @@ def replay_history(
         raise CoframeError(f"the last round, {last_round}, is before the first round, {first_round}")
     cosignatures = [read_message_file(path, Signed[Cosignature]) for path in cosignature_paths]
     expectations = Expectations(pool_key, head_hash, auditor_keys, cosignatures, allows_lost_rounds)
+    start = first_round
 
     async def replay_offline() -> None:
         with show_progress("Replaying rounds") as on_progress:
@@ -80,12 +81,14 @@ def replay_history(
         await run_until_first(follow_rounds(client), follow_node_urls(client, directory))
 
     async def follow_rounds(client: PoolClient) -> None:
-        start, batch_round_count, has_resumed = first_round, MAX_BATCH_ROUND_COUNT, False
+        nonlocal start  # A key rotation starts this function again.
+        batch_round_count, has_resumed = MAX_BATCH_ROUND_COUNT, False
         while last_round is None or start <= last_round:
             try:
                 if not has_resumed:
-                    start, has_resumed = max(start, await resume_replay(client, directory, expectations) + 1), True
-                    if start > first_round:
+                    cosigned_round, has_resumed = await resume_replay(client, directory, expectations), True
+                    if cosigned_round >= start:
+                        start = cosigned_round + 1
                         click.echo(f"The pool's chain has this auditor's cosignature of round {start - 1}.", err=True)
                 elif await client.get_outcome(start, MAX_WAIT_MS) is not None:
                     end = min(start + batch_round_count - 1, last_round or MAX_INTEGER)
@@ -101,9 +104,9 @@ def replay_history(
         return
     try:
         if is_following:
-            run_with_client(directory, follow_pool)
+            run_with_client(directory, follow_pool, is_repeatable=True)
         else:
-            run_with_client(directory, replay_live)
+            run_with_client(directory, replay_live, is_repeatable=True)
     except IntegrityError as error:
         if not is_blob_missing(error):
             raise

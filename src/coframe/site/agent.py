@@ -16,7 +16,7 @@ from coframe.audit.disclosure import DisclosureError
 from coframe.model.formats import Int32Array
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.members import Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Refusal
@@ -129,7 +129,7 @@ class SiteAgent:
         self._exported_revision: int | None = None
         self._scored_revision: int | None = None
         self._export_writer = ExportWriter(directory, settings)
-        self._revision_jobs = RevisionJobs(self._export_writer.update_export)
+        self._revision_jobs = RevisionJobs(self._update_export)
         self._error_delay_s = MIN_ERROR_DELAY_S
         self._has_ended_round = False
         self._is_declining = False
@@ -137,18 +137,33 @@ class SiteAgent:
 
     async def run(self) -> None:
         load_credentials(self._directory)
-        check_export_paths(self._settings)
+        # A new site reports bad settings at once. In any other, a pending audit or a restored pool must not wait.
+        is_new = read_state(self._directory).record is None and not (self._directory / INPUT_LAYOUT_FILE_NAME).exists()
+        try:
+            check_export_paths(self._settings)
+        except (CoframeError, OSError) as error:
+            if is_new or isinstance(error, ConfigError):  # Otherwise `site status` shows it.
+                raise
         contributor = LogContributor(self._directory, self._settings, is_daemon=True)
         try:
-            # A pending audit and a restored pool must not wait for the logs. A new site reports bad settings at once.
-            if read_state(self._directory).record is None and not (self._directory / INPUT_LAYOUT_FILE_NAME).exists():
-                await asyncio.to_thread(contributor.logs.load_index)
+            if is_new:
+                with suppress(OSError):  # Such as a full disk. The session reports it and retries.
+                    await asyncio.to_thread(contributor.logs.load_index)
             while self._remaining_round_count != 0:
-                await self._run_session(load_credentials(self._directory), contributor)
+                try:
+                    await self._run_session(load_credentials(self._directory), contributor)
+                except PermissionError:  # The directory is another user's.
+                    raise
+                except OSError as error:
+                    await self._wait_after_error(error)
             await self._revision_jobs.wait_for_jobs()
         finally:
             self._revision_jobs.cancel_jobs()
             contributor.close()
+
+    async def _update_export(self) -> None:
+        with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported", clears_notice=False):
+            await self._export_writer.update_export()
 
     async def _wait_after_error(self, error: Exception) -> None:
         logger.error("retrying after an error", cause=str(error), delay_s=self._error_delay_s)
@@ -218,7 +233,8 @@ class SiteAgent:
     async def _run_rounds(self, site: SiteClient, contributor: LogContributor) -> None:
         logs = contributor.logs
         site.before_training = partial(wait_for_transitions, site, logs)
-        save_notice(self._directory, NoticeKind.EXPORT, None)
+        with self._record_failure(NoticeKind.EXPORT, "an export cannot be written"):
+            check_export_paths(self._settings)
         with suppress(OSError):
             remove_partial_exports(self._settings)
         opening = asyncio.create_task(self._open_logs(site, logs))
@@ -250,6 +266,9 @@ class SiteAgent:
             self._report_failure(NoticeKind.LOGS, "the logs are unusable", error)
             if logs.load_stored_layout(stem) is None:
                 raise
+            return
+        except (IntegrityError, OSError) as error:  # Such as a damaged list of the held-out episodes, or a full disk.
+            self._report_failure(NoticeKind.LOGS, "the logs are unusable", error)
             return
         with self._record_failure(NoticeKind.LOGS, "the logs are unusable"):
             await asyncio.to_thread(logs.resolve_layout, stem)
@@ -324,6 +343,7 @@ class SiteAgent:
                 self._export_writer.revision = ExportedRevision(config.model, assets, weights, layout, metadata)
                 self._exported_revision = head.number
             await self._export_writer.update_export()
+            check_export_paths(self._settings)  # A background job writes the tuned export, and only logs a failure.
 
     async def _start_revision_jobs(
         self, site: SiteClient, contributor: LogContributor, config: PoolConfig, assets: PoolAssets, weights: Int32Array

@@ -4,6 +4,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from msgspec import UNSET, UnsetType
+
 from coframe.protocol.encoding import Count, Digest, Message, encode_message
 from coframe.protocol.error_reports import MAX_SCORE_COUNT, HeldOutScore
 from coframe.protocol.errors import IntegrityError
@@ -28,7 +30,8 @@ class StoredRotation(Message, frozen=True):
     fitted_revision: Count  # That of the latest fit, whether or not its result was kept.
     sample_hash: Digest  # Of the held-out sample at that fit.
     rows: tuple[tuple[int, ...], ...] | None  # The Q16 action map, or None if no map helps.
-    version: Literal[1] = 1
+    version: Literal[1, 2] = 1
+    checksum: Digest | UnsetType = UNSET  # From version 2. Covers ``rows`` and the log options that they depend on.
 
 
 FILE_NAMES = {ScoreHistory: ".coframe-scores.json", StoredRotation: ".coframe-action-rotation.json"}

@@ -43,21 +43,17 @@ class InputLayout(Message, frozen=True):
         actions, states = map(VectorLayout.from_columns, (logs.actions, logs.states))
         return cls(logs.selected_cameras, actions, states, source.frame_stride)
 
-    def keep_column_order(self, earlier: "InputLayout | None") -> "InputLayout":
-        """Use the order of ``earlier`` for the same columns, so that a rescan never permutes an export's inputs."""
-        if earlier is None:
-            return self
-        actions, states = (
-            VectorLayout(old.logged_names, new.used_names) if set(old.logged_names) == set(new.logged_names) else new
-            for old, new in ((earlier.actions, self.actions), (earlier.states, self.states))
-        )
-        return InputLayout(self.cameras, actions, states, self.frame_stride)
-
 
 class _StoredLayout(Message, frozen=True):
     layout: InputLayout
     data_hash: Digest  # Of the logs' path.
-    checksum: Digest  # Covers the layout, and the options and the pool's inputs that it was matched with.
+    match_hash: Digest  # Of the options and the pool's inputs that the layout was matched with.
+    naming_hashes: tuple[Digest, Digest]  # Of the options that name and order the action and the state columns.
+
+
+class _LayoutFile(Message, frozen=True):
+    content: _StoredLayout
+    checksum: Digest
     version: Literal[1] = 1
 
 
@@ -65,24 +61,71 @@ def _hash_path(path: Path) -> str:
     return hash_bytes(os.fsencode(os.path.abspath(path)))
 
 
-def _compute_checksum(layout: InputLayout, options: LogOptions, stem: Stem) -> str:
-    inputs = layout, options, stem.inputs, stem.action_width, stem.frame_stride
-    return hash_bytes(msgspec.json.encode(inputs))
+def _hash_match(options: LogOptions, stem: Stem) -> str:
+    return hash_bytes(msgspec.json.encode((options, stem.inputs, stem.action_width, stem.frame_stride)))
+
+
+def _hash_naming(options: LogOptions, layout: InputLayout) -> tuple[str, str]:
+    def hash_vector(vector: VectorLayout, *values: object) -> str:
+        renamed = sorted(pair for pair in options.rename.items() if not set(pair).isdisjoint(vector.logged_names))
+        return hash_bytes(msgspec.json.encode((values, renamed)))
+
+    return (
+        hash_vector(layout.actions, options.action, options.action_field, options.action_names),
+        hash_vector(layout.states, options.state, options.state_field, options.state_names),
+    )
+
+
+def _read_stored_layout(directory: Path) -> _StoredLayout | None:
+    path = directory / INPUT_LAYOUT_FILE_NAME
+    if not path.exists():
+        return None
+    with suppress(IntegrityError):
+        file = read_message_file(path, _LayoutFile)
+        if file.checksum == hash_bytes(encode_message(file.content)):
+            return file.content
+    raise IntegrityError(
+        f"{path} is damaged, and it fixes the exports' column order; restore it from a backup, or delete it to use the "
+        "logs' present order"
+    )
+
+
+def check_layout_file(directory: Path) -> None:
+    """Raise ``IntegrityError`` if the stored column order is damaged."""
+    _read_stored_layout(directory)
 
 
 def load_input_layout(directory: Path, data: Path | None, options: LogOptions, stem: Stem) -> InputLayout | None:
     """Return None unless the daemon has matched ``data`` (None: any logs) to ``stem`` with the same ``options``."""
-    with suppress(FileNotFoundError, IntegrityError):
-        stored = read_message_file(directory / INPUT_LAYOUT_FILE_NAME, _StoredLayout)
-        has_same_data = data is None or stored.data_hash == _hash_path(data)
-        if has_same_data and stored.checksum == _compute_checksum(stored.layout, options, stem):
-            return stored.layout
+    with suppress(IntegrityError):
+        stored = _read_stored_layout(directory)
+        if stored is not None and stored.match_hash == _hash_match(options, stem):
+            return stored.layout if data is None or stored.data_hash == _hash_path(data) else None
     return None
 
 
+def keep_column_order(directory: Path, options: LogOptions, layout: InputLayout) -> InputLayout:
+    """Return ``layout`` with the stored columns, so that no rescan, move or unrelated option permutes an export.
+
+    Raises ``IntegrityError`` if the file is damaged.
+    """
+    if (stored := _read_stored_layout(directory)) is None:
+        return layout
+    vectors = (stored.layout.actions, stored.layout.states), (layout.actions, layout.states)
+    hashes = stored.naming_hashes, _hash_naming(options, stored.layout)
+    actions, states = (
+        VectorLayout(old.logged_names, new.used_names)
+        if old_hash == new_hash and new.used_names and set(new.used_names) <= set(old.logged_names)
+        else new
+        for old, new, old_hash, new_hash in zip(*vectors, *hashes, strict=True)
+    )
+    return InputLayout(layout.cameras, actions, states, layout.frame_stride)
+
+
 def save_input_layout(directory: Path, data: Path, options: LogOptions, stem: Stem, layout: InputLayout) -> None:
-    stored = _StoredLayout(layout, _hash_path(data), _compute_checksum(layout, options, stem))
-    write_file_atomically(directory / INPUT_LAYOUT_FILE_NAME, encode_message(stored), PRIVATE_FILE_MODE)
+    stored = _StoredLayout(layout, _hash_path(data), _hash_match(options, stem), _hash_naming(options, layout))
+    file = _LayoutFile(stored, hash_bytes(encode_message(stored)))
+    write_file_atomically(directory / INPUT_LAYOUT_FILE_NAME, encode_message(file), PRIVATE_FILE_MODE)
 
 
 def _adapt_vector_map(vector_map: StateMap, layout: VectorLayout, factors: Mapping[str, float]) -> StateMap:

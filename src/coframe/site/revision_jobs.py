@@ -62,9 +62,11 @@ class RevisionJobs:
 
     async def _score_revision(self, model: SiteModel, may_report: bool) -> None:
         history = await asyncio.to_thread(record_score, model)
+        if history.scores:
+            self._report_scores(model, history, may_report)
         await self._after_scoring()
-        if not history.scores:
-            return
+
+    def _report_scores(self, model: SiteModel, history: ScoreHistory, may_report: bool) -> None:
         error = assess_scores("", history.scores)
         if error.finding is None:
             logger.info("revision scored", revision=error.revision, ratio=round(error.one_step_ratio, 3))

@@ -61,7 +61,8 @@ def _list_operator_limits(path: Path, table: dict[str, int], version: int, pinne
 def _resolve_limits(directory: Path, settings: SiteSettings) -> dict[str, int]:
     """Return the limits that the operator has not chosen. Outside a trial, none is below ``LIMIT_FLOORS``."""
     path, pinned = directory / SETTINGS_FILE_NAME, load_pinned_limits(directory)
-    table = read_toml(path).get("disclosure", {}) if path.exists() else {}
+    written_keys = read_toml(path).get("disclosure", {}) if path.exists() else {}
+    table = {key: getattr(settings.disclosure, key) for key in written_keys}  # The file can have "10" or 10.0 for 10.
     operator_keys = _list_operator_limits(path, table, settings.version, pinned) if table else set()
     limits = {
         key: max(table.get(key, getattr(pinned, key)), 0 if settings.disclosure.is_trial else floor)

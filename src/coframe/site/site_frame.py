@@ -1,5 +1,7 @@
 """A fixed latent frame for one site. The pool's shared frame wanders from revision to revision."""
 
+import json
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +12,9 @@ from safetensors import SafetensorError
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.networks import embed_probes
 from coframe.alignment.procrustes import Alignment, solve_procrustes
+from coframe.model.formats import Int16Array
 from coframe.model.layout import split_layers
+from coframe.protocol.encoding import derive_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.model_config import ModelConfig
 from coframe.protocol.releases import UPGRADE_ADVICE
@@ -18,6 +22,39 @@ from coframe.storage.files import write_file_atomically
 
 ANCHOR_FILE_NAME = "frame-anchor.safetensors"
 _VERSION = 1
+
+
+def _compute_checksum(*arrays: Int16Array) -> str:
+    parts = (f"{array.dtype.name} {list(array.shape)}".encode() + array.tobytes() for array in arrays)
+    return derive_bytes("frame anchor", *parts).hex()
+
+
+def _save_anchor(path: Path, probes: Int16Array, embeddings: Int16Array) -> None:
+    tensors: dict[str, NDArray[np.integer]] = {
+        "version": np.array([_VERSION], np.int32),
+        "probes": probes,
+        "embeddings": embeddings,
+    }
+    write_file_atomically(path, safetensors.numpy.save(tensors, {"checksum": _compute_checksum(probes, embeddings)}))
+
+
+def _load_anchor(path: Path) -> tuple[Int16Array, Int16Array]:
+    """Return the probes and their embeddings. An anchor of a release up to 0.3.0 gets its checksum here."""
+    content, remedy = path.read_bytes(), "restore it from a backup, or delete it to choose a new fixed frame"
+    try:
+        anchor = safetensors.numpy.load(content)
+        version, probes, embeddings = anchor["version"].tolist(), anchor["probes"], anchor["embeddings"]
+    except (SafetensorError, KeyError) as error:
+        raise IntegrityError(f"{path} is corrupt: {error!r}; {remedy}") from error
+    if version != [_VERSION]:
+        raise IntegrityError(f"{path} has version {version}, expected {_VERSION} {UPGRADE_ADVICE}")
+    header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])
+    if not (metadata := header.get("__metadata__")):
+        with suppress(OSError):
+            _save_anchor(path, probes, embeddings)
+    elif metadata.get("checksum") != _compute_checksum(probes, embeddings):
+        raise IntegrityError(f"{path} is corrupt: its tensors do not match its checksum; {remedy}")
+    return probes, embeddings
 
 
 def align_to_site_frame(
@@ -29,20 +66,8 @@ def align_to_site_frame(
     """
     path, layers = directory / ANCHOR_FILE_NAME, split_layers(model, weights)
     if not path.exists():
-        embeddings = embed_probes(model, assets.probes, layers)
-        tensors: dict[str, NDArray[np.integer]] = {
-            "version": np.array([_VERSION], np.int32),
-            "probes": assets.probes,
-            "embeddings": embeddings,
-        }
-        write_file_atomically(path, safetensors.numpy.save(tensors))
-    try:
-        anchor = safetensors.numpy.load(path.read_bytes())
-        version, probes, reference = anchor["version"].tolist(), anchor["probes"], anchor["embeddings"]
-    except (SafetensorError, KeyError) as error:
-        raise IntegrityError(f"{path} is corrupt: {error!r}") from error
-    if version != [_VERSION]:
-        raise IntegrityError(f"{path} has version {version}, expected {_VERSION} {UPGRADE_ADVICE}")
+        _save_anchor(path, assets.probes, embed_probes(model, assets.probes, layers))
+    probes, reference = _load_anchor(path)
     # An upgrade can add zero features, and ``weights`` can be from before or after it.
     probes = np.pad(probes, [(0, 0), (0, model.feature_width)])[:, : model.feature_width].copy()
     return solve_procrustes(embed_probes(model, probes, layers), reference)

@@ -3,7 +3,7 @@
 import secrets
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -17,11 +17,11 @@ from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.variety import check_variety
 from coframe.protocol.config_files import ConfigError
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
 from coframe.site.encoder_process import isolate_encoder
-from coframe.site.input_layout import InputLayout, load_input_layout, save_input_layout
+from coframe.site.input_layout import InputLayout, keep_column_order, load_input_layout, save_input_layout
 from coframe.site.logs import LogError, Logs, LogSource, open_logs
 from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.held_out import HeldOutSplit
@@ -105,6 +105,8 @@ class SiteLogs:
         return logs
 
     def rescan_if_due(self) -> None:
+        if self._config is not None:  # Other files can have filled the disk, on which the next round cannot start.
+            self._limit_caches(self._config)
         has_changed = self._source is not None and self._source.has_changed_episodes
         if has_changed or time.monotonic() - self._indexed_at >= 3600 * self._settings.rescan_interval_h:
             self._discard_index()  # Deleted recordings must leave the buffer, also if the rescan fails.
@@ -116,6 +118,9 @@ class SiteLogs:
         """Return the source for ``stem``. With ``config``, the caches get the disk space that its rounds leave."""
         if self._source is None or stem is not self._stem:
             self.close()
+            if config is not None:  # Matching the logs writes files too.
+                self._config = config
+                self._limit_caches(config)
             isolated_stem = isolate_encoder(stem)
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
@@ -143,11 +148,19 @@ class SiteLogs:
                 held_out_episodes=source.held_out_episode_count,
             )
         if config is not None:
-            self._config, max_size = config, int(self._settings.max_disk_gb * 1e9)
-            free_size = max(0, max_size - _ROUND_SIZE_FACTOR * _compute_round_size(config))
-            self._index_cache.set_max_size(min(free_size, int(_MAX_INDEX_SHARE * max_size)))
-            self._feature_cache.set_max_size(max(0, free_size - self._index_cache.get_size()))
+            self._config = config
+            self._limit_caches(config)
         return self._source
+
+    def _limit_caches(self, config: PoolConfig) -> None:
+        """Leave room for the rounds of ``config``, both within ``max_disk_gb`` and on the file system."""
+        max_size = int(self._settings.max_disk_gb * 1e9)
+        reserved_size = _ROUND_SIZE_FACTOR * _compute_round_size(config)
+        free_size = max(0, max_size - reserved_size)
+        index_size = min(free_size, int(_MAX_INDEX_SHARE * max_size))
+        # The features are evicted first: they are far larger than the index.
+        self._feature_cache.set_max_size(free_size - min(index_size, self._index_cache.get_size()), reserved_size)
+        self._index_cache.set_max_size(index_size, reserved_size)
 
     def load_stored_layout(self, stem: Stem) -> InputLayout | None:
         data = self._settings.data
@@ -158,9 +171,11 @@ class SiteLogs:
         stored, settings = self.load_stored_layout(stem), self._settings
         if stored is not None and (self._source is None or stem is not self._stem):
             return stored
-        layout = InputLayout.from_source(self.select_stem(stem)).keep_column_order(stored)
-        if self._is_daemon and layout != stored and settings.data is not None:
-            save_input_layout(self._directory, settings.data, settings.logs, stem, layout)
+        layout = InputLayout.from_source(self.select_stem(stem))
+        with suppress(IntegrityError):  # A damaged file stays, and stops only the exports.
+            layout = keep_column_order(self._directory, settings.logs, layout)
+            if self._is_daemon and layout != stored and settings.data is not None:
+                save_input_layout(self._directory, settings.data, settings.logs, stem, layout)
         return layout
 
     def prepare_sample(self, stem: Stem, config: PoolConfig) -> None:

@@ -6,6 +6,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from coframe.aggregation.assets import PoolAssets
@@ -31,7 +32,7 @@ from coframe.site.action_rotation import (
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation, load_record, save_record
 from coframe.site.fine_tuning import fine_tune_weights
 from coframe.site.input_layout import InputLayout
-from coframe.site.logs import LogSource
+from coframe.site.logs import LogOptions, LogSource
 from coframe.site.settings import SiteSettings
 from coframe.site.site_export import build_site_export, describe_revision
 
@@ -49,14 +50,23 @@ class TunedModel(NamedTuple):
     tuned_ratio: float
 
 
-def _load_rotation(directory: Path, stem: Stem) -> StoredRotation | None:
+def _compute_rotation_checksum(rows: tuple[tuple[int, ...], ...] | None, options: LogOptions) -> str:
+    """Cover the options that change how an action moves the image."""
+    selection = options.camera, options.action, options.action_field, options.action_names
+    return hash_bytes(msgspec.json.encode((rows, selection, sorted(options.rename.items()), options.action_scale)))
+
+
+def _load_rotation(directory: Path, settings: SiteSettings, stem: Stem) -> StoredRotation | None:
     stored = load_record(directory, StoredRotation)
-    return stored if stored and stored.projection_hash == hash_bytes(stem.action_projection.tobytes()) else None
+    if stored is None or stored.projection_hash != hash_bytes(stem.action_projection.tobytes()):
+        return None
+    expected = msgspec.UNSET if stored.version == 1 else _compute_rotation_checksum(stored.rows, settings.logs)
+    return stored if stored.checksum == expected else None
 
 
 def load_action_map(directory: Path, settings: SiteSettings, stem: Stem) -> ActionMap | None:
     """Return the map that the site trains and exports with."""
-    stored = _load_rotation(directory, stem) if settings.action_rotation else None
+    stored = _load_rotation(directory, settings, stem) if settings.action_rotation else None
     return None if stored is None or stored.rows is None else np.array(stored.rows) / Q16_ONE
 
 
@@ -90,7 +100,7 @@ class SiteModel:
 
     def initialize_rotation(self, transitions: Transitions) -> None:
         """Fit the first map before a site's first delta, unless its logs are as predictable as the public ones."""
-        if self._can_rotate() and _load_rotation(self.directory, self.assets.stem) is None:
+        if self._can_rotate() and _load_rotation(self.directory, self.settings, self.assets.stem) is None:
             own_ratio, public_ratio = (
                 measure_one_step_ratio(self.config.model, self.weights, episodes)
                 for episodes in (self.held_out, self.assets.validation)
@@ -104,9 +114,10 @@ class SiteModel:
             (self.directory / FILE_NAMES[StoredRotation]).unlink(missing_ok=True)  # It was fitted to other logs.
         if not self._can_rotate():
             return
-        stored = _load_rotation(self.directory, self.assets.stem)
+        stored = _load_rotation(self.directory, self.settings, self.assets.stem)
         if (
             stored
+            and stored.version > 1
             and stored.sample_hash == self.sample_hash
             and self.revision < stored.fitted_revision + REFIT_INTERVAL
         ):
@@ -179,4 +190,6 @@ class SiteModel:
     def _save_rotation(self, action_map: ActionMap | None, fitted_revision: int) -> None:
         rows = None if action_map is None else tuple(map(tuple, np.rint(action_map * Q16_ONE).astype(int).tolist()))
         projection_hash = hash_bytes(self.assets.stem.action_projection.tobytes())
-        save_record(self.directory, StoredRotation(projection_hash, fitted_revision, self.sample_hash, rows))
+        checksum = _compute_rotation_checksum(rows, self.settings.logs)
+        stored = StoredRotation(projection_hash, fitted_revision, self.sample_hash, rows, version=2, checksum=checksum)
+        save_record(self.directory, stored)

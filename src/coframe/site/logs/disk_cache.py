@@ -3,6 +3,7 @@
 import os
 import pickle
 import secrets
+import shutil
 import sqlite3
 import threading
 import weakref
@@ -21,6 +22,7 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE
 T = TypeVar("T")
 
 KEY_SIZE = 16
+MIN_FREE_SIZE = 16 << 20  # Of the file system, in addition to `reserved_size`.
 READER_VERSION = 2  # Increases whenever a reader returns other frames, actions or episodes for the same files.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 _SCHEMA = """
@@ -56,6 +58,7 @@ class DiskCache:
     def __init__(self, path: Path, max_size: int = 0) -> None:
         """With a `max_size` of 0, the cache is only read until `set_max_size` is called."""
         self._path, self._max_size = path, max_size
+        self._reserved_size = 0
         self._database: sqlite3.Connection | None = None
         self._lock = threading.Lock()
         self._last_failure = ""
@@ -65,11 +68,31 @@ class DiskCache:
             return self._path.stat().st_size
         return 0
 
-    def set_max_size(self, max_size: int) -> None:
-        self._max_size = max_size
-        if self.get_size() > max_size:
-            with self._suppress_failures(), self._connect() as database:
-                self._evict_entries(database)
+    def set_max_size(self, max_size: int, reserved_size: int = 0) -> None:
+        """The cache also shrinks to leave `reserved_size` bytes free on its file system."""
+        self._max_size, self._reserved_size = max_size, reserved_size
+        if self.get_size() > (size_limit := self._compute_size_limit()):
+            with self._suppress_failures():
+                try:
+                    with self._connect() as database:
+                        self._evict_entries(database, size_limit)
+                except sqlite3.OperationalError as error:
+                    if error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_FULL:  # An eviction needs space for its journal.
+                        self._delete_file()
+                    raise
+
+    def _compute_size_limit(self) -> int:
+        with suppress(OSError):  # The directory does not exist before the first lookup.
+            spare_size = shutil.disk_usage(self._path.parent).free - self._reserved_size - MIN_FREE_SIZE
+            return max(0, min(self._max_size, self.get_size() + spare_size))
+        return self._max_size
+
+    def _delete_file(self) -> None:
+        if self._database is not None:
+            self._database.close()  # An open file would keep its blocks.
+            self._database = None
+        with suppress(OSError):
+            self._path.unlink()
 
     def list_keys(self, prefix: bytes) -> list[bytes]:
         with self._suppress_failures():
@@ -96,20 +119,20 @@ class DiskCache:
 
     def _store_value(self, key: bytes, version: bytes, value: Any) -> None:
         content = zlib.compress(pickle.dumps(value, pickle.HIGHEST_PROTOCOL), 1)
-        if len(content) < self._max_size:
+        if len(content) < (size_limit := self._compute_size_limit()):
             with self._suppress_failures(), self._connect() as database:
                 entry = blake3(key + version + content).digest(KEY_SIZE) + content
                 database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, entry))
-                self._evict_entries(database)
+                self._evict_entries(database, size_limit)
 
-    def _evict_entries(self, database: sqlite3.Connection) -> None:
+    def _evict_entries(self, database: sqlite3.Connection, size_limit: int) -> None:
         size_query = (
             "SELECT (page_count - freelist_count) * page_size, (SELECT min(rowid) FROM entries), "
             "(SELECT max(rowid) FROM entries) FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
         )
         while True:
             [(size, first_row, last_row)] = database.execute(size_query).fetchall()
-            if size <= self._max_size or first_row is None:
+            if size <= size_limit or first_row is None:
                 return
             row = first_row + secrets.randbelow(last_row - first_row + 1)
             database.execute(
@@ -139,9 +162,7 @@ class DiskCache:
                     _logger.warning("continuing without the cache", path=str(self._path), cause=str(error))
                 self._last_failure = str(error)
                 if getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES:
-                    self._database = None
-                    with suppress(OSError):
-                        self._path.unlink()
+                    self._delete_file()
 
 
 def load_or_read(

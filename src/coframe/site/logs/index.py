@@ -19,7 +19,7 @@ from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource
 from coframe.site.logs.logs import Logs, is_match
 from coframe.site.logs.naming import format_names, is_same_camera, split_words
 from coframe.site.logs.options import LogOptions
-from coframe.site.logs.reader import ChoiceError, LogError, Recording
+from coframe.site.logs.reader import ChoiceError, Columns, LogError, Recording
 from coframe.site.logs.workers import Workers
 
 _LISTED_EPISODE_COUNT = 20
@@ -133,6 +133,13 @@ def _have_equal_keys(first: Sequence[str], second: Sequence[str]) -> bool:
     return [key.lstrip("/") for key in first] == [key.lstrip("/") for key in second]
 
 
+def _has_columns(actual: Columns, expected: Columns) -> bool:
+    """With another number of unnamed columns, a position does not identify a column."""
+    has_equal_positions = actual.positional_names == expected.positional_names
+    uses_positions = not expected.positional_names.isdisjoint(expected.names)
+    return set(actual.names) >= set(expected.names) and (has_equal_positions or not uses_positions)
+
+
 def _describe_inputs(recording: Recording) -> str:
     actions, states = recording.actions, recording.states
     return (
@@ -143,9 +150,11 @@ def _describe_inputs(recording: Recording) -> str:
 
 
 class _IndexBuilder:
-    def __init__(self, path: Path, options: LogOptions) -> None:
+    def __init__(self, path: Path, options: LogOptions, used_columns: tuple[Columns, Columns] | None) -> None:
         self._path, self._options, self._file = path, options, EpisodeFile()
+        self._used_columns = used_columns
         self.findings = Findings()
+        self._named_problems: set[str] = set()  # The messages of unreadable episodes whose names are known.
         self._groups: dict[object, _Group] = {}
         self._cameras: dict[str, None] = {}
         self._matched_patterns: set[str | int] = set()
@@ -164,6 +173,7 @@ class _IndexBuilder:
         findings.unreadable += [
             message for name, message in recording.unreadable if not name or self._is_selected(name)
         ]
+        self._named_problems.update(message for name, message in recording.unreadable if name)
         self._uses_swap_red_blue |= recording.uses_swap_red_blue
         findings.notes |= dict.fromkeys(recording.notes)
         findings.dropped_frames += recording.dropped_frames
@@ -207,10 +217,8 @@ class _IndexBuilder:
             and not is_same_camera(recording.cameras[0], reference.cameras[0])
         ):
             return False  # Its first camera is an arbitrary one.
-        return all(
-            set(actual.names) >= set(expected.names) and actual.positional_names == expected.positional_names
-            for actual, expected in ((recording.actions, reference.actions), (recording.states, reference.states))
-        )
+        used_columns = self._used_columns or (reference.actions, reference.states)
+        return all(map(_has_columns, (recording.actions, recording.states), used_columns))
 
     def _choose_reference(self) -> Recording:
         """Prefer commands to joint states, and then the inputs of the most recordings."""
@@ -227,9 +235,13 @@ class _IndexBuilder:
     def _check_selection(self) -> None:
         path, findings = self._path, self.findings
         unmatched = [str(pattern) for pattern in self._options.episodes if pattern not in self._matched_patterns]
-        if unmatched and self._first_names:
-            first_names = ", ".join(self._first_names)
-            raise LogError(f"{path} has no episode {', '.join(unmatched)}; its first episodes are: {first_names}")
+        file_problems = [message for message in findings.unreadable if message not in self._named_problems]
+        if unmatched and file_problems and self._groups:  # The unreadable files can hold those episodes.
+            findings.missing += [f"{path} has no readable episode {pattern}" for pattern in unmatched]
+        elif unmatched and self._first_names:
+            message = f"{path} has no episode {', '.join(unmatched)}; its first episodes are: "
+            causes = [f"; a file that may hold it is unreadable: {cause}" for cause in file_problems[:1]]
+            raise LogError("".join([message, ", ".join(self._first_names), *causes]))
         if not self._groups:
             for cause in chain(findings.unreadable, findings.missing, reversed(findings.notes)):
                 raise LogError(f"{path} has no readable episode: {cause}")
@@ -251,10 +263,14 @@ class _IndexBuilder:
         reference, findings, rows, formats = self._choose_reference(), self.findings, bytearray(), set()
         self._check_column_options(reference)
         has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
+        has_column_choice = False
         for group in self._groups.values():
             example, recordings = group.example, group.describe_recordings()
             if not self._is_compatible(example, reference):
                 has_camera_choice |= example.cameras != reference.cameras
+                has_column_choice |= not (
+                    _has_columns(example.actions, reference.actions) and _has_columns(example.states, reference.states)
+                )
                 actual, expected = _describe_inputs(example), _describe_inputs(reference)
                 if example.has_measured_action and not reference.has_measured_action:
                     frame_count = int(np.frombuffer(group.rows, ROW_TYPE)["frame_count"].sum())
@@ -282,6 +298,7 @@ class _IndexBuilder:
             episodes,
             findings,
             has_camera_choice,
+            has_column_choice,
         )
 
     def _add_summary_notes(self, reference: Recording, episodes: EpisodeTable) -> None:
@@ -306,16 +323,18 @@ def open_logs(
     allow_any_camera: bool = False,
     workers: Workers | None = None,
     index_cache: DiskCache | None = None,
+    used_columns: tuple[Columns, Columns] | None = None,
 ) -> Logs:
     """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
 
     Raises LogError if no episode is readable. With `allow_any_camera`, the first of several cameras is the default.
     With `index_cache`, unchanged recordings are not read, and `workers` are not used.
+    With `used_columns`, a recording needs only those action and state columns, and not all that most recordings have.
     """
     options, workers = options or LogOptions(), workers if workers and not index_cache else Workers()
     if not path.exists():
         raise LogError(f"{path} does not exist")
-    builder = _IndexBuilder(path, options)
+    builder = _IndexBuilder(path, options, used_columns)
     found = find_recordings(path, builder.findings, set(), index_cache)
     found = _join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache)
     choice_errors, recording_count = [], 0

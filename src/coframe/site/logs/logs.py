@@ -94,6 +94,7 @@ class Logs:
     episodes: EpisodeTable
     findings: Findings
     has_camera_choice: bool = False  # Some recording has, or is left out for, another camera than it is read with.
+    has_column_choice: bool = False  # Some recording is left out, and lacks one of the columns.
     index_cache: DiskCache | None = None  # For indexing the same path with other options.
 
     @property

@@ -134,6 +134,15 @@ class _Matcher:
             self.adjustments.append(f"the {kind} columns are reordered by name, to the pool's order")
         return columns._replace(names=names, logged_names=columns.logged_names or columns.names)
 
+    def include_narrower_recordings(self) -> None:
+        """Index the logs again if recordings may be left out for a column that the pool does not use."""
+        logs, used_columns = self.logs, (self.logs.actions, self.logs.states)
+        if logs.has_column_choice and any(len(item.names) < len(item.logged_names) for item in used_columns):
+            indexed = open_logs(
+                logs.path, logs.options, allow_any_camera=True, index_cache=logs.index_cache, used_columns=used_columns
+            )
+            self.logs = replace(indexed, actions=logs.actions, states=logs.states)
+
     def match_action_width(self) -> None:
         """A pool without an input specification knows columns by position. Keep the order in which it has had them."""
         actions, width = self.logs.actions, self._stem.action_width
@@ -242,6 +251,7 @@ def match_logs(logs: Logs, stem: Stem) -> MatchedLogs:
         states = matcher.match_columns("state", matcher.logs.states, inputs.states)
         matcher.logs = replace(matcher.logs, actions=actions, states=states)
         if not matcher.mismatches:
+            matcher.include_narrower_recordings()
             matcher.check_ranges(inputs)
             if logs.options.check_ranges:
                 matcher.exclude_other_units(inputs)
