@@ -160,11 +160,14 @@ def test_damped_delta_and_skipped_round_appear_in_the_status_with_remedies(site_
 
 async def test_operator_files_in_the_site_directory_are_unchanged(pool, site_directory):
     expected = write_user_files(site_directory, [*USER_FILE_NAMES, "evidence/photos.json"])
-    for _ in range(2):
-        await run_audited_round(pool, site_directory)
-    assert [entry.result for entry in read_status(site_directory, 10).rounds] == ["accepted", "accepted"]
+    export_path = site_directory / "weights.bin"
     with pytest.raises(CoframeError, match="is not an earlier output"):
-        await start_agent(site_directory, export_path=site_directory / "weights.bin")
+        await start_agent(site_directory, export_path=export_path)
+    await run_audited_round(pool, site_directory)
+    await run_audited_round(pool, site_directory, export_path=export_path)  # Only a site's first run ends for it.
+    status = read_status(site_directory, 10)
+    assert [entry.result for entry in status.rounds] == ["accepted", "accepted"]
+    assert "is not an earlier output" in "".join(status.notices)
     assert {path: path.read_bytes() for path in expected} == expected
 
 
