@@ -211,7 +211,7 @@ def test_new_copies_of_one_recording_get_one_side(tmp_path):
     assert (len(training), len(held_out)) == (18 * 30, 2 * 30)
 
 
-@pytest.mark.parametrize(("minimum", "held_out_count"), [(470, 2), (500, 1), (580, 0), (600, 2)])
+@pytest.mark.parametrize(("minimum", "held_out_count"), [(470, 2), (500, 1), (580, 0), (600, 0)])
 def test_held_out_episodes_do_not_count_and_never_cost_the_minimum(tmp_path, minimum, held_out_count):
     write_random_logs(tmp_path / "logs/a.hdf5", 20)
     with open_source(tmp_path, min_transition_count=minimum) as source:

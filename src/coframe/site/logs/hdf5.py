@@ -30,6 +30,7 @@ from coframe.site.logs.reader import (
 )
 from coframe.site.logs.tabular import ColumnMasks, join_columns, select_columns
 
+_ACTION_KEYS = ("action", "actions", "base_action")
 _CHANNEL_COUNTS = (1, 3, 4)
 _FRAMES_PER_READ = 8
 _LIBERO_CAMERAS = frozenset(("agentview_rgb", "eye_in_hand_rgb"))
@@ -105,7 +106,25 @@ class _Reader:
                     f"{self.path}: {dataset.name} has shape {dataset.shape}, "
                     f"expected {(len(images), *row_shape)} to match {images.name}"
                 )
+        for key in self.camera_keys:
+            if _has_unwritten_end(group[key]):
+                raise LogError(
+                    f"{self.path}: {group[key].name} ends with frames that were never written: every value of frame "
+                    f"{len(images) - 1} is the fill value {group[key].fillvalue}"
+                )
         return len(images)
+
+
+def _has_unwritten_end(images: h5py.Dataset) -> bool:
+    """Whether only the last frames have the fill value. Partly written storage is allocated in whole."""
+    if images.dtype != np.uint8 or not images.size:
+        return False
+
+    def is_written(index: int) -> bool:
+        return any((images[selection] != images.fillvalue).any() for selection in ((index, 0), index))
+
+    probed_indices = ((1 << exponent) - 1 for exponent in range(len(images).bit_length()))
+    return not is_written(len(images) - 1) and any(map(is_written, probed_indices))
 
 
 def _is_camera(item: object, allow_encoded: bool) -> bool:
@@ -121,7 +140,7 @@ def _list_numeric_keys(group: h5py.Group, ancestors: tuple[h5py.Group, ...] = ()
     keys = []
     for key in sorted(group):
         item = group.get(key)
-        if isinstance(item, h5py.Dataset) and item.ndim in (1, 2) and item.dtype.kind in "fi":
+        if isinstance(item, h5py.Dataset) and item.ndim in (1, 2) and item.dtype.kind in "fiub":
             keys.append(key)
         elif isinstance(item, h5py.Group) and key != "next_obs" and item not in (*ancestors, group):
             keys += [f"{key}/{name}" for name in _list_numeric_keys(item, (*ancestors, group))]
@@ -140,14 +159,18 @@ def _find_groups(path: Path, file: h5py.File) -> tuple[str, str, Mapping[str, h5
 
 
 def _choose_example(groups: Mapping[str, h5py.Group], names: Sequence[str], image_key: str) -> str | None:
-    """Return the name of the first episode with observations. One with a dangling link would lack some keys."""
-    fallback = None
+    """Return the name of the first episode with observations. An empty one or a dangling link would hide keys."""
+    fallback, empty_name = None, None
     for name in names:
         if isinstance(group := groups.get(name), h5py.Group) and isinstance(images := group.get(image_key), h5py.Group):
-            if all(parent.get(key) is not None for parent in (group, images) for key in parent):
+            if all(isinstance(item, h5py.Dataset) and not item.size for item in map(images.get, images)):
+                empty_name = empty_name or name
+                continue
+            has_all_keys = all(parent.get(key) is not None for parent in (group, images) for key in parent)
+            if has_all_keys and getattr(group.get("actions"), "size", None) != 0:
                 return name
             fallback = fallback or name
-    return fallback
+    return fallback or empty_name
 
 
 def _read_frame_rate(attributes: Mapping[str, Any]) -> float | None:
@@ -165,10 +188,12 @@ class _Conventions(NamedTuple):
 
 
 def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
-    """Each attribute comes from the first of `owners` that has it."""
-    attributes: Mapping[str, Any] = ChainMap(*(owner.attrs for owner in owners if owner is not None))
+    """Each attribute comes from the first of `owners` that has it. The frame rate can also be in their root groups."""
+    groups = [owner for owner in owners if owner is not None]
+    attributes: Mapping[str, Any] = ChainMap(*(group.attrs for group in groups))
+    frame_rate = _read_frame_rate(attributes) or _read_frame_rate(ChainMap(*(group.file.attrs for group in groups)))
     is_bottom_up = attributes.get("macros_image_convention") in ("opengl", b"opengl")
-    return _Conventions(_read_frame_rate(attributes), "bddl_file_name" in attributes, is_bottom_up)
+    return _Conventions(frame_rate, "bddl_file_name" in attributes, is_bottom_up)
 
 
 def _read_camera_conventions(owner: h5py.Group, group: h5py.Group, camera_key: str) -> _Conventions:
@@ -233,8 +258,13 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
             labels = {key: range(math.prod(first[key].shape[1:])) for key in keys}
             return select_columns(recording, kind, options, labels, iterate_episode_values)
 
-        numeric_keys = _list_numeric_keys(first)
-        recording.actions, action_masks = select_vector("action", choose_action_keys(path, options, numeric_keys))
+        encoded_keys = {f"{image_key}/{camera}" for camera in cameras}
+        numeric_keys = [key for key in _list_numeric_keys(first) if key not in encoded_keys]
+        # A mask such as action_is_pad is not a candidate for the default action.
+        action_keys = [
+            key for key in numeric_keys if options.action or key in _ACTION_KEYS or first[key].dtype.kind in "fi"
+        ]
+        recording.actions, action_masks = select_vector("action", choose_action_keys(path, options, action_keys))
         recording.states, state_masks = select_vector("state", choose_state_keys(path, options, numeric_keys))
         frame_rate = conventions[0].frame_rate or options.fps
         recording.reader = reader = _Reader(

@@ -1,7 +1,9 @@
 """The files that hold the datasets of an HDF5 file: through external links, virtual datasets and external storage."""
 
+import math
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -62,7 +64,22 @@ def _count_required_rows(source: Any) -> int:
     return 0
 
 
-def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None:
+def _has_unallocated_rows(dataset: h5py.Dataset, row_count: int) -> bool:
+    """Whether HDF5 returns the fill value for a part of the first `row_count` rows (0: all) that has no storage."""
+    if dataset.is_virtual or dataset.external or not dataset.size:
+        return False
+    if dataset.chunks is None:
+        return not dataset.id.get_storage_size()
+    offsets = [range(0, size, step) for size, step in zip(dataset.shape, dataset.chunks, strict=True)]
+    if dataset.id.get_num_chunks() >= math.prod(map(len, offsets)):
+        return False
+    if not 0 < row_count < len(dataset):
+        return True
+    offsets[0] = range(0, row_count, dataset.chunks[0])
+    return any(dataset.id.get_chunk_info_by_coord(offset).byte_offset is None for offset in product(*offsets))
+
+
+def _add_linked_files(file: h5py.File, key: str, paths: set[Path], used_row_count: int = 0) -> str | None:
     item = file
     for part in filter(None, key.split("/")):
         link = item.get(part, getlink=True)
@@ -82,7 +99,8 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None
         try:  # HDF5 would return the fill value for an absent source.
             with open_file(path) as source_file:
                 row_count = (source_file[source.dset_name].shape or (1,))[0]
-                if problem := _add_linked_files(source_file, source.dset_name, paths):  # It can be virtual too.
+                # The source can be virtual too.
+                if problem := _add_linked_files(source_file, source.dset_name, paths, _count_required_rows(source)):
                     return problem
         except (OSError, KeyError):
             return f"the virtual dataset {item.name} needs {source.dset_name} of {path}, which cannot be opened"
@@ -90,11 +108,13 @@ def _add_linked_files(file: h5py.File, key: str, paths: set[Path]) -> str | None
             return f"the virtual dataset {item.name} needs {required_count} rows of {path}, which has {row_count}"
     if item.is_virtual and (row_count := _count_unmapped_rows(item)):
         return f"the virtual dataset {item.name} has no source for {row_count} of its {len(item)} rows"
+    if _has_unallocated_rows(item, used_row_count):
+        return f"the dataset {item.name} has rows that were never written, expected {len(item)} stored rows"
     return None
 
 
 def list_linked_files(file: h5py.File, keys: Iterable[str]) -> tuple[set[Path], str | None]:
-    """Return the other files that the datasets at `keys` need, and a message if one of those cannot be opened."""
+    """Return the other files that the datasets at `keys` need, and a message if any of their values is absent."""
     paths: set[Path] = set()
     problems = [_add_linked_files(file, key, paths) for key in keys]
     return paths - {Path(file.filename)}, next(filter(None, problems), None)

@@ -172,9 +172,8 @@ class HeldOutSplit:
         candidates = first_indices[(is_new & is_eligible & (sizes <= missing_count))[first_indices]]
         candidates = candidates[np.argsort(episode_ids[candidates])]
         chosen = candidates[np.cumsum(sizes[candidates]) <= missing_count]
-        if (training_count := transition_counts[~is_held_out].sum()) >= self._min_transition_count:
-            surplus = training_count - _MINIMUM_MARGIN * self._min_transition_count
-            chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
+        surplus = transition_counts[~is_held_out].sum() - _MINIMUM_MARGIN * self._min_transition_count
+        chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
         is_held_out[is_new & np.isin(groups, groups[chosen])] = True
 
     def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys, bool]:

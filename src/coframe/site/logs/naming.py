@@ -59,6 +59,16 @@ def is_same_camera(first: str, second: str) -> bool:
     return longer[-len(shorter) :] == shorter
 
 
+def list_camera_words(name: str) -> list[str]:
+    """Return the words that distinguish a camera. /camera/image_raw has none."""
+    return [word for word in split_words(name) if word not in _GENERIC_CAMERA_WORDS]
+
+
+def is_equivalent_camera(first: str, second: str) -> bool:
+    """Like `is_same_camera`, and also true for robomimic's top_image and LeRobot's observation.images.top."""
+    return is_same_camera(first, second) or list_camera_words(first) == list_camera_words(second)
+
+
 def _choose_key(path: Path, option: str, requested: str | None, candidates: Sequence[str]) -> str:
     if requested in candidates:
         return str(requested)
@@ -82,11 +92,22 @@ def choose_keys(path: Path, option: str, requested: Names, candidates: Sequence[
     return keys
 
 
+def translate_camera(name: str, cameras: Sequence[str]) -> str:
+    """Return the one of `cameras` that another format calls `name`, or else `name`. Formats differ in separators."""
+    if any(camera in (name, name.removeprefix("/")) or camera.endswith((f".{name}", f"/{name}")) for camera in cameras):
+        return name
+    separators = set(name) & set("./")
+    others = [camera for camera in cameras if not separators or set(camera) & set("./") != separators]
+    matches = [camera for camera in others if is_equivalent_camera(camera, name)]
+    return matches[0] if len(matches) == 1 else name
+
+
 def choose_cameras(path: Path, options: LogOptions, cameras: Sequence[str], allow_any_camera: bool) -> tuple[str, ...]:
     if options.camera is None:
         cameras = [camera for camera in cameras if "depth" not in split_words(camera)] or cameras
         cameras = cameras[:1] if allow_any_camera else cameras
-    return choose_keys(path, "camera", options.camera, cameras)
+    requested = tuple(translate_camera(name, cameras) for name in split_names(options.camera))
+    return choose_keys(path, "camera", requested, cameras)
 
 
 def choose_state_keys(path: Path, options: LogOptions, keys: Sequence[str]) -> tuple[str, ...]:

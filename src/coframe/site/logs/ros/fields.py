@@ -1,5 +1,6 @@
 """The named numbers of a message. A name does not depend on the encoding or on the order within the message."""
 
+import math
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -42,9 +43,11 @@ def _find_element_names(fields: dict[str, Any]) -> list[str]:
         if isinstance(names := fields.get(key), list) and names and all(isinstance(name, str) for name in names):
             return names
     if "layout" in fields:  # Publishers of a MultiArray sometimes list the joints as the labels of its dimensions.
-        labels = [get_fields(item).get("label", "") for item in get_fields(fields["layout"]).get("dim", ())]
-        names = [name.strip() for label in labels for name in label.split(",")]
-        if all(names) and len(set(names)) == len(names) == len(fields.get("data", ())):
+        dimensions = [get_fields(item) for item in get_fields(fields["layout"]).get("dim", ())]
+        names = [name.strip() for item in dimensions for name in item.get("label", "").split(",")]
+        # The labels of a consistent shape, such as rows = 1 and cols = 2, name axes.
+        is_shape = 1 < len(dimensions) == len(names) == math.prod(item.get("size") or 0 for item in dimensions)
+        if not is_shape and all(names) and len(set(names)) == len(names) == len(fields.get("data", ())):
             return names
     return []
 
