@@ -334,3 +334,15 @@ def test_assets_round_trip(definition):
     assert encode_assets(decode_assets(definition.assets_bytes)) == definition.assets_bytes
     with pytest.raises(IntegrityError, match="safetensors"):
         decode_assets(definition.assets_bytes[:-1])
+
+
+@pytest.mark.parametrize("name", ["base_weights", "base_embeddings", "validation_sample"])
+def test_no_verdict_results_from_an_input_that_changed_in_memory(context, submissions, name):
+    weights = context.base_weights.copy()
+    damaged = create_round_context(context.config, context.assets, context.record, context.secret, weights, None)
+    assert damaged.evaluate_submission(*submissions[0], None).refusal is None
+    gates = damaged._gates
+    arrays = {"base_weights": weights, "base_embeddings": gates.base_embeddings, "validation_sample": gates._sample[0]}
+    arrays[name].flat[0] ^= 1
+    with pytest.raises(IntegrityError, match="changed in memory"):
+        damaged.evaluate_submission(*submissions[0], None)

@@ -12,6 +12,7 @@ from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.delta_audit import DeltaAudit
 from coframe.aggregation.gates import GatedDelta, check_frame
+from coframe.aggregation.input_checksum import ChangedInputError, InputChecksum
 from coframe.aggregation.networks import DeltaLayers
 from coframe.aggregation.outer_step import FACTOR_BITS
 from coframe.aggregation.partial_sum import (
@@ -99,6 +100,7 @@ class RoundContext:
         self.rules, self.audit, self.base_weights = rules, audit, base_weights
         self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
         self._gates = rules.gates_type(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
+        self._verdict_inputs = InputChecksum(self._gates)
         self._result_check: ResultCheck | None = None
         self._previous_chunks: list[memoryview] = []  # The previous update from each chunk on.
         # For a caller without a blob store. It receives the payload of each delta that the gates accept.
@@ -127,8 +129,28 @@ class RoundContext:
         The caller has checked the commitment's record and payload hashes. No ``payload`` or ``answers`` raises.
         The verdict does not depend on ``thread_count``. Above 1, the audit runs on one more thread, beside the gates.
         With ``gate_verdict``, the result of ``evaluate_gates``, only the audit runs, and ``partial_sum`` is unchanged.
+        Raises ``ChangedInputError`` if the base weights or the gates' references have changed in memory.
         """
+        verdict = self._compute_verdict(commitment, payload, answers, partial_sum, thread_count, gate_verdict)
+        self._verify_verdict_inputs()
+        return verdict
 
+    def _verify_verdict_inputs(self) -> None:
+        if self._verdict_inputs.has_changed():
+            raise ChangedInputError(
+                f"the base weights or the gates' references of round {self.record.round_number} have changed in "
+                "memory; test this machine's memory"
+            )
+
+    def _compute_verdict(
+        self,
+        commitment: Commitment,
+        payload: Bytes,
+        answers: Sequence[Bytes],
+        partial_sum: PartialSum | None,
+        thread_count: int,
+        gate_verdict: Verdict | None,
+    ) -> Verdict:
         def audit_delta() -> None:
             audit = DeltaAudit(self.audit, self.config, self.secret, commitment, commitment.trace_context)
             # The gates refuse a sheared frame, with the more useful reason.

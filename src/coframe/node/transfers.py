@@ -35,6 +35,7 @@ class WorkerReport(TransferReport, frozen=True):
     run_id: str = ""  # Changes when the worker restarts.
     round_number: Count = 0
     lost_workers: tuple[Count, ...] = ()  # From the core worker: the API workers that are silent or have restarted.
+    is_volume_hung: bool = False  # A file operation of the worker's blob store does not return. Implies ``has_failed``.
 
 
 class ReportSender:

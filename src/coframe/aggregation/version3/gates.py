@@ -1,14 +1,16 @@
 """The gates of format version 3."""
 
-from functools import cached_property
-
+import numpy as np
 from msgspec.structs import astuple, replace
+from numpy.typing import NDArray
 
+from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.deltas import AlignedDelta, Products
 from coframe.aggregation.gates import REFERENCE_SCALE, GatedValue, Gates
 from coframe.aggregation.sketches import EffectProjection
 from coframe.aggregation.validation import Scores
-from coframe.protocol.gate_config import FULL_WEIGHT, GateMedians, IncreaseGate, Measurements
+from coframe.protocol.gate_config import FULL_WEIGHT, GateHistory, GateMedians, IncreaseGate, Measurements
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Verdict
 
 
@@ -18,9 +20,16 @@ def _raise_to_median(gate: IncreaseGate, median: int) -> IncreaseGate:
 
 
 class Version3Gates(Gates):
-    @cached_property
-    def _effect_projection(self) -> EffectProjection:
-        return EffectProjection(self._base_scores, self._seed)
+    def __init__(
+        self,
+        config: PoolConfig,
+        assets: PoolAssets,
+        base_weights: NDArray[np.int32],
+        seed: bytes,
+        history: GateHistory | None = None,
+    ) -> None:
+        super().__init__(config, assets, base_weights, seed, history)
+        self._effect_projection = EffectProjection(self._base_scores, seed)
 
     def _accept_delta(self, measurements: Measurements, scores: Scores, scale: int) -> Verdict:
         # An increase is the second-order term less the gain, which is linear in the scale.

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
+import structlog
 from aiohttp import web
 
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
@@ -18,9 +19,30 @@ from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
 from coframe.node.transfers import ReportSender, WorkerReport
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.storage.blobs.file_io import get_oldest_operation_id
 
 # A request that waits less is not credited. Otherwise a site could collect time with many cheap requests.
 MIN_CREDITED_WAIT_S = HEARTBEAT_INTERVAL_S
+HUNG_OPERATION_S = FAILOVER_S
+
+logger = structlog.get_logger()
+
+
+class _HangDetector:
+    """A hung volume raises no error. This counts report intervals, so a pause of the process is not a hang."""
+
+    def __init__(self) -> None:
+        self._operation_id: int | None = None
+        self._interval_count = 0
+
+    def detect_hang(self) -> bool:
+        """Return whether one file operation has run for ``HUNG_OPERATION_S``. Call it once in each interval."""
+        previous_id, self._operation_id = self._operation_id, get_oldest_operation_id()
+        is_unchanged = previous_id is not None and previous_id == self._operation_id
+        self._interval_count = self._interval_count + 1 if is_unchanged else 0
+        if self._interval_count == (max_count := round(HUNG_OPERATION_S / HEARTBEAT_INTERVAL_S)):
+            logger.error("blob_volume_hung", duration_s=HUNG_OPERATION_S)
+        return self._interval_count >= max_count
 
 
 @dataclass(eq=False)
@@ -103,11 +125,13 @@ class TransferMonitor:
             site.credit_transfer(transfer)
 
     async def run(self, view: RoundView, count_payloads: Callable[[], int]) -> None:
-        node_index = self._settings.node_index
+        node_index, hang_detector = self._settings.node_index, _HangDetector()
         while True:
             started_at = time.monotonic()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             self._adopt_round(view.state.round_number)
+            is_volume_hung = hang_detector.detect_hang()
+            self._has_failed |= is_volume_hung
             # The node's core worker takes silence for a stall, so it also gets the reports of an idle worker.
             is_active, now = bool(self._active_sites) or self._has_failed, time.monotonic()
             for site in self._active_sites.values():
@@ -125,6 +149,7 @@ class TransferMonitor:
                 is_active and view.is_stalled,
                 self._run_id,
                 self._round_number,
+                is_volume_hung=is_volume_hung,
             )
             self._has_failed = False
             self._sender.send_report(report, range(self._settings.node_count) if is_active else [node_index])

@@ -64,6 +64,8 @@ from coframe.storage.metadata.gateway import EtcdGateway
 FAST_POLL_DURATION_S = 10.0
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 2 * TAKEOVER_TIMEOUT_S  # A node whose rejoins keep failing must let the lock expire.
+MIN_REREAD_DELAY_S = 1.0
+MAX_REREAD_DELAY_S = 15.0  # Between two reads of a log that counts as lost.
 PROMOTION_TIMEOUT_S = 60.0
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
 # it only after 6 s, or after a restart.
@@ -106,6 +108,7 @@ class EtcdMember:
         self._logs = LogStore(state.directory, state.settings)
         self._best_log: StoredLog | None = None
         self._damaged_log: StoredLog | None = None  # The most recent of all nodes, but of no use.
+        self._is_damage_local = False  # That log failed its own checks, and not the comparison with other nodes' logs.
         self._scrubber: Scrubber | None = None
         self._epoch = 0
         self._has_failed = False
@@ -185,8 +188,27 @@ class EtcdMember:
             is_recent = time.monotonic() - started_at < FAST_POLL_DURATION_S
             await asyncio.sleep(POLL_INTERVAL_S if is_recent else IDLE_POLL_INTERVAL_S)
 
+    async def _is_lost_log_readable(self) -> bool:
+        try:
+            best_log = await self._logs.find_best_log()
+            if best_log is not None and best_log == self._damaged_log and self._is_damage_local:
+                await read_checked_content(self._logs, best_log)
+                self._damaged_log = None
+        except (CoframeError, OSError):
+            return False
+        return best_log not in (None, self._damaged_log)
+
+    async def _raise_on_readable_log(self) -> NoReturn:
+        """A read error counts as damage, but may be transient. The wait then starts again, with the log's position."""
+        delay_s = MIN_REREAD_DELAY_S
+        while True:
+            await asyncio.sleep(delay_s)
+            if self._state.member.log_position is None and await self._is_lost_log_readable():
+                raise UnavailableError("the etcd log that counted as lost is readable again")
+            delay_s = min(2 * delay_s, MAX_REREAD_DELAY_S)
+
     async def _start_member(self, stack: AsyncExitStack) -> EtcdProcess:
-        action, statuses = await self._wait_for_action()
+        action, statuses = await run_until_first(self._raise_on_readable_log(), self._wait_for_action())
         if action is Action.REJOIN:
             return await self._rejoin_cluster(stack, statuses)
         if action is Action.FOUND:
@@ -212,6 +234,7 @@ class EtcdMember:
     async def _read_agreed_records(self, best_log: StoredLog, statuses: Statuses) -> dict[str, bytes]:
         has_missing_logs = bool(list_missing_logs(self._state.node_set, statuses))
         evidence = asyncio.create_task(fetch_evidence(self._state, statuses, best_log))
+        content = None
         try:
             content = await read_checked_content(self._logs, best_log)
             replies = await evidence
@@ -219,7 +242,7 @@ class EtcdMember:
         except IntegrityError:
             # After one failure, an equally recent log is preferred. Without one, this disk counts as lost.
             if self._has_failed and best_log.path != self._directory.database_path:
-                self._damaged_log = best_log
+                self._damaged_log, self._is_damage_local = best_log, content is None
                 with suppress(OSError):
                     self._logs.retain_log(best_log.path)
             raise

@@ -14,6 +14,7 @@ from itertools import islice
 import structlog
 from msgspec.structs import replace
 
+from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, MIN_LAG_S
 from coframe.node.rounds.accumulator import Accumulator
 from coframe.node.rounds.peers import Peers
@@ -77,6 +78,13 @@ class Evaluator:
         self._failures: dict[str, str] = {}  # The error type for each delta on which this node has given up.
 
     async def run(self, concurrency: int) -> None:
+        """``ChangedInputError`` ends the core worker, whose restart loads the round's inputs again."""
+        try:
+            await self._run_tasks(concurrency)
+        except* ChangedInputError as errors:
+            raise errors.exceptions[0] from None
+
+    async def _run_tasks(self, concurrency: int) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._refuse_failed_slots())
             tasks.create_task(self._remove_refused_deltas())
@@ -146,6 +154,8 @@ class Evaluator:
             try:
                 is_needed = partial(self._table.pending.__contains__, participant)
                 verdict = await self._accumulator.evaluate_slot(slot, is_needed, self._choose_thread_count(concurrency))
+            except ChangedInputError:
+                raise
             except Exception as error:
                 self._record_failure(participant, error)
                 continue

@@ -148,6 +148,8 @@ class CoreWorker:
 
     def _record_report(self, report: WorkerReport) -> None:
         self._queues.record_report(report, time.monotonic())
+        if report.is_volume_hung and report.node_index == self.peers.node_index:
+            self.peers.record_lag(report.node_index)  # Its peers notice only while they have pieces to write.
         if (active := self._follower.active) is None:
             return
         now = active.clock.get_time()

@@ -9,6 +9,7 @@ import re
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import count
 from pathlib import Path
 from typing import TypeVar, TypeVarTuple
 
@@ -29,6 +30,13 @@ _DISK_THREADS = ThreadPoolExecutor(32, "blob-disk")
 # Bulk writes wait here and not in the device queue, where each fsync, etcd's included, would wait behind them.
 _BULK_WRITE_THREADS = ThreadPoolExecutor(2, "blob-write")
 _COMPUTE_THREADS = ThreadPoolExecutor(8, "blob-compute")
+_OPERATION_IDS = count()
+_RUNNING_OPERATION_IDS: set[int] = set()
+
+
+def get_oldest_operation_id() -> int | None:
+    """Identify the function that these threads have run for the longest, even if its caller was cancelled."""
+    return min(_RUNNING_OPERATION_IDS.copy(), default=None)
 
 
 async def run_disk_task(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
@@ -50,8 +58,16 @@ async def _run_in_executor(
     executor: ThreadPoolExecutor, function: Callable[[*Arguments], Result], *arguments: *Arguments
 ) -> Result:
     """An ``OSError`` becomes a retryable refusal."""
+
+    def run_operation() -> Result:
+        _RUNNING_OPERATION_IDS.add(operation_id := next(_OPERATION_IDS))
+        try:
+            return function(*arguments)
+        finally:
+            _RUNNING_OPERATION_IDS.remove(operation_id)
+
     try:
-        return await asyncio.get_running_loop().run_in_executor(executor, function, *arguments)
+        return await asyncio.get_running_loop().run_in_executor(executor, run_operation)
     except OSError as error:
         if error.errno in STORAGE_FULL_ERRORS:
             raise RefusalError(Reason.STORAGE_FULL, f"the node's disk refused a write: {error.strerror}") from error
