@@ -1,7 +1,9 @@
 """Trees whose recordings differ in their cameras, actions or units."""
 
+from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -9,6 +11,7 @@ from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
 from coframe.site.logs.episode_units import find_unit_mismatches
 from tests.logs.bag_writers import build_joint_state, list_images, write_humble_sqlite, write_mcap
+from tests.logs.test_recording_selection import write_aloha
 
 POOL_CAMERA = "/camera/color/image_raw"
 
@@ -58,6 +61,14 @@ def test_camera_is_not_matched_by_a_generic_last_part(tmp_path, stem):
     write_bag(tmp_path / "other", "a", ("/front/image_rect", "/rear/image_raw"))
     with pytest.raises(LogError, match="2 candidates for `camera`"):
         match_site_logs(tmp_path / "other", stem)
+
+
+def test_camera_of_the_pool_is_found_under_the_keys_of_two_formats(tmp_path, stem):
+    stem = replace(stem, inputs=msgspec.structs.replace(stem.inputs, cameras=("observation.images.top",)))
+    write_bag(tmp_path, "a", ("/back/image_raw", "/top/image_raw"))
+    write_aloha(tmp_path / "b.hdf5")
+    logs = match_site_logs(tmp_path, stem, action_names=("lift", "tilt"), fps=10, check_ranges=False).logs
+    assert logs.episode_count == 2 and logs.selected_cameras == ("/top/image_raw",)
 
 
 def test_joint_states_in_another_container_are_not_read_as_commands(tmp_path):

@@ -4,7 +4,7 @@ import h5py
 import numpy as np
 import pytest
 
-from coframe.site.logs import LogError, LogOptions, open_logs
+from coframe.site.logs import LogOptions, open_logs
 from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
 from tests.logs.writers import write_random_logs
 
@@ -89,7 +89,6 @@ def test_camera_key_selects_the_same_camera_in_another_format(tmp_path, camera):
     assert logs.episode_count == 2 and "c.hdf5 has no camera" in logs.unreadable[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="connectors-d 1: the index accepts any only camera")
 def test_other_camera_in_another_format_is_unreadable(tmp_path):
     for name in ("a", "b"):
         write_bag(tmp_path / name)
@@ -99,7 +98,6 @@ def test_other_camera_in_another_format_is_unreadable(tmp_path):
     assert logs.episode_count == 3 and "d.hdf5 has camera wrist" in logs.unreadable[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="connectors-d 4: the index compares exact column names")
 def test_column_spelling_does_not_exclude_a_recording(tmp_path):
     write_bag(tmp_path / "a")
     write_bag(tmp_path / "b", ("tilt.pos", "pan.pos"))
@@ -107,7 +105,23 @@ def test_column_spelling_does_not_exclude_a_recording(tmp_path):
     assert [logs.read_vectors(episode, range(1)).actions.tolist() for episode in logs.episodes] == [[[1, 2]], [[2, 1]]]
 
 
-@pytest.mark.xfail(strict=True, raises=LogError, reason="connectors-d 9: only the first camera is indexed")
 def test_unused_image_topic_without_episodes_is_not_the_default_camera(tmp_path):
     write_bag(tmp_path, other_messages=list_images(FRAMES[:1], "/detections/image"))
     assert open_logs(tmp_path, allow_any_camera=True).selected_cameras == ("/top/image_raw",)
+
+
+def test_generic_camera_key_matches_one_named_camera_with_a_note(tmp_path):
+    for name in ("a", "b"):
+        write_mcap(tmp_path / name, [*list_images(FRAMES), build_joint_state(0, {"pan": 1, "tilt": 2}, "/command")])
+    write_aloha(tmp_path / "c.hdf5")
+    options = LogOptions(action_names=("pan", "tilt"))
+    logs = open_logs(tmp_path, options)
+    assert logs.episode_count == 3 and "has top, which is read as /camera/image_raw" in str(logs.findings.notes)
+    write_aloha(tmp_path / "d.hdf5", "wrist")
+    assert len(open_logs(tmp_path, options).unreadable) == 2
+
+
+def test_one_column_is_not_read_for_two_spellings(tmp_path):
+    write_bag(tmp_path / "a", ("pan", "pan.pos"))
+    write_bag(tmp_path / "b", ("pan", "tilt"))
+    assert open_logs(tmp_path).episode_count == 1

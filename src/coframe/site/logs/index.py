@@ -17,7 +17,14 @@ from coframe.site.logs.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, Fou
 from coframe.site.logs.disk_cache import DiskCache, load_or_read
 from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.site.logs.logs import Logs, is_match
-from coframe.site.logs.naming import format_names, is_same_camera, split_words
+from coframe.site.logs.naming import (
+    find_counterparts,
+    format_names,
+    is_equivalent_camera,
+    list_camera_words,
+    normalize_name,
+    split_words,
+)
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import ChoiceError, Columns, LogError, Recording
 from coframe.site.logs.workers import Workers
@@ -36,12 +43,34 @@ def _import_reader(module_name: str, path: Path) -> ModuleType:
         raise LogError(f"reading {path} needs the package {error.name}; {advice}") from error
 
 
+def _index_usable_camera(
+    module: ModuleType, paths: Sequence[Path], options: LogOptions, allow_any_camera: bool
+) -> Recording:
+    """If any camera is allowed and the first has no episode, as a slow debug topic does, use the next that has one."""
+    first: Recording = module.index_recording(paths, options, allow_any_camera)
+    if first.episodes or first.reader is None or not allow_any_camera or options.camera is not None:
+        return first
+    for camera in first.available_cameras:
+        if camera in first.cameras or "depth" in split_words(camera):
+            continue
+        with suppress(LogError):
+            recording: Recording = module.index_recording(paths, msgspec.structs.replace(options, camera=camera), False)
+            first.linked_paths |= recording.linked_paths
+            if recording.episodes:
+                causes = chain((problem.message for problem in first.unreadable + first.missing), first.dropped_frames)
+                recording.notes.append(
+                    f"the camera {first.cameras[0]} of {first.path} has no episode: {next(causes, 'it has no frame')}"
+                )
+                return replace(recording, linked_paths=first.linked_paths)
+    return first
+
+
 def _index_recording(
     options: LogOptions, allow_any_camera: bool, cache: DiskCache | None, found: FoundRecording
 ) -> Recording | LogError:
     try:
         module = _import_reader(found.module_name, found.paths[0])
-        index_files = partial(module.index_recording, found.paths, options, allow_any_camera)
+        index_files = partial(_index_usable_camera, module, found.paths, options, allow_any_camera)
         # The other options apply after indexing.
         read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
         is_any_camera = allow_any_camera and options.camera is None
@@ -137,7 +166,8 @@ def _has_columns(actual: Columns, expected: Columns) -> bool:
     """With another number of unnamed columns, a position does not identify a column."""
     has_equal_positions = actual.positional_names == expected.positional_names
     uses_positions = not expected.positional_names.isdisjoint(expected.names)
-    return set(actual.names) >= set(expected.names) and (has_equal_positions or not uses_positions)
+    counterparts = set(find_counterparts(expected.names, actual.names)) - {None}
+    return len(counterparts) == len(expected.names) and (has_equal_positions or not uses_positions)
 
 
 def _describe_inputs(recording: Recording) -> str:
@@ -200,6 +230,18 @@ class _IndexBuilder:
             group.rows += self._file.append_episodes(source, episodes).tobytes()
             group.recording_count += 1
 
+    def _can_be_same_camera(self, recording: Recording, reference: Recording) -> bool:
+        """Compare the default cameras of two formats. A key such as /camera/image_raw can name any camera."""
+        camera, expected = recording.cameras[0], reference.cameras[0]
+        if is_equivalent_camera(camera, expected):
+            return True
+        if _has_several_cameras(recording):
+            return False  # Its first camera is an arbitrary one.
+        if list_camera_words(expected):
+            return not list_camera_words(camera)
+        others = (group.example.cameras[0] for group in self._groups.values())
+        return all(is_equivalent_camera(camera, other) for other in others if list_camera_words(other))
+
     def _is_compatible(self, recording: Recording, reference: Recording) -> bool:
         """Whether `recording` has the inputs of `reference`. Keys that the options do not name must be equal."""
         if recording.has_measured_action and not reference.has_measured_action:
@@ -211,12 +253,8 @@ class _IndexBuilder:
         if _get_format_family(recording) == _get_format_family(reference):
             if has_other_camera or has_other_action:
                 return False
-        elif (
-            has_other_camera
-            and _has_several_cameras(recording)
-            and not is_same_camera(recording.cameras[0], reference.cameras[0])
-        ):
-            return False  # Its first camera is an arbitrary one.
+        elif has_other_camera and not self._can_be_same_camera(recording, reference):
+            return False
         used_columns = self._used_columns or (reference.actions, reference.states)
         return all(map(_has_columns, (recording.actions, recording.states), used_columns))
 
@@ -224,7 +262,9 @@ class _IndexBuilder:
         """Prefer commands to joint states, and then the inputs of the most recordings."""
 
         def get_inputs(recording: Recording) -> object:
-            return recording.cameras, frozenset(recording.actions.names), frozenset(recording.states.names)
+            return recording.cameras, *(
+                frozenset(map(normalize_name, item.names)) for item in (recording.actions, recording.states)
+            )
 
         counts: Counter[object] = Counter()
         for group in self._groups.values():
@@ -281,6 +321,11 @@ class _IndexBuilder:
                 continue
             rows += group.rows
             formats.add(example.format)
+            if not all(map(is_equivalent_camera, example.cameras, reference.cameras)):
+                findings.add_note(
+                    f"the camera names differ: {recordings} has {format_names(example.cameras)}, "
+                    f"which is read as {format_names(reference.cameras)}"
+                )
             if example.actions.names != reference.actions.names:
                 findings.add_note(
                     f"the action names differ: {recordings} has ({format_names(example.actions.names)}), "

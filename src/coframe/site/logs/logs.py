@@ -14,6 +14,7 @@ from coframe.model.stem import resize_frames
 from coframe.site.logs.discovery import Findings
 from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.episode_table import EpisodeTable, IndexedEpisode
+from coframe.site.logs.naming import find_counterparts
 from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import Columns, Frame, LogError, Values, Vectors
 from coframe.site.logs.workers import Workers
@@ -22,9 +23,9 @@ _FRAMES_PER_CHECK = 1024
 
 
 def _select_columns(values: Values, stored: tuple[str, ...], names: tuple[str, ...], scale: dict[str, float]) -> Values:
-    indices = {name: index for index, name in enumerate(stored)}
+    indices: dict[str | None, int] = {name: index for index, name in enumerate(stored)}
     factors = [get_column_factor(name, scale) for name in names]
-    return np.asarray(values[:, [indices[name] for name in names]] * factors)
+    return np.asarray(values[:, [indices[name] for name in find_counterparts(names, stored)]] * factors)
 
 
 def get_column_factor(name: str, scale: Mapping[str, float]) -> float:

@@ -1,6 +1,6 @@
 """Make a site's logs mean what the pool's public logs mean, or name each mismatch and the setting that fixes it."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -12,7 +12,14 @@ from coframe.model.stem import Stem
 from coframe.site.logs.episode_units import find_unit_mismatches
 from coframe.site.logs.index import open_logs
 from coframe.site.logs.logs import Logs
-from coframe.site.logs.naming import VectorKind, choose_cameras, format_names, is_same_camera, split_words
+from coframe.site.logs.naming import (
+    VectorKind,
+    choose_cameras,
+    find_counterparts,
+    format_names,
+    is_alias,
+    is_same_camera,
+)
 from coframe.site.logs.ranges import describe_flipped_signs, describe_range_mismatch
 from coframe.site.logs.reader import Columns, LogError, Values
 from coframe.site.logs.steps import Step
@@ -20,7 +27,6 @@ from coframe.site.logs.steps import Step
 _SAMPLED_SEGMENT_COUNT = 64
 _FRAMES_PER_SEGMENT = 64
 _MAX_LISTED_EPISODE_COUNT = 20
-_WORD_SYNONYMS = {"pos": "", "position": "", "vel": "velocity"}
 
 
 class MismatchError(LogError):
@@ -33,22 +39,14 @@ class MatchedLogs(NamedTuple):
     adjustments: list[str]  # What the operator should know about how the logs are read.
 
 
-def _normalize_name(name: str) -> str:
-    """LeRobot's elbow_flex.pos is ROS's ElbowFlex. Only a last word is replaced, so position.x is not x."""
-    *words, last_word = split_words(name) or [name]
-    return "".join([*words, _WORD_SYNONYMS.get(last_word, last_word)])
-
-
-def _find_counterpart(name: str, candidates: Sequence[str], normalize: Callable[[str], str]) -> str | None:
+def _find_camera(name: str, candidates: Sequence[str]) -> str | None:
     if name in candidates:
         return name
-    matches = [candidate for candidate in candidates if normalize(candidate) == normalize(name)]
-    return matches[0] if len(matches) == 1 else None
-
-
-def _find_camera(name: str, candidates: Sequence[str]) -> str | None:
-    matches = [name] if name in candidates else [camera for camera in candidates if is_same_camera(camera, name)]
-    return matches[0] if len(matches) == 1 else None
+    matches = [camera for camera in candidates if is_same_camera(camera, name)]
+    # Several formats can each have a key for the one camera.
+    if matches and all(is_alias(matches[0], camera) for camera in matches[1:]):
+        return matches[0]
+    return None
 
 
 def _sample_vectors(logs: Logs) -> tuple[Values, Values]:
@@ -111,7 +109,7 @@ class _Matcher:
 
     def match_columns(self, kind: VectorKind, columns: Columns, expected: Sequence[InputColumn]) -> Columns:
         expected_names = [column.name for column in expected]
-        counterparts = [_find_counterpart(name, columns.names, _normalize_name) for name in expected_names]
+        counterparts = find_counterparts(tuple(expected_names), columns.names)
         names = tuple(dict.fromkeys(filter(None, counterparts)))
         unused = [name for name in columns.names if name not in names]
         if len(names) < len(expected):

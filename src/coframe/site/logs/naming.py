@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import Literal
 
@@ -12,6 +13,7 @@ from coframe.site.logs.reader import ChoiceError, Columns, LogError
 VectorKind = Literal["action", "state"]
 
 _MAX_LISTED_NAMES = 40
+_WORD_SYNONYMS = {"pos": "", "position": "", "vel": "velocity"}
 _GENERIC_CAMERA_WORDS = frozenset(
     (
         "obs",
@@ -49,6 +51,25 @@ def split_words(name: str) -> list[str]:
     return re.findall(r"[^\W\d_]+|\d+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name).lower())
 
 
+def normalize_name(name: str) -> str:
+    """LeRobot's elbow_flex.pos is ROS's ElbowFlex. Only a last word is replaced, so position.x is not x."""
+    *words, last_word = split_words(name) or [name]
+    return "".join([*words, _WORD_SYNONYMS.get(last_word, last_word)])
+
+
+@lru_cache(64)
+def find_counterparts(names: tuple[str, ...], candidates: tuple[str, ...]) -> tuple[str | None, ...]:
+    """Return for each of `names` the equal candidate, or else the only one with another spelling, or else None."""
+
+    def find_counterpart(name: str) -> str | None:
+        if name in candidates:
+            return name
+        matches = [candidate for candidate in candidates if normalize_name(candidate) == normalize_name(name)]
+        return matches[0] if len(matches) == 1 else None
+
+    return tuple(map(find_counterpart, names))
+
+
 def is_same_camera(first: str, second: str) -> bool:
     """Whether one name ends with the other, without the parts that any camera has, such as image_raw."""
 
@@ -67,6 +88,12 @@ def list_camera_words(name: str) -> list[str]:
 def is_equivalent_camera(first: str, second: str) -> bool:
     """Like `is_same_camera`, and also true for robomimic's top_image and LeRobot's observation.images.top."""
     return is_same_camera(first, second) or list_camera_words(first) == list_camera_words(second)
+
+
+def is_alias(first: str, second: str) -> bool:
+    """Whether the keys name one camera in different formats, which differ in their separators."""
+    separators = [set(name) & set("./") for name in (first, second)]
+    return separators[0] != separators[1] and is_equivalent_camera(first, second)
 
 
 def _choose_key(path: Path, option: str, requested: str | None, candidates: Sequence[str]) -> str:
@@ -92,13 +119,12 @@ def choose_keys(path: Path, option: str, requested: Names, candidates: Sequence[
     return keys
 
 
-def translate_camera(name: str, cameras: Sequence[str]) -> str:
-    """Return the one of `cameras` that another format calls `name`, or else `name`. Formats differ in separators."""
+def _translate_camera(name: str, cameras: Sequence[str]) -> str:
+    """Return the one of `cameras` that another format calls `name`, or else `name`."""
     if any(camera in (name, name.removeprefix("/")) or camera.endswith((f".{name}", f"/{name}")) for camera in cameras):
         return name
-    separators = set(name) & set("./")
-    others = [camera for camera in cameras if not separators or set(camera) & set("./") != separators]
-    matches = [camera for camera in others if is_equivalent_camera(camera, name)]
+    is_match = is_equivalent_camera if set(name).isdisjoint("./") else is_alias
+    matches = [camera for camera in cameras if is_match(camera, name)]
     return matches[0] if len(matches) == 1 else name
 
 
@@ -106,7 +132,7 @@ def choose_cameras(path: Path, options: LogOptions, cameras: Sequence[str], allo
     if options.camera is None:
         cameras = [camera for camera in cameras if "depth" not in split_words(camera)] or cameras
         cameras = cameras[:1] if allow_any_camera else cameras
-    requested = tuple(translate_camera(name, cameras) for name in split_names(options.camera))
+    requested = tuple(_translate_camera(name, cameras) for name in split_names(options.camera))
     return choose_keys(path, "camera", requested, cameras)
 
 
