@@ -1,8 +1,9 @@
 """A command that is interrupted at its request, and then repeated, has the effect of one run."""
 
+import asyncio
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import pytest
 
@@ -37,6 +38,21 @@ def interrupt_command(pool: LivePool, *arguments: object, is_sent: bool = True) 
         patch.setattr(PoolClient, "request", send_request)
         pool.run_command(*arguments)
     return writes[0]
+
+
+def run_with_lost_reply(pool: LivePool, before_retry: Callable[[], object], *arguments: object) -> str:
+    """Discard the reply to the command's first write of the settings, and retry that request as the transport does."""
+
+    async def send_request(client, method, *rest, **options):
+        if method == "PUT" and rest[0].startswith("/v1/admin/settings"):
+            patch.undo()
+            await SEND_REQUEST(client, method, *rest, **options)
+            await asyncio.to_thread(before_retry)
+        return await SEND_REQUEST(client, method, *rest, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(PoolClient, "request", send_request)
+        return pool.run_command(*arguments)
 
 
 def test_invitation_is_valid_if_the_interrupted_request_arrives_during_the_rerun(pool, tmp_path, monkeypatch):
@@ -100,6 +116,50 @@ def test_repeated_revert_applies_to_one_round(pool):
     assert pool.call_api(PoolClient.get_settings).revert_to is None
     pool.run_command("revert", 0)
     assert pool.call_api(PoolClient.get_settings).revert_to == 0
+
+
+def test_repeated_revert_to_the_head_keeps_the_next_revision(pool):
+    pool.run_command("configure", *OPEN_GATES)
+    pool.add_site("a")
+    pool.run_round()
+    interrupt_command(pool, "revert", 1)
+    assert pool.run_round().revision.base_revision == 1
+    with pytest.raises(CoframeError, match="has already reverted round 2"):
+        pool.run_command("revert", 1)
+    assert pool.call_api(PoolClient.get_settings).revert_to is None
+
+
+def test_revert_whose_reply_is_lost_applies_to_one_round(pool):
+    pool.run_command("configure", *OPEN_GATES)
+    pool.add_site("a")
+    pool.run_round()
+    run_with_lost_reply(pool, pool.open_round, "revert", 0)
+    assert pool.finish_round().revision.base_revision == 0
+    assert pool.call_api(PoolClient.get_settings).revert_to is None
+
+    run_with_lost_reply(pool, pool.run_round, "revert", 0)
+    assert pool.call_api(PoolClient.get_settings).revert_to is None
+
+
+@pytest.mark.parametrize(
+    ("arguments", "later_arguments"),
+    [
+        (["revert", 0], ["revert", "--cancel"]),
+        (["revert", "--cancel"], ["revert", 0]),
+        (["pause"], ["resume"]),
+        (["resume"], ["pause"]),
+        (["configure", "--set=gates.clip_norm=3"], ["configure", "--set=gates.clip_norm=2"]),
+    ],
+)
+def test_command_whose_reply_is_lost_does_not_undo_a_later_one(pool, arguments, later_arguments):
+    expected = []
+
+    def run_later_command() -> None:
+        pool.run_command(*later_arguments)
+        expected.append(pool.call_api(PoolClient.get_settings))
+
+    run_with_lost_reply(pool, run_later_command, *arguments)
+    assert [pool.call_api(PoolClient.get_settings)] == expected
 
 
 def test_repetition_of_an_absolute_command_changes_nothing(pool):

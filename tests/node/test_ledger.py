@@ -52,6 +52,22 @@ async def test_late_copy_does_not_restore_a_cancelled_revert(store):
     assert (await ledger.get_settings()).revert_to is None
 
 
+async def test_retry_of_a_committed_request_succeeds_without_a_write(store):
+    ledger = Ledger(store)
+    initial = await ledger.get_settings()
+    request = replace(initial, revert_to=0), hash_message(initial), True
+    store.times_out = True
+    with pytest.raises(UnavailableError):
+        await ledger.put_settings(*request, "first")
+    store.times_out = False
+    assert await store._commit_transaction(store.last_transaction)
+    await set_revert(ledger, None)
+    await ledger.put_settings(*request, "first")
+    with expect_refusal(Reason.CONFLICT):
+        await ledger.put_settings(*request, "second")
+    assert (await ledger.get_settings()).revert_to is None
+
+
 async def test_cancellation_stops_a_revert_that_has_yet_to_commit(store):
     ledger, store.times_out = Ledger(store), True
     with pytest.raises(UnavailableError):

@@ -1,5 +1,6 @@
 """``coframe pool revert``, ``pause`` and ``resume``, which take effect when the next round opens, and ``abort``."""
 
+import secrets
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -21,14 +22,17 @@ UPDATE_ATTEMPT_COUNT = 3
 async def _is_revert_requested(client: PoolClient, credentials: Path, started: StartedRevert) -> bool:
     """Return whether the revert of ``started`` is pending. Raises ``CoframeError`` if a round has completed it."""
     settings = await client.get_settings()
+    is_changed, is_pending = hash_message(settings) != started.settings_hash, settings.revert_to == started.revision
     for signed in await client.list_revisions(started.head_revision + 1):
-        if started.revision == signed.message.base_revision < signed.message.number - 1:
+        # The header of a revert to the head equals that of an ordinary round, so only the settings indicate it.
+        may_be_revert = signed.message.base_revision < signed.message.number - 1 or not is_pending
+        if is_changed and may_be_revert and signed.message.base_revision == started.revision:
             StartedRevert.delete_record(credentials)
             raise CoframeError(
                 f"an interrupted command has already reverted round {signed.message.round_number} to revision "
                 f"{started.revision}, so nothing was changed; run the command again for a further revert"
             )
-    return settings.revert_to == started.revision and hash_message(settings) != started.settings_hash
+    return is_changed and is_pending
 
 
 def revert_pool(revision: int | None, credentials: Path, is_cancelled: bool) -> None:
@@ -108,6 +112,7 @@ def update_settings(
     """Store the result of ``change``, which runs again if the settings changed in the meantime.
 
     An unconditional write could undo another administrator's change, or repeat a revert that a round has completed.
+    A node recognizes a retry by its request ID, so a conflict means that no copy of the request has committed.
     """
 
     async def compare_and_swap(client: PoolClient) -> None:
@@ -115,7 +120,7 @@ def update_settings(
             previous = await client.get_settings()
             settings = await change(client, previous)
             target = f"/v1/admin/settings?previous={hash_message(previous)}{'&revert=1' if is_revert else ''}"
-            target += "&pause=1" if is_pause else ""
+            target += f"{'&pause=1' if is_pause else ''}&request={secrets.token_hex(16)}"
             try:
                 await client.request("PUT", target, PoolSettings, settings)
                 return

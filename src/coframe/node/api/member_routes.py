@@ -88,13 +88,18 @@ async def reinstate_members(call: Call, _: Member) -> None:
     await _apply_once(call, partial(call.context.membership.reinstate_members, names))
 
 
-async def _apply_once(call: Call, change: Callable[[], Awaitable[None]]) -> None:
+def _derive_request_id(call: Call) -> str | None:
     if "request" not in call.request.query:
-        await change()
-        return
+        return None
     parts = call.public_key, call.request.raw_path, call.require_body_hash()
-    request_id = derive_bytes("request", *(part.encode(errors="replace") for part in parts), length=16).hex()
-    await apply_once(call.context.runtime.metadata, request_id, change)
+    return derive_bytes("request", *(part.encode(errors="replace") for part in parts), length=16).hex()
+
+
+async def _apply_once(call: Call, change: Callable[[], Awaitable[None]]) -> None:
+    if (request_id := _derive_request_id(call)) is None:
+        await change()
+    else:
+        await apply_once(call.context.runtime.metadata, request_id, change)
 
 
 async def get_settings(call: Call, _: Member) -> PoolSettings:
@@ -113,6 +118,8 @@ async def _require_weights(call: Call, weights: BlobRef) -> None:
 
 async def put_settings(call: Call, _: Member) -> PoolSettings:
     settings, head = await call.read_message(PoolSettings), (await call.context.view.refresh()).head
+    if await call.context.ledger.is_request_completed(request_id := _derive_request_id(call)):
+        return settings  # The checks below could refuse it by now.
     await restore_routes.check_settings_change(call, settings)
     if settings.revert_to is not None:
         if settings.revert_to > head.number:
@@ -124,7 +131,8 @@ async def put_settings(call: Call, _: Member) -> PoolSettings:
     if (settings.config.kind, settings.config.round_number) != (BlobKind.RECORD, 0):
         raise RefusalError(Reason.MALFORMED_REQUEST, "config must be a reference that PUT /v1/admin/config returned")
     await _validate_config(call, await call.context.records.get_config(settings.config))
-    await call.context.ledger.put_settings(settings, call.request.query.get("previous"), "revert" in call.request.query)
+    query = call.request.query
+    await call.context.ledger.put_settings(settings, query.get("previous"), "revert" in query, request_id)
     return settings
 
 

@@ -11,6 +11,7 @@ from typing import Literal, TypeVar
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from coframe.node.state.completed_requests import COMPLETED_REQUEST_PREFIX
 from coframe.protocol.api import Phase, PoolSettings
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_message
@@ -326,14 +327,22 @@ class Ledger:
     def watch_settings(self) -> AsyncIterator[tuple[bool, list[PoolSettings]]]:
         return self._watch_messages(SETTINGS_KEY, PoolSettings)
 
-    async def put_settings(self, settings: PoolSettings, previous_hash: str | None, is_revert: bool = False) -> None:
+    async def is_request_completed(self, request_id: str | None) -> bool:
+        return request_id is not None and await self._metadata.get(COMPLETED_REQUEST_PREFIX + request_id) is not None
+
+    async def put_settings(
+        self, settings: PoolSettings, previous_hash: str | None, is_revert: bool = False, request_id: str | None = None
+    ) -> None:
         """Replace the settings, if they still have ``previous_hash``. None replaces whatever they are.
 
         Equal settings are written too. The new generation cancels any earlier write that has yet to commit.
         ``is_revert`` makes an unchanged ``revert_to`` a new request, which no round that has opened completes.
+        ``request_id`` is stored in the same transaction, so a later copy of the request succeeds without a write.
         """
         while True:
             current = await self.get_settings()
+            if await self.is_request_completed(request_id):  # After the read: a later commit fails the comparison.
+                return
             if previous_hash not in (None, current_hash := hash_message(current)):
                 if replace(settings, generation=current.generation) == current and not is_revert:
                     return  # An earlier copy of this request committed.
@@ -341,6 +350,8 @@ class Ledger:
                 raise RefusalError(Reason.CONFLICT, message)
             expected: dict[str, bytes | None] = {SETTINGS_KEY: encode_message(current)}
             puts = {SETTINGS_KEY: encode_message(_advance_settings(current, settings))}
+            if request_id is not None:
+                puts[COMPLETED_REQUEST_PREFIX + request_id] = b"1"
             if settings.revert_to is not None and (is_revert or settings.revert_to != current.revert_to):
                 state = await self.get_state()
                 expected |= _build_state_conditions(state)
