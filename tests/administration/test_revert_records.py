@@ -13,7 +13,7 @@ from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import IntegrityError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import RoundReport
+from coframe.protocol.rounds import PreRevertState, RoundReport
 from coframe.replay.bundle import Bundle
 from coframe.replay.history_checks import check_succession
 from coframe.site.transport import PoolClient
@@ -21,6 +21,8 @@ from tests.administration.forged_reports import Forgery
 from tests.administration.live_pool import LivePool, create_definition, invoke_command, remove_gate_limits, start_pool
 
 pytestmark = [pytest.mark.xdist_group("revert_records"), pytest.mark.usefixtures("fixed_secrets")]
+
+NO_REVERT = {"is_revert": UNSET, "before_revert": UNSET}
 
 
 @pytest.fixture(scope="module")
@@ -88,10 +90,16 @@ def test_administrator_and_site_replay_every_revert(pool: LivePool) -> None:
     ("round_number", "changes", "expected"),
     [
         (5, {"is_revert": UNSET}, "base_age is 0, expected UNSET"),
-        (5, {"is_revert": UNSET, "base_age": UNSET}, "the base revision without an administrator's revert is 0"),
+        (5, {**NO_REVERT, "base_age": UNSET}, "the base revision without an administrator's revert is 0"),
         (6, {"base_age": UNSET}, "base_age is UNSET, expected 1"),
         (6, {"is_revert": True}, "in an administrator's revert"),
-        (7, {"is_revert": UNSET}, "the best revision is|the history of the gates|the previous update is UNSET"),
+        (7, {"is_revert": UNSET}, "before_revert is .*, expected UNSET"),
+        (7, NO_REVERT, "the best revision is|the history of the gates|the previous update is UNSET"),
+        (6, {"best_age": 3}, "best_age is 3, expected"),
+        (8, {"before_revert": UNSET}, "is_revert is True, expected UNSET"),
+        (8, {"before_revert": PreRevertState(0, GateHistory())}, "the best revision after an abort"),
+        (5, {"before_revert": PreRevertState(3, GateHistory())}, "the state before the revert"),
+        (5, {"history": GateHistory(rate_halving_count=1)}, "the history of the gates in an administrator's revert"),
         (1, {"is_revert": True}, "is_revert is True, expected UNSET"),
     ],
 )

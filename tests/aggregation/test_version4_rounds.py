@@ -8,6 +8,8 @@ from coframe.aggregation.version4.result_check import STALE_BEST_REVISION_COUNT
 from coframe.aggregation.version4.weight_cap import MAX_MASKING_QUORUM, compute_weight_cap
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
 from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, GateHistory
+from coframe.protocol.record_rules import VERSION_4_RECORDS
+from coframe.protocol.rounds import build_pre_revert_state
 from coframe.simulation.federation import Federation, SiteResult
 from tests.known_issues.pools import create_definition, create_site
 from tests.known_issues.scenarios import (
@@ -18,6 +20,7 @@ from tests.known_issues.scenarios import (
     remove_withheld_episodes,
     run_regressing_rounds,
 )
+from tests.release.vectors import REVISION_4
 
 
 @pytest.fixture(scope="module")
@@ -122,3 +125,19 @@ def test_pool_without_withheld_episodes_releases_its_best_revision_only_below_a_
 def test_small_pool_returns_to_its_best_revision_once_that_is_stale(definition):
     increases = measure_small_pool_increases(definition, STALE_BEST_REVISION_COUNT + 3)
     assert increases[-1] <= definition.config.gates.regression_limit < increases[STALE_BEST_REVISION_COUNT]
+
+
+@pytest.mark.parametrize(
+    ("later_count", "is_narrow"),
+    [(0, False), (STALE_BEST_REVISION_COUNT - 1, False), (STALE_BEST_REVISION_COUNT, True)],
+)
+def test_revisions_that_a_revert_has_discarded_do_not_make_its_target_stale(definition, later_count, is_narrow):
+    """The pool has reverted from revision 100 to revision 30, of age 20, and published ``later_count`` revisions."""
+    federation = Federation(definition, 1, 1)
+    context, target = federation.open_round(), replace(REVISION_4, number=30, age=20)
+    parent = replace(REVISION_4, number=100 + later_count, age=20 + later_count if later_count else UNSET)
+    check = context._get_result_check()
+    record = replace(context.record, parent_revision=parent.number, best_revision=target.number)
+    before_revert = UNSET if later_count else build_pre_revert_state(None)
+    check._record = VERSION_4_RECORDS.record_revert(record, parent, target, before_revert)
+    assert (check._count_independent_windows(federation.assets.validation) is None) == is_narrow

@@ -5,11 +5,13 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from coframe.node.state.ledger import RoundState
 from coframe.node.workers import maintenance_worker
 from coframe.node.workers.maintenance_worker import LedgerCatalog
 from coframe.protocol.errors import Reason
 from coframe.protocol.rounds import Refusal
 from coframe.storage.metadata.checksums import STAGE_KEY
+from tests.release.vectors import GENESIS, RECORD_4, REVISION_4
 
 
 @pytest.mark.parametrize(
@@ -69,5 +71,18 @@ async def test_reports_are_evicted_only_once_no_node_can_return_to_an_earlier_re
     blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(retention_round_count=0))
     catalog = LedgerCatalog(metadata, blobs)
     catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+    catalog._ledger.get_state.return_value = RoundState("ended", GENESIS)
     catalog._list_config_blobs = AsyncMock(return_value=[])
     assert [(await catalog.get_progress()).may_evict_reports for _ in range(2)] == [is_upgrade_complete] * 2
+
+
+async def test_best_revision_from_before_a_pending_revert_is_in_use():
+    """Retention would otherwise delete the weights that the round after a cancellation needs."""
+    metadata = AsyncMock(get=AsyncMock(return_value=None), get_prefix=AsyncMock(return_value={}))
+    blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(retention_round_count=0))
+    catalog = LedgerCatalog(metadata, blobs)
+    catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=5)))
+    catalog._ledger.get_state.return_value = RoundState("ended", REVISION_4, RECORD_4)
+    catalog._records = Mock(get_revision=AsyncMock(side_effect=lambda _, number: Mock(weights=f"weights {number}")))
+    catalog._list_config_blobs = AsyncMock(return_value=[])
+    assert {"weights 5", "weights 8"} <= (await catalog.get_progress()).blobs_in_use

@@ -28,6 +28,7 @@ from coframe.protocol.restore import HeadReport
 from coframe.protocol.rounds import (
     ZERO_DIGEST,
     Commitment,
+    PreRevertState,
     Receipt,
     Refusal,
     RefusedAttempt,
@@ -120,6 +121,7 @@ RECORD_4 = VERSION_4_RECORDS.record_revert(
     replace(RECORD_3, version=4, round_number=12, parent_revision=9, base_revision=5, best_revision=5),
     replace(REVISION_3, number=9),
     replace(REVISION_3, number=5, age=2),
+    PreRevertState(8, GateHistory(rate_halving_count=1)),
 )
 REVISION_4 = VERSION_4_RECORDS.build_revision(RECORD_4, SUBMISSIONS[:2], WEIGHTS, WEIGHTS)
 SUBMISSIONS_4 = (*SUBMISSIONS[:2], replace(SUBMISSIONS[2], verdict=Verdict(Refusal(Reason.ROUND_TIMEOUT, "cutoff"))))

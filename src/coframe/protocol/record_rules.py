@@ -17,6 +17,7 @@ from coframe.protocol.members import Roster, Standing
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
 from coframe.protocol.rounds import (
     Commitment,
+    PreRevertState,
     ReportSummary,
     Revision,
     RoundRecord,
@@ -58,7 +59,7 @@ class RecordRules:
     has_review: bool  # Whether a report has the review and the refused attempts.
     has_summary: bool  # Whether a result has the roots and counts that a proof needs.
     hides_sites: bool  # Whether the record holds no name, and the roster and the report are salted and padded.
-    records_reverts: bool = False  # Whether a record has ``is_revert`` and ``base_age``, and a revision has ``age``.
+    records_reverts: bool = False  # Whether a record marks a revert and has ages, and a revision has ``age``.
 
     def build_roster(self, public_keys: dict[str, str], pool_key: SigningKey) -> Roster:
         """The same keys give the same roster, so it is stored and copied only when it changes."""
@@ -72,15 +73,22 @@ class RecordRules:
         """Return the record to sign, from one with the round's penalties."""
         return record.with_penalties({}) if self.hides_sites else record
 
-    def record_revert(self, record: RoundRecord, parent: Revision, revert_target: Revision | None) -> RoundRecord:
-        """Return ``record`` with ``is_revert`` and ``base_age``. ``revert_target`` is None in an ordinary round."""
+    def record_revert(
+        self, record: RoundRecord, parent: Revision, best: Revision, before_revert: PreRevertState | UnsetType
+    ) -> RoundRecord:
+        """Return ``record`` with its ages and its revert, whose target is ``best``.
+
+        ``before_revert`` is UNSET in an ordinary round.
+        """
         if not self.records_reverts:
-            return replace(record, is_revert=UNSET, base_age=UNSET)
-        age = (revert_target or parent).get_age()
+            return replace(record, is_revert=UNSET, base_age=UNSET, best_age=UNSET, before_revert=UNSET)
+        age = (parent if before_revert is UNSET else best).get_age()
         return replace(
             record,
-            is_revert=UNSET if revert_target is None else True,
+            is_revert=UNSET if before_revert is UNSET else True,
             base_age=UNSET if age == parent.number else age,
+            best_age=best.age,
+            before_revert=before_revert,
         )
 
     def complete_report(self, report: RoundReport, penalties: dict[str, int]) -> RoundReport:

@@ -35,6 +35,13 @@ class Revision(Message, frozen=True):
         return self.number if self.age is UNSET else self.age
 
 
+class PreRevertState(Message, frozen=True):
+    """What the next round takes over if an administrator's revert is cancelled before it has published."""
+
+    best_revision: Count
+    history: GateHistory  # Without penalties, which a revert does not reset.
+
+
 class RoundRecord(Message, frozen=True):
     """Everything that is fixed when a round opens."""
 
@@ -57,10 +64,19 @@ class RoundRecord(Message, frozen=True):
     previous_update: BlobRef | UnsetType = UNSET  # Version 3. The update that gives this round's momentum, if any.
     is_revert: Literal[True] | UnsetType = UNSET  # Version 4. The round serves ``PoolSettings.revert_to``.
     base_age: Count | UnsetType = UNSET  # Version 4. UNSET if it equals ``parent_revision``.
+    best_age: Count | UnsetType = UNSET  # Version 4. UNSET if it equals ``best_revision``.
+    before_revert: PreRevertState | UnsetType = UNSET  # Version 4. Set exactly if ``is_revert`` is.
 
     def get_base_age(self) -> int:
         """Return the age that sets the outer rate: the target's in an administrator's revert, or else the parent's."""
         return self.parent_revision if self.base_age is UNSET else self.base_age
+
+    def get_best_age(self) -> int:
+        return self.best_revision if self.best_age is UNSET else self.best_age
+
+    def get_best_after_skip(self) -> int:
+        """Return the report's ``best_revision`` if the round publishes no revision."""
+        return self.best_revision if self.before_revert is UNSET else self.before_revert.best_revision
 
     def get_history(self) -> GateHistory:
         return GateHistory() if self.history is UNSET else self.history
@@ -155,7 +171,7 @@ class RoundReport(Message, frozen=True):
     revision: Revision | None
     skip: Refusal | None  # Set exactly if ``revision`` is None.
     metrics: RoundMetrics | None  # None if nothing was combined.
-    best_revision: Count  # For the next round's record.
+    best_revision: Count  # For the next round's record, unless that round serves a revert.
     standings: dict[MemberName, Standing]
     version: RoundVersion = 1
     refused_attempts: tuple[RefusedAttempt, ...] | UnsetType = UNSET  # Sorted by participant.
@@ -167,8 +183,24 @@ class RoundReport(Message, frozen=True):
         """Return the record with the round's penalties."""
         return self.record if self.penalties is UNSET else self.record.with_penalties(self.penalties)
 
-    def get_next_history(self) -> GateHistory:
+    def get_reviewed_history(self) -> GateHistory:
         return GateHistory() if self.review is UNSET else self.review.history
+
+    def get_next_history(self) -> GateHistory:
+        """Return the history of the next round, unless that round serves a revert."""
+        history, before_revert = self.get_reviewed_history(), self.record.before_revert
+        if self.revision is not None or before_revert is UNSET:
+            return history
+        return replace(before_revert.history, penalties=history.penalties)
+
+    def get_revert_history(self, target_revision: int, was_revert: bool) -> GateHistory:
+        """Return the history of a next round that reverts. ``was_revert`` tells whether this round served a revert.
+
+        Only a revert's first round resets it. Otherwise a regression in each round would never halve the outer rate.
+        """
+        history = self.get_reviewed_history()
+        is_continued = was_revert and self.revision is None and self.record.base_revision == target_revision
+        return history if is_continued else GateHistory(history.penalties)
 
     def list_weight_blobs(self) -> list[BlobRef]:
         """Return the weights and updates that this report names. Every member may read them."""
@@ -189,6 +221,13 @@ class RoundReport(Message, frozen=True):
     def list_blobs(self) -> list[BlobRef]:
         """Return every blob that this report names directly."""
         return list(dict.fromkeys([*self.list_shared_blobs(), *self.list_submitted_blobs()]))
+
+
+def build_pre_revert_state(previous: RoundReport | None) -> PreRevertState:
+    """Return ``before_revert`` for the round after ``previous``, which is None before the first round."""
+    if previous is None:
+        return PreRevertState(0, GateHistory())
+    return PreRevertState(previous.best_revision, replace(previous.get_next_history(), penalties={}))
 
 
 class ReportSummary(Message, frozen=True):

@@ -246,7 +246,8 @@ def _list_notes(report: RoundReport, summary: RoundSummary) -> list[str]:
     if record.base_revision == record.parent_revision and record.is_revert:
         notes.append(f"After a revert: the round started from revision {record.base_revision}, without momentum.")
     elif record.base_revision != record.parent_revision:
-        kind = "an automatic revert to the best revision" if record.get_history().reverts_to_best else "a revert"
+        is_automatic = record.get_history().reverts_to_best and not record.is_revert
+        kind = "an automatic revert to the best revision" if is_automatic else "a revert"
         notes.append(
             f"After {kind}: the round started from revision {record.base_revision}, not {record.parent_revision}."
         )

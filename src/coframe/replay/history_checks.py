@@ -19,6 +19,7 @@ from coframe.protocol.rounds import (
     RoundRecord,
     RoundReport,
     RoundResult,
+    build_pre_revert_state,
     hash_round_secret,
 )
 from coframe.protocol.signatures import Signed, verify_message
@@ -101,21 +102,23 @@ def check_record(
         require_equal("the quorum", record.quorum, config.rounds.quorum)
     require_equal("the hash of the round secret", hash_round_secret(secret), record.secret_hash)
     require_equal("the record's version", record.version, config.version)
-    _check_revert(record, parent, _get_revision(history, record.base_revision))
+    _check_revert(record, parent, _get_revision(history, record.best_revision))
 
 
-def _check_revert(record: RoundRecord, parent: Revision, base: Revision) -> None:
-    """Check the base and its age against ``is_revert``, which needs no earlier report."""
-    rules = get_round_format(record.version).records
-    require_equal("the round record", record, rules.record_revert(record, parent, base if record.is_revert else None))
-    history = record.get_history()
-    if record.is_revert:
-        require_equal("the best revision in an administrator's revert", record.best_revision, base.number)
-        require_equal("the history of the gates in an administrator's revert", history, GateHistory(history.penalties))
+def _check_revert(record: RoundRecord, parent: Revision, best: Revision) -> None:
+    """Check the base and the ages against ``is_revert``, which needs no earlier report."""
+    rules, history = get_round_format(record.version).records, record.get_history()
+    if record.is_revert and rules.records_reverts:
+        require_equal("the best revision in an administrator's revert", best.number, record.base_revision)
+        if parent.round_number == record.round_number - 1:  # After a skipped round, the revert may be a continued one.
+            initial = GateHistory(history.penalties)
+            require_equal("the history of the gates in an administrator's revert", history, initial)
         require_equal("the previous update in an administrator's revert", record.previous_update, UNSET)
-    elif rules.records_reverts:
-        expected_base = record.best_revision if history.reverts_to_best else parent.number
-        require_equal("the base revision without an administrator's revert", base.number, expected_base)
+    before_revert = record.before_revert if record.is_revert else UNSET
+    require_equal("the round record", record, rules.record_revert(record, parent, best, before_revert))
+    if rules.records_reverts and not record.is_revert:
+        expected_base = best.number if history.reverts_to_best else parent.number
+        require_equal("the base revision without an administrator's revert", record.base_revision, expected_base)
 
 
 def may_serve_revert(record: RoundRecord) -> bool:
@@ -143,7 +146,8 @@ def check_report(history: PoolHistory, result: RoundResult, report: RoundReport,
     require_equal("the report's version", report.version, config.version)
     if is_round_aborted(report):  # Otherwise the review is recomputed.
         expected = report.get_private_record().get_history()
-        require_equal("the history of the gates after an abort", report.get_next_history(), expected)
+        require_equal("the history of the gates after an abort", report.get_reviewed_history(), expected)
+        require_equal("the best revision after an abort", report.best_revision, report.record.get_best_after_skip())
     rules, head = get_round_format(config.version).records, _get_revision(history, result.head_revision)
     require_equal("the round record", report.record, rules.redact_record(report.record))
     require_equal("the result", result, rules.build_result(report, result.report, head))
@@ -178,6 +182,12 @@ def check_succession(
 
 def _check_gate_history(record: RoundRecord, previous: RoundReport | None) -> None:
     actual, expected = record.get_history(), previous.get_next_history() if previous else GateHistory()
+    if record.is_revert:
+        require_equal("the state before the revert", record.before_revert, build_pre_revert_state(previous))
+        if previous is not None:
+            expected = previous.get_revert_history(record.base_revision, bool(previous.record.is_revert))
+        require_equal("the history of the gates in an administrator's revert", actual, expected)
+        return
     if may_serve_revert(record) and actual == GateHistory(expected.penalties):
         return  # An administrator's revert keeps only the penalties.
     require_equal("the history of the gates", actual, expected)

@@ -29,7 +29,7 @@ async def recompute_round(recomputer: Recomputer, report: RoundReport) -> None:
     """Recompute every verdict, the revision and the review. Raises ``IntegrityError`` with the first difference."""
     computation = await recomputer.start_round(report.get_private_record(), report.secret)
     verdicts, worker_sums = await recompute_verdicts(recomputer, computation, report.submissions)
-    best_revision = report.record.best_revision
+    best_revision = report.record.get_best_after_skip()
     if _check_quorum(report):
         best_revision = await _recompute_revision(recomputer, computation, report, worker_sums)
     require_equal("the next best revision", report.best_revision, best_revision)
@@ -111,7 +111,7 @@ async def _recompute_revision(
     _require_same_reason("the round", report.skip, finished.skip)
     require_equal("the round measurement", report.metrics, finished.metrics)
     if finished.skip is not None:
-        return record.best_revision
+        return record.get_best_after_skip()
     update_blob = describe_blob(BlobKind.REVISION, record.round_number, update)
     weights_blob = describe_blob(BlobKind.REVISION, record.round_number, finished.weights.data.cast("B"))
     revision = get_round_format(record.version).records.build_revision(record, accepted, update_blob, weights_blob)

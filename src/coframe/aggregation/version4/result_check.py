@@ -40,10 +40,9 @@ class Version4ResultCheck(Version3ResultCheck):
         """The wide standard error prevents reverts for the noise of one recording, but hides slow overfitting.
 
         That noise does not last, so the narrow one applies after STALE_BEST_REVISION_COUNT without a new best revision.
-        A pool that an administrator has reverted to its first revisions counts as new.
+        The ages leave out the revisions that an administrator's revert has discarded.
         """
-        record = self._record
-        if min(record.parent_revision - record.best_revision, record.get_base_age()) >= STALE_BEST_REVISION_COUNT:
+        if self._record.get_base_age() - self._record.get_best_age() >= STALE_BEST_REVISION_COUNT:
             return None
         return super()._count_independent_windows(episodes)
 

@@ -44,6 +44,10 @@ async def commit_report(
     record, revision = state.require_record(), combination.revision
     rules = get_round_format(record.version).records
     saved = {(item.participant, record.round_number) for item in submissions}
+    if revision is None:
+        best_revision = record.get_best_after_skip()
+    else:
+        best_revision = revision.number if combination.is_new_best else record.best_revision
     report = RoundReport(
         record,
         state.secret or "",
@@ -51,7 +55,7 @@ async def commit_report(
         revision,
         combination.skip,
         combination.metrics,
-        revision.number if revision is not None and combination.is_new_best else record.best_revision,
+        best_revision,
         rules.update_standings(await records.get_standings(state), record.round_number, submissions),
         record.version,
         tuple(item for item in attempts if (item.participant, item.round_number) not in saved),

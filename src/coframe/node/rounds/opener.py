@@ -6,6 +6,7 @@ import secrets
 from collections.abc import Callable
 
 import structlog
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import run_until_first
@@ -26,7 +27,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import RoundRecord, hash_round_secret
+from coframe.protocol.rounds import RoundRecord, build_pre_revert_state, hash_round_secret
 from coframe.protocol.standings import is_suspended
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
@@ -147,7 +148,9 @@ class Opener:
         history = report.get_next_history() if report else GateHistory()
         if settings.revert_to is not None:
             base = best = await self._records.get_revision(state, settings.revert_to)
-            history = GateHistory(history.penalties)
+            if report is not None:
+                was_revert = bool(report.record.is_revert) if rules.records_reverts else state.is_revert
+                history = report.get_revert_history(base.number, was_revert)
         else:
             best = await self._records.get_revision(state, report.best_revision if report else 0)
             base = best if history.reverts_to_best else state.head
@@ -172,7 +175,8 @@ class Opener:
         )
         record = await self._converter.convert_record(rules.redact_record(record), config, base, best)
         is_revert = settings.revert_to is not None
-        record = rules.record_revert(record, state.head, base if is_revert else None)
+        best = base if record.best_revision == base.number else best  # A conversion replaces it.
+        record = rules.record_revert(record, state.head, best, build_pre_revert_state(report) if is_revert else UNSET)
         if not is_revert:
             published = report.revision if report else None
             previous_update = get_round_format(config.version).combining.select_previous_update(published, record)

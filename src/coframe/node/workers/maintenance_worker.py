@@ -6,6 +6,8 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from msgspec import UNSET
+
 from coframe.node.ownership import OWNER_FILE_NAME
 from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
@@ -69,8 +71,11 @@ class LedgerCatalog:
         blobs_in_use.update(supplied_weights)
         if state.record is not None:
             blobs_in_use |= {state.record.base_weights, state.record.best_weights}
-        if settings.revert_to is not None and settings.revert_to <= state.head.number:
-            blobs_in_use.add((await self._records.get_revision(state, settings.revert_to)).weights)
+        # A cancelled revert returns to the earlier best revision.
+        before_revert = UNSET if state.record is None else state.record.before_revert
+        for number in (settings.revert_to, None if before_revert is UNSET else before_revert.best_revision):
+            if number is not None and number <= state.head.number:
+                blobs_in_use.add((await self._records.get_revision(state, number)).weights)
         progress = PoolProgress(
             state.round_number,
             state.ended_round_number,
