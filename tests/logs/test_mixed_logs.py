@@ -71,6 +71,12 @@ def test_camera_of_the_pool_is_found_under_the_keys_of_two_formats(tmp_path, ste
     assert logs.episode_count == 2 and logs.selected_cameras == ("/top/image_raw",)
 
 
+def test_camera_of_the_pool_is_found_despite_a_generic_word(tmp_path, stem):
+    stem = replace(stem, inputs=msgspec.structs.replace(stem.inputs, cameras=("top",)))
+    write_bag(tmp_path, "a", ("/back_image", "/top_image"))
+    assert match_site_logs(tmp_path, stem).logs.selected_cameras == ("/top_image",)
+
+
 def test_joint_states_in_another_container_are_not_read_as_commands(tmp_path):
     write_bag(tmp_path, "a")
     write_bag(tmp_path, "b", write_file=write_humble_sqlite, topics=["/joint_states"])

@@ -18,6 +18,7 @@ from coframe.site.logs.naming import (
     find_counterparts,
     format_names,
     is_alias,
+    is_equivalent_camera,
     is_same_camera,
 )
 from coframe.site.logs.ranges import describe_flipped_signs, describe_range_mismatch
@@ -43,6 +44,7 @@ def _find_camera(name: str, candidates: Sequence[str]) -> str | None:
     if name in candidates:
         return name
     matches = [camera for camera in candidates if is_same_camera(camera, name)]
+    matches = matches or [camera for camera in candidates if is_equivalent_camera(camera, name)]
     # Several formats can each have a key for the one camera.
     if matches and all(is_alias(matches[0], camera) for camera in matches[1:]):
         return matches[0]
