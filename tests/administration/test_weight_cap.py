@@ -9,11 +9,13 @@ from msgspec.structs import replace
 
 from coframe.aggregation.version4.weight_cap import compute_weight_cap
 from coframe.protocol.encoding import hash_message
-from coframe.protocol.gate_config import Q16_ONE, IncreaseGate
+from coframe.protocol.gate_config import FULL_WEIGHT, Q16_ONE, IncreaseGate
+from coframe.replay.contributions import list_contributions
 from coframe.replay.verification import replay_bundle
 from coframe.site.contributor import Contributor
 from coframe.testbed.gate_attacks import PoisonedSource
 from tests.administration.live_pool import create_definition, remove_gate_limits, start_pool
+from tests.administration.synthetic_reports import build_report, build_verdict
 
 pytestmark = pytest.mark.usefixtures("fixed_secrets")
 
@@ -29,12 +31,28 @@ def test_round_with_a_damped_delta_publishes_capped_weights_and_replays(tmp_path
         pool.add_site("damped", Contributor(PoisonedSource(pool.create_source(7))))
         report = pool.run_round()
         pool.run_command("export", tmp_path / "bundle")
-        assert len(pool.run_json_command("explain", "--recompute")["contributions"]) == 3
+        explanations = [pool.run_json_command("explain", *options) for options in ((), ("--recompute",))]
     weights = [entry.verdict.measurements.weight for entry in report.submissions if entry.verdict.measurements]
     cap = compute_weight_cap(weights, 3)
     assert 2 * cap < max(weights)
     assert report.revision is not None and report.metrics is not None
     assert report.metrics.total_weight == sum(min(weight, cap) for weight in weights)
+    for explanation in explanations:
+        printed_weights = [item["weight"] * FULL_WEIGHT for item in explanation["contributions"]]
+        assert sorted(printed_weights) == sorted(min(weight, cap) for weight in weights)
     for thread_count in (1, 2):
         summary = asyncio.run(replay_bundle(tmp_path / "bundle", thread_count=thread_count))
         assert summary.head_hash == hash_message(report.revision)
+
+
+@pytest.mark.parametrize(("version", "is_combined", "cap"), [(4, True, 2), (4, False, 256), (3, True, 256)])
+def test_contributions_have_the_weights_of_the_average(version: int, is_combined: bool, cap: int) -> None:
+    weights = {"full": FULL_WEIGHT, "damped": 32, "smallest": 2}
+    report = build_report(1, {site: build_verdict(0, weight) for site, weight in weights.items()})
+    record = replace(report.record, version=version, quorum=3)
+    report = replace(report, record=record, metrics=report.metrics if is_combined else None)
+    items = {item.site: item for item in list_contributions(report)}
+    for site, weight in weights.items():
+        assert items[site].weight * FULL_WEIGHT == min(weight, cap)
+        assert ("cap" in (items[site].message or "")) == (weight > cap)
+    assert [items[site].outcome for site in weights] == ["accepted", "damped", "damped"]  # The cap is no site's fault.

@@ -26,7 +26,7 @@ class Contribution(Struct, frozen=True):
     residual: float | None = None
     norm: float | None = None
     growth: float | None = None  # How much it lengthens the weights, as a fraction.
-    weight: float = 0.0  # From 0 to 1.
+    weight: float = 0.0  # From 0 to 1. In a round that combined its deltas, it is at most the round's cap.
     one_step_increase: float | None = None  # Of the validation ratio, with a fixed part of this delta applied.
     five_step_increase: float | None = None
     effect: float | None = None  # What it added to the mean of the round's two ratios; positive is harmful.
@@ -68,8 +68,9 @@ def list_contributions(report: RoundReport, effects: Mapping[str, float] | None 
     """Return the saved deltas, ranked. Without recomputed ``effects`` they are estimated from the verdicts."""
     items = [convert_verdict(submission.participant, submission.verdict) for submission in report.submissions]
     if report.metrics is not None:
+        items = _cap_weights(report, items)
         if effects is None:
-            effects = _estimate_effects(_cap_weights(report, [item for item in items if item.reason is None]))
+            effects = _estimate_effects([item for item in items if item.reason is None])
         items = [replace(item, effect=effects.get(item.site)) for item in items]
     if report.skip is not None:
         message = f"the round was skipped ({report.skip.reason.value}). The site submits again in the next round."
@@ -84,10 +85,20 @@ def assign_attempts(attempts: Iterable[RefusedAttempt]) -> list[tuple[int, Contr
     return [(item.round_number, convert_verdict(item.participant, Verdict(item.refusal))) for item in attempts]
 
 
-def _cap_weights(report: RoundReport, accepted: Sequence[Contribution]) -> list[Contribution]:
-    weights = [round(item.weight * FULL_WEIGHT) for item in accepted]
+def _cap_weights(report: RoundReport, items: Sequence[Contribution]) -> list[Contribution]:
+    """Lower the verdicts' weights to those of the average. The cap is no site's fault, so it changes no outcome."""
+    weights = [round(item.weight * FULL_WEIGHT) for item in items if item.reason is None]
     cap = get_round_format(report.record.version).combining.compute_weight_cap(weights, report.record.quorum)
-    return [replace(item, weight=min(item.weight, cap / FULL_WEIGHT)) for item in accepted]
+
+    def cap_weight(item: Contribution) -> Contribution:
+        if item.reason is not None or item.weight * FULL_WEIGHT <= cap:
+            return item
+        message = f"the round's cap lowered its weight from {item.weight:.3f} to {cap / FULL_WEIGHT:.3f}."
+        if item.message:
+            message = f"{item.message} Then {message}"
+        return replace(item, weight=cap / FULL_WEIGHT, message=message)
+
+    return list(map(cap_weight, items))
 
 
 def _estimate_effects(accepted: Sequence[Contribution]) -> dict[str, float]:
