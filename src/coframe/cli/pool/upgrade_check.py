@@ -9,6 +9,7 @@ from coframe.protocol.members import Role
 from coframe.protocol.releases import FORMAT_RELEASES, describe_mismatch, get_release_order
 from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import ENROLLED_STATES, MEMBER_STATUS_PATH, STATUS_PATH, MemberStatus, PoolStatus
+from coframe.replay.pool_history import is_round_lost
 from coframe.site.transport import PoolClient
 
 RECENT_ROUND_COUNT = 96  # A day of the default schedule.
@@ -18,7 +19,7 @@ class OutdatedPrograms(Struct, frozen=True):
     """Each value is a release, or None if it is unknown."""
 
     nodes: dict[int, str | None] = {}
-    sites: dict[str, str | None] = {}  # Those that took part recently.
+    sites: dict[str, str | None] = {}  # Those that took part recently, or may have in a lost round.
     idle_sites: dict[str, str | None] = {}
 
     @property
@@ -70,7 +71,7 @@ async def find_outdated_programs(client: PoolClient, version: int) -> OutdatedPr
 
 
 async def _select_idle_sites(client: PoolClient, status: PoolStatus, names: set[str]) -> set[str]:
-    """Return those of ``names`` that sent nothing in the recent rounds, including one that is in progress."""
+    """Return those of ``names`` that are known to have sent nothing in the recent rounds and in an open one."""
     if status.round is None:
         return names
     if status.round.phase != "ended":
@@ -78,6 +79,8 @@ async def _select_idle_sites(client: PoolClient, status: PoolStatus, names: set[
     for result in reversed(await client.list_results(max(1, status.round.number - RECENT_ROUND_COUNT + 1))):
         if not names:
             break
+        if is_round_lost(result.message):  # Its placeholder report lists no site, but any may have taken part.
+            return set()
         report = await client.download_message(result.message.report, RoundReport)
         names = names - {item.participant for item in report.submissions}
         names = names - {item.participant for item in report.refused_attempts or ()}
