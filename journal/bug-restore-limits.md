@@ -7,7 +7,7 @@
 | A completed revert is repeated | Fixed. A checkpoint says whether the open round serves the revert (`test_revert_that_the_last_lost_round_completed_is_not_repeated`). It is still repeated if only the administrator's earlier checkpoint survives. |
 | The best revision is later than the backup | Fixed. The 32 sites that keep the checkpoint copy the best weights when they train from them, and supply them (`test_best_revision_after_the_backup_stays_the_best`). That costs them one more file of the model's size, and its copy before the training. If none of them has, as with sites of earlier releases, and the archive lacks them too, no copy exists, and the newest revision that is no known regression takes the role. That case is open. |
 | A suspension of the last 15 s is lost | Open: `test_suspension_after_the_newest_checkpoint_is_recovered`. Only the lost disks had the verdict. Closing the gap means that a round ends only once sites have stored its checkpoint, which lets sites delay the pool. |
-| Whoever can write a backup can change its sites and settings | Fixed. The pool signs them (`test_backup_with_altered_members_is_refused`). A writer can remove the signature, so the evidence is in `pool/admin`, which the writer lacks: `pool init` and each signed `pool backup` leave a marker, and an unsigned backup then needs `--allow-unsigned`. Open for an upgraded pool until that first backup: nothing tells a stripped backup from a real one of 0.3.0, which must restore by the documented command. Release 0.3.0 cannot read a signed backup. |
+| Whoever can write a backup can change its sites and settings | Fixed. The pool signs them (`test_backup_with_altered_members_is_refused`). A writer can remove the signature, so the evidence is in `pool/admin`, which the writer lacks: `pool init` and each signed `pool backup` leave a marker, and an unsigned backup then needs `--allow-unsigned`. [A revision of format 4 is evidence too](bug-stripped-backup-without-marker.md). Open for an upgraded pool without the marker: nothing tells a stripped backup that ends before format 4 from a real one of 0.3.0, which must restore by the documented command. Release 0.3.0 cannot read a signed backup. |
 | A replaced key works until its owner sends the certificate | The same gap of 15 s: any later checkpoint has the new key, and `reconcile` waits for the owner's report, which sends the certificate. |
 | A reinstated site stays revoked | No bug. No revocation is lifted, `reconcile` names the site, and the site can still supply revisions. |
 | No site supplies a checkpoint | No bug. `reconcile` stops and says what to repeat, and `--keep-members` leaves the pool paused. |

@@ -27,9 +27,10 @@ from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.reconciliation import BACKUP_RETENTION_KEY, RestoreState
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
-from coframe.protocol.encoding import Message, encode_message
+from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import KeyChange, Member, Role
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.pool_history import ProgressCallback
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint
@@ -38,6 +39,7 @@ from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
 
 READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
+FIRST_SIGNING_FORMAT_VERSION = 4  # It needs release 0.4.0, the first that signs backups.
 
 
 def _choose_administrator(
@@ -66,6 +68,16 @@ def _recover_members(backup: Backup, checkpoint: Checkpoint | None) -> Collectio
     members = {member.name: member for member in backup.manifest.members}
     is_newer = checkpoint is not None and checkpoint.opened_round >= backup.manifest.opened_round
     return merge_members(members, checkpoint.members if checkpoint and is_newer else ()).values()
+
+
+def _has_signing_format(backup: Backup) -> bool:
+    """Return whether a signed revision in ``backup`` has a format version that no release without signatures runs.
+
+    The writer of a backup can truncate its history, but not replace revision 0, which names the first configuration.
+    """
+    revisions = [signed.message for signed in backup.manifest.history.revisions]
+    first_config = decode_message(backup.read_blob(revisions[0].config), PoolConfig)
+    return max(first_config.version, revisions[-1].version) >= FIRST_SIGNING_FORMAT_VERSION
 
 
 def build_initial_records(
@@ -115,7 +127,8 @@ def restore_pool(
     if record.identity.public_key != pool:
         raise CoframeError(f"the backup is of pool {pool}, but {pool_directory} is of {record.identity.public_key}")
     backup.manifest.verify_signature()
-    expects_signature = (pool_directory / ADMIN_DIRECTORY_NAME / SIGNED_BACKUPS_FILE_NAME).exists()
+    has_marker = (pool_directory / ADMIN_DIRECTORY_NAME / SIGNED_BACKUPS_FILE_NAME).exists()
+    expects_signature = has_marker or _has_signing_format(backup)
     if backup.manifest.signature is UNSET and expects_signature and not allows_unsigned:
         raise CoframeError(
             f"this pool signs its backups, but {backup.directory} has no signature, so its members and settings may "

@@ -454,7 +454,17 @@ def write_manifest(directory: Path, manifest: BackupManifest) -> Backup:
         ),
     ],
 )
-async def test_backup_with_altered_members_is_refused(pool, tmp_path, has_backed_up):
+async def test_backup_with_altered_members_is_refused(pool_path, tmp_path, monkeypatch, has_backed_up):
+    monkeypatch.setattr(training_pool, "create_pool_definition", partial(create_pool_definition, format_version=3))
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        await check_altered_backups(pool, tmp_path, has_backed_up)
+
+
+async def test_stripped_backup_of_format_4_is_refused_without_the_marker(pool, tmp_path):
+    await check_altered_backups(pool, tmp_path, has_backed_up=False)
+
+
+async def check_altered_backups(pool: TrainingPool, tmp_path: Path, has_backed_up: bool) -> None:
     (pool.directory / "admin" / SIGNED_BACKUPS_FILE_NAME).unlink()  # As in a pool of an earlier release.
     async with LocalCluster(pool.directory):
         manifest, _ = await write_backup(pool.administrator, path := tmp_path / "backup")
