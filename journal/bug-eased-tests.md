@@ -30,3 +30,17 @@ The changed lines of existing tests were read in the same way. Three had lost so
 - The test of commitments under a fast clock allowed two days for a limit of one. It now checks ten minutes before and after one day.
 
 The simulator's mutations have new first seeds. Those only shorten the search: each mutation must still be found, and the same schedule must pass without it.
+
+A model that had written none of the following commits then read their changes to existing tests and fixtures.
+
+| Commit | Change | Verdict | Evidence and action |
+|---|---|---|---|
+| `8a1ff38` | `LogStore` gets settings in place of `None`; a defect passes on a new argument | Not lost | No assertion changed. The defect must still give exactly one violation, of determinism. |
+| `dc930c9` | The start check's fixture loses its site of 0.3.0 | Not lost | It asserted that such a site is not awaited, which [was the bug](bug-start-check-trusts-stored-releases.md). Two new tests assert the opposite. The wait for a round that must not open rose from 0.5 s to 1.5 s, which is stricter. |
+| `45c5c7e` | A repeated `add-node` or `remove-node` after a complete change must fail; two mocks and one signature | Not lost | The test still requires that the node count changes once, and now also the error. The mocks moved from a helper function to the requests. |
+| `697921e` | `count_corrupt_vp9_frames` returns 0 if the logs are refused | Lost; restored | The test of frequent losses between rate changes would have passed without reading a frame. Only the cases that were expected failures before allow a refusal now. |
+| `697921e` | Two VP9 tests use an error-resilient stream | Lost in part; restored | That keeps the rules on times under test, but dropped the original streams. Both kinds run now. |
+| `697921e` | The property test pads the images of bags | Lost in part; restored | The padding draws from the same generator, so every seed gave other faults in all containers but the first, also the seeds that were kept as regressions. The original and the padded workload both run now. |
+| `697921e` | The subsampled shared video gets clip boundaries | Lost; not restored | The reader now leaves out the original video, which was encoded in one piece. Its files equal those of a wrong header, which [was misread](bug-displaced-episodes-in-shared-video.md), and that is worse. A strict expected failure has such a video. |
+| `697921e` | Earlier expected failures are removed or merged | Not lost | Each case is now a passing test, or a parameter of one. |
+| `808f2bc` | Two more seeds and one more expected failure | Not lost | It only adds cases. |

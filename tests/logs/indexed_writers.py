@@ -167,14 +167,17 @@ def read_frame_ids(path, expected_frames=None, **options):
     return read_ids
 
 
-def count_corrupt_vp9_frames(directory, times_ms, deliveries, is_error_resilient, has_stamps=True):
+def count_corrupt_vp9_frames(
+    directory, times_ms, deliveries, is_error_resilient, has_stamps=True, allows_refusal=False
+):
     """Return the number of frames that are read and differ from all frames of the complete stream."""
     packets, frames = encode_stream("vp9", 260, is_error_resilient)
     bag_writers.write_mcap(directory, list_video_messages("vp9", packets, times_ms, deliveries, has_stamps))
     try:
         logs, intact_frames = open_logs(directory), set(map(bytes, frames))
     except LogError as error:
-        assert "lost a message" in str(error)
+        if not allows_refusal or "lost a message" not in str(error):
+            raise
         return 0
     episodes = (logs.read_frames(episode, 0, episode.frame_count, FRAME_SIZE)[0] for episode in logs.episodes)
     return sum(bytes(frame) not in intact_frames for episode in episodes for frame in episode)

@@ -157,8 +157,9 @@ def test_short_array_matters_only_if_it_is_selected(tmp_path):
         open_logs(tmp_path)
 
 
-def test_vp9_decimation_that_keeps_the_gop_size_yields_no_corrupt_frame(tmp_path):
-    packets, frames = encode_stream("vp9", 260, is_error_resilient=True)
+@pytest.mark.parametrize("is_error_resilient", [False, True])
+def test_vp9_decimation_that_keeps_the_gop_size_yields_no_corrupt_frame(tmp_path, is_error_resilient):
+    packets, frames = encode_stream("vp9", 260, is_error_resilient)
     deliveries = [(index, 0) for index in range(260) if index < 60 or index % 3 == 0]
     bag_writers.write_mcap(tmp_path, list_video_messages("vp9", packets, range(0, 260 * 40, 40), deliveries))
     logs = open_logs(tmp_path)
@@ -222,8 +223,9 @@ def test_late_message_among_irregular_frames_is_no_clock_step_at_any_index(patte
         assert not find_repeated_intervals(topic, stored_times, True), index
 
 
-def test_frequent_vp9_losses_between_rate_changes_yield_no_corrupt_frame(tmp_path):
-    assert count_corrupt_vp9_frames(tmp_path, *generate_frequent_losses(91, 0.1), is_error_resilient=True) == 0
+@pytest.mark.parametrize("is_error_resilient", [False, True])
+def test_frequent_vp9_losses_between_rate_changes_yield_no_corrupt_frame(tmp_path, is_error_resilient):
+    assert count_corrupt_vp9_frames(tmp_path, *generate_frequent_losses(91, 0.1), is_error_resilient) == 0
 
 
 def test_av1_keyframe_that_an_overlay_frame_shows_is_no_gap():

@@ -91,7 +91,7 @@ def write_hdf5(root, generator):
     return {100 * index + row for index in np.flatnonzero(~is_absent) for row in range(10)}
 
 
-def write_image_bags(root, generator):
+def write_image_bags(root, generator, has_padding=False):
     intact_ids = set()
     for index, container in enumerate(BAG_WRITERS):
         frame_ids = np.arange(200 * index, 200 * index + 90)
@@ -105,16 +105,23 @@ def write_image_bags(root, generator):
                 order[position : position + 3] = generator.permutation(order[position : position + 3])
                 intact_ids.update(frame_ids[start : start + 30])
         messages = list_image_messages(frame_ids[order], times_ms[order].tolist())
-        padding = (0, generator.choice([0, 4, 32])), (0, generator.choice([0, 32])), (0, 0)
-        for pixels, (*_, fields) in zip(draw_frames(frame_ids[order]), messages[1::2], strict=True):
-            fields |= {"data": (padded := np.pad(pixels, padding)).tobytes(), "step": padded[0].nbytes}
+        if has_padding:
+            padding = (0, generator.choice([0, 4, 32])), (0, generator.choice([0, 32])), (0, 0)
+            for pixels, (*_, fields) in zip(draw_frames(frame_ids[order]), messages[1::2], strict=True):
+                fields |= {"data": (padded := np.pad(pixels, padding)).tobytes(), "step": padded[0].nbytes}
         write_unsorted_bag(root / container, messages, container)
     return intact_ids
 
 
+def write_padded_bags(root, generator):
+    """The padding consumes random numbers, so a seed gives other faults than in `write_image_bags`."""
+    return write_image_bags(root, generator, has_padding=True)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize(
-    "write_logs", [write_lerobot_v2, write_lerobot_v3, write_concatenated_clips, write_hdf5, write_image_bags]
+    "write_logs",
+    [write_lerobot_v2, write_lerobot_v3, write_concatenated_clips, write_hdf5, write_image_bags, write_padded_bags],
 )
 def test_only_true_transitions_are_read(tmp_path, write_logs, seed):
     intact_ids = write_logs(tmp_path, np.random.default_rng(seed))

@@ -81,7 +81,11 @@ NO_VP9_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an 
     ids=["no_stamps_or_pause", "regular_losses", "frequent_losses_with_jitter"],
 )
 def test_vp9_losses_that_the_times_hide_are_found(tmp_path, times_ms, deliveries, has_stamps, is_error_resilient):
-    assert count_corrupt_vp9_frames(tmp_path, times_ms, deliveries, is_error_resilient, has_stamps) == 0
+    # If every GOP has a loss, no episode remains.
+    assert (
+        count_corrupt_vp9_frames(tmp_path, times_ms, deliveries, is_error_resilient, has_stamps, allows_refusal=True)
+        == 0
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of an episode with a surplus end")
