@@ -86,3 +86,28 @@ async def test_best_revision_from_before_a_pending_revert_is_in_use():
     catalog._records = Mock(get_revision=AsyncMock(side_effect=lambda _, number: Mock(weights=f"weights {number}")))
     catalog._list_config_blobs = AsyncMock(return_value=[])
     assert {"weights 5", "weights 8"} <= (await catalog.get_progress()).blobs_in_use
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected"),
+    [((2, None, None), (0, 2)), ((2, 5, None), (0, 5)), ((2, 0, None), (0, 0)), ((2, 5, 3), (5, 5))],
+)
+async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_others(counts, expected):
+    """None is a node of release 0.2.0. ``expected`` has the retention that deletes, and the presumed one."""
+    records = {}
+    metadata = SimpleNamespace(
+        get=AsyncMock(side_effect=records.get),
+        get_prefix=AsyncMock(
+            side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}
+        ),
+        transact=AsyncMock(side_effect=lambda _, puts: records.update(puts)),
+    )
+    for index in [*(index for index, count in enumerate(counts) if count is not None), 0]:
+        blobs = Mock(peers=Mock(node_index=index, node_count=3), options=Mock(retention_round_count=counts[index]))
+        catalog = LedgerCatalog(metadata, blobs)
+        catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+        catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
+        catalog._list_config_blobs = AsyncMock(return_value=[])
+        progress = await catalog.get_progress()
+    assert (progress.retention_round_count, progress.presumed_retention_round_count) == expected
+    assert progress.deleted_round_count == progress.expired_round_count

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-RETENTION_PREFIX = "nodes/retention/"  # By node index, in decimal; absent for 0.
+RETENTION_PREFIX = "nodes/retention/"  # By node index, in decimal. A 0 is written only if another record exists.
 EXPIRED_ROUND_KEY = "nodes/expired_round"  # In decimal: the newest round whose submissions a retention has deleted.
 
 
@@ -10,3 +10,10 @@ def get_longest_retention(records: Mapping[str, bytes], node_count: int) -> int:
     """Return the longest ``retention_round_count`` of the first ``node_count`` nodes. Unknown is unlimited, or 0."""
     counts = [int(records.get(f"{RETENTION_PREFIX}{index}", 0)) for index in range(node_count)]
     return max(counts) if all(counts) else 0
+
+
+def get_presumed_retention(records: Mapping[str, bytes], node_count: int) -> int:
+    """Return the longest among the nodes that have a record. Nodes before 0.3.0 have none, but delete their pieces."""
+    keys = records.keys() & {f"{RETENTION_PREFIX}{index}" for index in range(node_count)}
+    counts = [int(records[key]) for key in keys]
+    return max(counts, default=0) if all(counts) else 0

@@ -13,7 +13,12 @@ from coframe.node.runtime import open_runtime
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.reconciliation import list_supplied_weights
 from coframe.node.state.records import Records
-from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX, get_longest_retention
+from coframe.node.state.retention import (
+    EXPIRED_ROUND_KEY,
+    RETENTION_PREFIX,
+    get_longest_retention,
+    get_presumed_retention,
+)
 from coframe.node.workers.worker import run_worker
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import decode_message
@@ -35,15 +40,15 @@ class LedgerCatalog:
         self._records = Records(self._ledger, blobs)
         self._may_evict_reports = False
 
-    async def _exchange_retention(self) -> int:
-        """Publish this node's ``retention_round_count``, and return the longest of all nodes. Unknown is unlimited."""
+    async def _exchange_retention(self) -> tuple[int, int]:
+        """Publish this node's ``retention_round_count``, and return the longest of all nodes and the presumed one."""
         peers, values = self._blobs.peers, await self._metadata.get_prefix(RETENTION_PREFIX)
         key, value = f"{RETENTION_PREFIX}{peers.node_index}", b"%d" % self._blobs.options.retention_round_count
-        if values.get(key, b"0") != value:
+        if values.get(key) != value and (values or value != b"0"):
             with suppress(RefusalError):  # A pool whose metadata is full still needs its repair.
                 await self._metadata.transact({key: values.get(key)}, {key: value})
         values[key] = value
-        return get_longest_retention(values, peers.node_count)
+        return get_longest_retention(values, peers.node_count), get_presumed_retention(values, peers.node_count)
 
     async def _exchange_expired_round(self, round_number: int) -> int:
         """Record that the rounds up to ``round_number`` have expired, and return the newest that ever has."""
@@ -76,13 +81,15 @@ class LedgerCatalog:
         for number in (settings.revert_to, None if before_revert is UNSET else before_revert.best_revision):
             if number is not None and number <= state.head.number:
                 blobs_in_use.add((await self._records.get_revision(state, number)).weights)
+        retention_round_count, presumed_retention_round_count = await self._exchange_retention()
         progress = PoolProgress(
             state.round_number,
             state.ended_round_number,
             state.phase == "closed",
             frozenset(filter(None, blobs_in_use)),
-            await self._exchange_retention(),
+            retention_round_count,
             may_evict_reports=await self._check_report_eviction(),
+            presumed_retention_round_count=presumed_retention_round_count,
         )
         return replace(progress, deleted_round_count=await self._exchange_expired_round(progress.expired_round_count))
 

@@ -53,10 +53,17 @@ class PoolProgress:
     retention_round_count: int  # The longest that any node is set to; 0 keeps all rounds.
     deleted_round_count: int = 0  # The most rounds that any retention, also an earlier and shorter one, let expire.
     may_evict_reports: bool = True  # Earlier releases count an evicted report as missing.
+    # The longest that any node has published. The others may delete by it, so older submissions are not checked.
+    presumed_retention_round_count: int = 0
 
     @property
     def expired_round_count(self) -> int:
         return max(0, self.ended_round_number - self.retention_round_count) if self.retention_round_count else 0
+
+    @property
+    def presumed_expired_round_count(self) -> int:
+        count = self.presumed_retention_round_count or self.retention_round_count
+        return max(0, self.ended_round_number - count) if count else 0
 
     def list_recovered_rounds(self) -> set[int]:
         """Return the rounds whose weights a restored pool has received before it has ended them."""
@@ -284,6 +291,9 @@ class Maintenance:
                     checks.schedule_routine_check(round_number - options.local_round_count)
             for round_number in range(previous.expired_round_count + 1, progress.expired_round_count + 1):
                 checks.schedule_routine_check(round_number)
+            counts = previous.presumed_expired_round_count, progress.presumed_expired_round_count
+            for round_number in range(min(counts) + 1, max(counts) + 1):
+                checks.schedule_routine_check(round_number)
             for blob in previous.blobs_in_use ^ progress.blobs_in_use:
                 if blob.round_number <= progress.ended_round_number and (self._archiver or not blob.round_number):
                     checks.schedule_routine_check(blob.round_number)
@@ -491,11 +501,14 @@ class Maintenance:
                 archived_blobs = await archiver.find_archived_blobs(round_number, blobs)
             except RefusalError as error:
                 archiver, check.is_work_left, check.error = None, True, str(error)
-        if await self._has_expired_since(round_number, progress, submissions - archived_blobs, inventory):
+        current = await self._refresh_progress(round_number, progress, submissions - archived_blobs, inventory)
+        if progress.expired_round_count < round_number <= current.expired_round_count:
             self._checks.schedule_routine_check(round_number)
             retained_blobs = blobs - submissions
         kept_blobs = retained_blobs
-        if round_number <= progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
+        if round_number <= current.presumed_expired_round_count:
+            kept_blobs = blobs - submissions
+        elif round_number <= progress.deleted_round_count:  # What an earlier retention has deleted is not lost.
             kept_blobs = retained_blobs - {
                 blob for blob in submissions - archived_blobs if count_tolerated_losses(inventory.holdings[blob]) < 0
             }
@@ -545,16 +558,17 @@ class Maintenance:
         elif inventory.is_complete:
             await self._repairer.recode_blobs(self._list_degraded_blobs(kept_blobs, inventory), inventory, check)
 
-    async def _has_expired_since(
+    async def _refresh_progress(
         self, round_number: int, progress: PoolProgress, blobs: set[BlobRef], inventory: Inventory
-    ) -> bool:
-        """Return whether ``blobs`` lack pieces, and nodes with a newer ``progress`` may have deleted those."""
-        if not progress.retention_round_count or round_number <= progress.expired_round_count:
-            return False
+    ) -> PoolProgress:
+        """Read ``progress`` again if ``blobs`` lack pieces, which nodes with a newer one may have deleted."""
+        has_retention = progress.retention_round_count or progress.presumed_retention_round_count
+        if not has_retention or round_number <= progress.presumed_expired_round_count:
+            return progress
         fault_tolerance = self._store.peers.fault_tolerance - len(inventory.absent_nodes)
         if all(count_tolerated_losses(inventory.holdings[blob]) >= fault_tolerance for blob in blobs):
-            return False
-        return round_number <= (await self._catalog.get_progress()).expired_round_count
+            return progress
+        return await self._catalog.get_progress()
 
     async def _restore_evicted_blobs(self, blobs: set[BlobRef], inventory: Inventory, check: RoundCheck) -> None:
         """A revert makes evicted weights the base again, and its round must not depend on the archive."""
