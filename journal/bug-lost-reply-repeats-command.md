@@ -11,7 +11,8 @@
 `apply_once`, which serves the members' requests, was not enough: it stores the ID in a second transaction, and a node can fail between the two.
 
 [A repetition by the operator](bug-repeated-abort-and-revert.md) had a related gap. It did not recognize a completed revert to the head, whose revision looks like any other, and discarded that revision.
-It now does if the settings have changed and the revert is not pending.
+It now does if the settings have changed and the revert is not pending. The first version of this fix took a revert that a restored pool had refused for a completed one,
+which `tests/node/cluster/test_restore.py::test_revert_in_the_restored_pool_is_refused_until_the_reconciliation` showed. So a refusal now deletes the command's record.
 
 **Test.** In `tests/administration/test_repeated_commands.py`: `test_revert_whose_reply_is_lost_applies_to_one_round`, `test_command_whose_reply_is_lost_does_not_undo_a_later_one` and
 `test_repeated_revert_to_the_head_keeps_the_next_revision`. `tests/node/test_ledger.py::test_retry_of_a_committed_request_succeeds_without_a_write`.

@@ -54,7 +54,12 @@ def revert_pool(revision: int | None, credentials: Path, is_cancelled: bool) -> 
         StartedRevert.delete_record(credentials)
         click.echo(f"An interrupted command has already requested the revert to revision {revision}. It is pending.")
         return
-    update_settings(credentials, set_revert, is_revert=revision is not None)
+    try:
+        update_settings(credentials, set_revert, is_revert=revision is not None)
+    except RefusalError as error:
+        if not error.reason.is_retryable:  # The outcome is known, so the next run is no repetition.
+            StartedRevert.delete_record(credentials)
+        raise
     StartedRevert.delete_record(credentials)
     base = "the newest revision" if revision is None else f"revision {revision}"
     click.echo(f"The next round starts from the weights of {base}. A round that is open now ends as usual.")
