@@ -44,3 +44,6 @@ A model that had written none of the following commits then read their changes t
 | `697921e` | The subsampled shared video gets clip boundaries | Lost; not restored | The reader now leaves out the original video, which was encoded in one piece. Its files equal those of a wrong header, which [was misread](bug-displaced-episodes-in-shared-video.md), and that is worse. A strict expected failure has such a video. |
 | `697921e` | Earlier expected failures are removed or merged | Not lost | Each case is now a passing test, or a parameter of one. |
 | `808f2bc` | Two more seeds and one more expected failure | Not lost | It only adds cases. |
+
+Since `dc930c9`, `test_upgrade_continues_the_chain_through_an_abort_and_a_revert` failed. The start check now also runs on disks of 0.1.0, and the test's upgraded site then
+reports its release, so `pool upgrade` rightly accepted. The unchanged assertion now comes before the site's upgrade.

@@ -113,9 +113,10 @@ async def pool(tmp_path):
 async def test_upgrade_continues_the_chain_through_an_abort_and_a_revert(pool):
     async with LocalCluster(pool.directory / "pool"):
         old_settings = await pool.administrator.get_settings()
-        await pool.finish_old_round()
+        # Before the site's upgrade, after which it can report its release while it waits for the round's outcome.
         with pytest.raises(CoframeError, match="Sites that have reported no release: site"):
             await pool.run_command("upgrade")
+        await pool.finish_old_round()
         await pool.upgrade()
         assert "already has format version 4" in await pool.run_command("upgrade")
         with expect_refusal(Reason.CONFLICT, "version is 1, but it is fixed at 4"):
