@@ -128,6 +128,12 @@ def test_only_true_transitions_are_read(tmp_path, write_logs, seed):
     assert read_frame_ids(tmp_path) >= intact_ids
 
 
+def test_drifting_rows_do_not_hide_a_lost_frame(tmp_path):
+    write_v2_episode(tmp_path, 0, range(27), 1.0488 * np.arange(27) / FPS, range(28), lost_indices=[11])
+    write_v2_episode(tmp_path, 1, range(100, 120))
+    assert read_frame_ids(tmp_path) == set(range(100, 120))
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("codec", CODECS)
 def test_only_true_frames_of_a_video_topic_are_read(tmp_path, codec, seed):

@@ -94,7 +94,10 @@ def _match_rows(index: VideoIndex, times: Values, claim: VideoClaim, fps: float)
     if (steps == 1).all():
         # Rows can start at one period although the first frame is theirs, and a video's offset can be a codec's delay.
         has_known_start = frames[0] == 0 or reaches_end or (frames[0] > 1 and index.ticks[0] == 0)
-        is_aligned = error <= _TIME_TOLERANCE and has_known_start
+        # A drift can carry the rows across a lost frame, so each gap of the video must be a gap of the rows too.
+        intervals = np.diff(times[frames]) / period_s
+        gap_errors = np.abs(intervals - np.diff(targets) / period_s)[intervals > _GAP_PERIODS]
+        is_aligned = gap_errors.max(initial=error) <= _TIME_TOLERANCE and has_known_start
     else:  # The video has a higher rate, or rows were deleted.
         tolerance = _TIME_TOLERANCE / (fps * period_s) if _GAP_PERIODS * period_s * fps <= 1 else _EXACT_TOLERANCE
         # Rows that were selected from the video's frames have exactly their times, and can end before the video.
