@@ -10,4 +10,4 @@
 
 **Test.** `tests/site/test_local_faults.py::test_unwritable_export_costs_no_audit_and_no_report`.
 
-**Cost.** None.
+**Cost.** A site that has run no longer exits if `export_path` names some other file, which may be a damaged export. It leaves the file unchanged and names it. `tests/site/test_agent.py::test_operator_files_in_the_site_directory_are_unchanged` awaited that exit and hung; it now checks both cases.

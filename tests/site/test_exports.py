@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import shutil
 import sys
+import tomllib
 from contextlib import closing
 from dataclasses import dataclass
 
@@ -21,7 +23,7 @@ from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.errors import IntegrityError
+from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.warehouse import generate_raw_episodes
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation
@@ -32,6 +34,7 @@ from coframe.site.site_export import build_site_export
 from coframe.site.site_frame import ANCHOR_FILE_NAME
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import load_action_map
+from tests.logs.bag_writers import IMAGE, build_joint_state, build_raw_image, write_mcap
 from tests.logs.writers import write_lerobot_episodes
 from tests.site import conftest
 from tests.site.mock_pool import MockPool, wait_until
@@ -82,6 +85,23 @@ class LogVariant:
         return path
 
 
+class BagVariant(LogVariant):
+    """One bag, with pauses below the default ``maximum_gap_ms``, and RGB frames that are read as BGR by default."""
+
+    def write_logs(self, path):
+        messages, time_ms = [], 0
+        for frames, actions, states in zip(*self.build_values(), strict=True):
+            for frame, action, state in zip(frames, actions, states, strict=True):
+                messages += [
+                    (time_ms, "/front_image", IMAGE, build_raw_image(frame, "8UC3")),
+                    build_joint_state(time_ms, dict.fromkeys(("x", "y", "turn"), 0), "/arm", velocity=action.tolist()),
+                    build_joint_state(time_ms, dict.fromkeys("pq", 0), "/joints", effort=state.tolist()),
+                ]
+                time_ms += 100
+            time_ms += 700
+        return write_mcap(path.parent, messages)
+
+
 SAME_NAMES = 'action_names = "x,y,turn"\nstate_names = "p,q"\nfps = 10'
 VARIANTS = {
     "units, signs, order, an unused column and the frame rate": LogVariant(
@@ -98,6 +118,13 @@ VARIANTS = {
         np.eye(2),
         frame_stride=2,
         keys=("obs/roof_image", "commands", "obs/angles"),
+    ),
+    "a bag's fields, channel order and pauses": BagVariant(
+        'action = "/arm"\naction_field = "velocity"\nstate = "/joints"\nstate_field = "effort"\nswap_red_blue = true\n'
+        'maximum_gap_ms = 500\ncommand_timeout_ms = 150\nrename = { "x.velocity" = "x", "y.velocity" = "y", '
+        '"turn.velocity" = "turn", "p.effort" = "p", "q.effort" = "q" }',
+        np.eye(3),
+        np.eye(2),
     ),
     "an action rotation": LogVariant(SAME_NAMES, np.diag([-1, -1, 1]), np.eye(2)),
 }
@@ -154,12 +181,30 @@ async def test_every_export_scores_the_logged_values_as_evaluate_does(pool, site
         assert WorldModel.load(site_directory / name).metadata["frame"] == "site"
 
 
+def test_variants_set_every_log_option_that_changes_the_inputs():
+    options = {key for variant in VARIANTS.values() for key in tomllib.loads(variant.options)}
+    # These select or refuse episodes, and ``frame_size`` must be the pool's.
+    assert set(LogOptions.__struct_fields__) - options == {"episodes", "check_ranges", "frame_size"}
+
+
 async def test_other_data_is_evaluated_without_the_sites_episode_selection(site_directory, tmp_path):
     variant = VARIANTS["an action rotation"]
     own_path, other_path = (variant.write_logs(tmp_path / name) for name in ("own.hdf5", "other.hdf5"))
     (site_directory / "site.toml").write_text(f'data = "{own_path}"\n[logs]\nepisodes = ["demo_7"]\n{variant.options}')
     arguments = "site", "evaluate", "-d", site_directory, "--data", other_path, "--json"
     assert await run_command(*arguments) == await run_command(*arguments, "--episodes", "*")
+
+
+@pytest.mark.parametrize(("name", "episode_count"), [("own.hdf5", 31), ("other.hdf5", 120)])
+async def test_tuning_applies_the_sites_episode_selection_only_to_its_own_logs(
+    site_directory, tmp_path, name, episode_count
+):
+    variant = VARIANTS["an action rotation"]
+    own_path, _ = (variant.write_logs(tmp_path / item) for item in ("own.hdf5", "other.hdf5"))
+    (site_directory / "site.toml").write_text(f'data = "{own_path}"\n[logs]\nepisodes = ["demo_1*"]\n{variant.options}')
+    arguments = "site", "finetune", tmp_path / "tuned", "-d", site_directory, "--data", tmp_path / name, "--json"
+    assert json.loads(await run_command(*arguments))["held_out_episode_count"] == episode_count // 10
+    assert (site_directory / INPUT_LAYOUT_FILE_NAME).exists() == (name == "own.hdf5")
 
 
 async def test_evaluate_and_export_do_without_blobs_that_a_restore_has_lost(pool, site_directory, tmp_path):
@@ -228,14 +273,14 @@ async def test_rotation_applies_only_while_it_is_intact_and_its_options_are_unch
     assert load_action_map(*arguments) is not None
 
 
-def write_named_recording(path, action_names):
+def write_named_recording(path, action_names, fps=10):
     columns = dict(zip(("x", "y", "turn"), np.moveaxis(RAW.actions, -1, 0), strict=True), unused=RAW.actions[..., 0])
     actions = np.stack([columns[name] for name in action_names], -1).astype(float)
     episodes = [
         {"front_image": RAW.frames[index, :-1], "action": actions[index], "joints": STATES[index, :-1]}
         for index in range(2)
     ]
-    write_lerobot_episodes(path, episodes, {"action": action_names, "joints": ["p", "q"]}, fps=10)
+    write_lerobot_episodes(path, episodes, {"action": action_names, "joints": ["p", "q"]}, fps=fps)
 
 
 def export_tensors(directory, trained_model, data, **options):
@@ -260,6 +305,39 @@ def test_export_keeps_its_columns_after_new_recordings_a_move_and_other_options(
     data = data.rename(tmp_path / "moved")
     assert export_tensors(tmp_path, trained_model, data) == expected
     assert export_tensors(tmp_path, trained_model, data, episodes=("*",)) == expected
+
+
+async def test_command_keeps_the_columns_of_a_site_that_has_never_run(site_directory, tmp_path):
+    async def export_model():
+        await run_command("model", "export", tmp_path / "model", "--credentials", site_directory)
+        model = WorldModel.load(tmp_path / "model")
+        return [column["name"] for column in json.loads(model.metadata["inputs"])["actions"]], model.frame_stride
+
+    write_named_recording((data := tmp_path / "logs") / "c", ["x", "y", "turn"])
+    (site_directory / "site.toml").write_text(f'data = "{data}"\n[logs]\nstate = "joints"\ncheck_ranges = false')
+    assert await export_model() == (["x", "y", "turn"], 1)
+    for name in ("a", "b"):
+        write_named_recording(data / name, ["y", "x", "turn"])
+    assert await export_model() == (["x", "y", "turn"], 1)
+    shutil.rmtree(data)
+    write_named_recording(data, ["y", "x", "turn"], fps=20)  # A command stores only the order.
+    assert await export_model() == (["x", "y", "turn"], 2)
+    with pytest.raises(CoframeError, match="is a directory"):  # The site still counts as new.
+        await asyncio.wait_for(start_agent(site_directory, export_path=tmp_path), 60)
+
+
+def test_pool_without_action_names_keeps_the_positions_after_new_recordings(tmp_path, pool_assets):
+    def read_actions():
+        with closing(SiteLogs(tmp_path, SiteSettings(data), is_daemon=True)) as site_logs:
+            logs = site_logs.select_stem(pool_assets.stem).logs
+            layout = site_logs.resolve_layout(pool_assets.stem)
+            return layout, logs.read_vectors(logs.episodes[0], range(4)).actions.tolist()
+
+    write_named_recording((data := tmp_path / "logs") / "c", ["x", "y", "turn"])
+    expected = read_actions()
+    for name in ("a", "b"):
+        write_named_recording(data / name, ["y", "x", "turn"])
+    assert read_actions() == expected
 
 
 def test_export_follows_exchanged_column_names(tmp_path, trained_model):

@@ -24,10 +24,12 @@ from coframe.model.layout import list_layers, split_layers
 from coframe.model.world_model import WorldModel
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.blobs import BlobKind
+from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
 from coframe.protocol.rounds import Refusal, Verdict
 from coframe.protocol.signatures import SigningKey
 from coframe.site.advice import get_advice, summarize_entry
+from coframe.site.checkpoint_file import save_checkpoint
 from coframe.site.client import SiteClient
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.site.key_recovery import CERTIFICATE_FILE_NAME
@@ -261,6 +263,7 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
     await run_audited_round(pool, site_directory)
     await interrupt_audit(pool, site_directory)
     frame = align_to_site_frame(site_directory, pool.config.model, pool_assets, pool.get_weights(1)).rotation
+    save_checkpoint(site_directory, EncryptedCheckpoint("1" * 64, bytes(1000)))  # The mock nodes serve none.
     intact_directory, generator = site_directory.rename(tmp_path / "intact"), random.Random(1)
     names = sorted(
         path.relative_to(intact_directory)
@@ -268,7 +271,7 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
         if path.is_file() and path.stat().st_size
     )
     assert len(names) > 20 and {"frame-anchor.safetensors", ".coframe-inputs.json", "model"} <= set(map(str, names))
-    for name in (name for name in names if name.name != "site.toml"):
+    for name in names:
         shutil.rmtree(site_directory, ignore_errors=True)
         shutil.copytree(intact_directory, site_directory)
         content = bytearray((site_directory / name).read_bytes())

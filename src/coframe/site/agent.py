@@ -30,7 +30,7 @@ from coframe.site.disclosure_policy import check_submission, load_confirmed_quor
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
 from coframe.site.export_writer import ExportedRevision, ExportWriter, remove_partial_exports
-from coframe.site.input_layout import INPUT_LAYOUT_FILE_NAME
+from coframe.site.input_layout import has_matched_logs
 from coframe.site.key_recovery import recover_key, save_certificate
 from coframe.site.log_contributor import LogContributor
 from coframe.site.logs import LogError
@@ -138,7 +138,7 @@ class SiteAgent:
     async def run(self) -> None:
         load_credentials(self._directory)
         # A new site reports bad settings at once. In any other, a pending audit or a restored pool must not wait.
-        is_new = read_state(self._directory).record is None and not (self._directory / INPUT_LAYOUT_FILE_NAME).exists()
+        is_new = read_state(self._directory).record is None and not has_matched_logs(self._directory)
         try:
             check_export_paths(self._settings)
         except (CoframeError, OSError) as error:

@@ -14,7 +14,7 @@ from coframe.model.inputs import InputColumn
 from coframe.model.stem import StateMap, Stem
 from coframe.protocol.encoding import Digest, Message, PositiveCount, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError
-from coframe.site.logs import LogOptions, LogSource
+from coframe.site.logs import LogOptions, Logs, LogSource
 from coframe.site.logs.logs import get_column_factor
 from coframe.site.logs.reader import Columns
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
@@ -47,7 +47,8 @@ class InputLayout(Message, frozen=True):
 class _StoredLayout(Message, frozen=True):
     layout: InputLayout
     data_hash: Digest  # Of the logs' path.
-    match_hash: Digest  # Of the options and the pool's inputs that the layout was matched with.
+    # Of the options and the pool's inputs that the daemon matched the layout with. None if a command stored the order.
+    match_hash: Digest | None
     naming_hashes: tuple[Digest, Digest]  # Of the options that name and order the action and the state columns.
 
 
@@ -95,6 +96,13 @@ def check_layout_file(directory: Path) -> None:
     _read_stored_layout(directory)
 
 
+def has_matched_logs(directory: Path) -> bool:
+    """Return whether a daemon has ever matched logs to the pool. A damaged or unreadable file counts."""
+    with suppress(IntegrityError, OSError):
+        return (stored := _read_stored_layout(directory)) is not None and stored.match_hash is not None
+    return True
+
+
 def load_input_layout(directory: Path, data: Path | None, options: LogOptions, stem: Stem) -> InputLayout | None:
     """Return None unless the daemon has matched ``data`` (None: any logs) to ``stem`` with the same ``options``."""
     with suppress(IntegrityError):
@@ -122,8 +130,21 @@ def keep_column_order(directory: Path, options: LogOptions, layout: InputLayout)
     return InputLayout(layout.cameras, actions, states, layout.frame_stride)
 
 
-def save_input_layout(directory: Path, data: Path, options: LogOptions, stem: Stem, layout: InputLayout) -> None:
-    stored = _StoredLayout(layout, _hash_path(data), _hash_match(options, stem), _hash_naming(options, layout))
+def keep_action_positions(directory: Path, logs: Logs, stem: Stem) -> Logs:
+    """Return ``logs`` with the stored order of the action columns, if the pool reads them by position."""
+    with suppress(IntegrityError):
+        if stem.inputs is None and (stored := _read_stored_layout(directory)) is not None:
+            actions, names = logs.actions, stored.layout.actions.used_names
+            has_same_naming = stored.naming_hashes[0] == _hash_naming(logs.options, stored.layout)[0]
+            if has_same_naming and len(names) == stem.action_width and set(names) <= set(actions.names):
+                return replace(logs, actions=actions._replace(names=names, stored_order=actions.stored_order and names))
+    return logs
+
+
+def save_input_layout(directory: Path, data: Path, options: LogOptions, stem: Stem | None, layout: InputLayout) -> None:
+    """With a ``stem`` of None, only the column order applies: ``load_input_layout`` does not return ``layout``."""
+    match_hash = None if stem is None else _hash_match(options, stem)
+    stored = _StoredLayout(layout, _hash_path(data), match_hash, _hash_naming(options, layout))
     file = _LayoutFile(stored, hash_bytes(encode_message(stored)))
     write_file_atomically(directory / INPUT_LAYOUT_FILE_NAME, encode_message(file), PRIVATE_FILE_MODE)
 

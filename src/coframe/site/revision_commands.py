@@ -18,6 +18,7 @@ from coframe.protocol.rounds import Revision
 from coframe.site.action_rotation import map_episodes
 from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.encoder_process import isolate_encoder
+from coframe.site.input_layout import keep_action_positions
 from coframe.site.logs import LogSource
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings
@@ -71,7 +72,7 @@ async def evaluate_revisions(
             if uses_held_out:
                 source = stack.enter_context(closing(SiteLogs(directory, settings))).select_stem(assets.stem, config)
             else:
-                logs = open_site_logs(directory, settings)
+                logs = keep_action_positions(directory, open_site_logs(directory, settings), assets.stem)
                 stem = isolate_encoder(assets.stem)
                 source = stack.enter_context(closing(LogSource(logs, stem, thread_count=settings.thread_count)))
             sample = source.sample_held_out if source.held_out_episode_count else source.sample_episodes

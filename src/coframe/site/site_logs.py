@@ -21,12 +21,19 @@ from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.site.disclosure_policy import check_transition_count, get_required_transition_count
 from coframe.site.encoder_process import isolate_encoder
-from coframe.site.input_layout import InputLayout, keep_column_order, load_input_layout, save_input_layout
+from coframe.site.input_layout import (
+    INPUT_LAYOUT_FILE_NAME,
+    InputLayout,
+    keep_action_positions,
+    keep_column_order,
+    load_input_layout,
+    save_input_layout,
+)
 from coframe.site.logs import LogError, Logs, LogSource, open_logs
 from coframe.site.logs.disk_cache import DiskCache
 from coframe.site.logs.held_out import HeldOutSplit
 from coframe.site.network_settings import SETTINGS_FILE_NAME
-from coframe.site.settings import SiteSettings
+from coframe.site.settings import SiteSettings, load_settings
 
 CACHE_DIRECTORY_NAME = ".coframe-cache"
 HELD_OUT_FILE_NAME = ".coframe-held-out.safetensors"
@@ -65,7 +72,7 @@ class SiteLogs:
     """
 
     def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
-        """Only the daemon stores the input layout: a command may read other logs."""
+        """Only the daemon replaces the stored input layout: a command may read other logs."""
         self._directory = directory
         self._settings = settings
         self._is_daemon = is_daemon
@@ -128,7 +135,7 @@ class SiteLogs:
             split = HeldOutSplit(
                 self._directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count, settings.thread_count
             )
-            logs = self.load_index()
+            logs = keep_action_positions(self._directory, self.load_index(), stem)
             with self._discard_index_on_error():
                 source = LogSource(
                     logs,
@@ -176,7 +183,17 @@ class SiteLogs:
             layout = keep_column_order(self._directory, settings.logs, layout)
             if self._is_daemon and layout != stored and settings.data is not None:
                 save_input_layout(self._directory, settings.data, settings.logs, stem, layout)
+        if not self._is_daemon:
+            self._save_first_order(layout)
         return layout
+
+    def _save_first_order(self, layout: InputLayout) -> None:
+        """Fix the column order at a site's first export, which a command can write before the daemon has run."""
+        directory, data = self._directory, self._settings.data
+        if data is not None and not (directory / INPUT_LAYOUT_FILE_NAME).exists():
+            configured = load_settings(directory).data
+            if configured is not None and configured.resolve() == data.resolve():
+                save_input_layout(directory, data, self._settings.logs, None, layout)
 
     def prepare_sample(self, stem: Stem, config: PoolConfig) -> None:
         """Start loading what the next round needs. Raises ``MismatchError`` or ``EncoderError``."""

@@ -12,20 +12,25 @@ from coframe.cli.output import format_number, print_json, print_table
 from coframe.cli.site.settings import load_site_settings
 from coframe.site.logs.held_out import MIN_EPISODE_COUNT
 from coframe.site.revision_commands import TuningResult, evaluate_revisions, write_tuned_revision
-from coframe.site.settings import load_settings
+from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_SIGNATURE, check_output_path
+
+
+def _load_local_settings(directory: Path, data: Path | None, episodes: str | None = None) -> tuple[SiteSettings, bool]:
+    """Return the settings of a command that discloses nothing, and whether ``data`` is not the site's own logs."""
+    settings, configured = load_site_settings(directory, data, episodes), load_settings(directory).data
+    is_other_data = data is not None and configured is not None and data.resolve() != configured.resolve()
+    if is_other_data and not episodes:  # The site's own selection names episodes of its own logs.
+        settings = replace(settings, logs=replace(settings.logs, episodes=()))
+    return settings, is_other_data
 
 
 @interrupt_immediately()
 def compare_revisions(
     revisions: Sequence[int], directory: Path, data: Path | None, episodes: str | None, as_json: bool
 ) -> None:
-    settings = load_site_settings(directory, data, episodes)
-    configured = load_settings(directory).data
-    is_other_data = data is not None and configured is not None and data.resolve() != configured.resolve()
-    if is_other_data and not episodes:  # The site's own selection names episodes of its own logs.
-        settings = replace(settings, logs=replace(settings.logs, episodes=()))
+    settings, is_other_data = _load_local_settings(directory, data, episodes)
     uses_held_out = not episodes and not is_other_data
     scores = run_with_client(
         directory, lambda pool: evaluate_revisions(pool, directory, settings, revisions, uses_held_out)
@@ -76,7 +81,7 @@ def compare_revisions(
 def fine_tune_revision(
     output_path: Path, directory: Path, data: Path | None, revision: int | None, as_json: bool
 ) -> None:
-    settings = load_site_settings(directory, data)
+    settings, _ = _load_local_settings(directory, data)
     check_output_path(output_path, MODEL_EXPORT_SIGNATURE)
 
     async def tune_revision(pool: PoolClient) -> TuningResult:
