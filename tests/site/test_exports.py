@@ -32,7 +32,7 @@ from coframe.site.logs import LogOptions, open_logs, read_public_data
 from coframe.site.settings import SiteSettings, load_settings
 from coframe.site.site_export import build_site_export
 from coframe.site.site_frame import ANCHOR_FILE_NAME
-from coframe.site.site_logs import SiteLogs
+from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs
 from coframe.site.site_model import load_action_map
 from tests.logs.bag_writers import IMAGE, build_joint_state, build_raw_image, write_mcap
 from tests.logs.writers import write_lerobot_episodes
@@ -201,10 +201,14 @@ async def test_tuning_applies_the_sites_episode_selection_only_to_its_own_logs(
 ):
     variant = VARIANTS["an action rotation"]
     own_path, _ = (variant.write_logs(tmp_path / item) for item in ("own.hdf5", "other.hdf5"))
-    (site_directory / "site.toml").write_text(f'data = "{own_path}"\n[logs]\nepisodes = ["demo_1*"]\n{variant.options}')
+    (site_directory / "site.toml").write_text(
+        f'data = "{own_path}"\n[logs]\nepisodes = ["demo_1*"]\n{variant.options}\n'
+        + "[disclosure]\nmin_transition_count = 0" * (name == "own.hdf5")
+    )
     arguments = "site", "finetune", tmp_path / "tuned", "-d", site_directory, "--data", tmp_path / name, "--json"
     assert json.loads(await run_command(*arguments))["held_out_episode_count"] == episode_count // 10
-    assert (site_directory / INPUT_LAYOUT_FILE_NAME).exists() == (name == "own.hdf5")
+    for file_name in (INPUT_LAYOUT_FILE_NAME, HELD_OUT_FILE_NAME):
+        assert (site_directory / file_name).exists() == (name == "own.hdf5")
 
 
 async def test_evaluate_and_export_do_without_blobs_that_a_restore_has_lost(pool, site_directory, tmp_path):

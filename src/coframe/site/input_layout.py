@@ -136,7 +136,7 @@ def keep_action_positions(directory: Path, logs: Logs, stem: Stem) -> Logs:
         if stem.inputs is None and (stored := _read_stored_layout(directory)) is not None:
             actions, names = logs.actions, stored.layout.actions.used_names
             has_same_naming = stored.naming_hashes[0] == _hash_naming(logs.options, stored.layout)[0]
-            if has_same_naming and len(names) == stem.action_width and set(names) <= set(actions.names):
+            if has_same_naming and set(names) in (set(actions.names), set(actions.stored_order)):
                 return replace(logs, actions=actions._replace(names=names, stored_order=actions.stored_order and names))
     return logs
 

@@ -1,9 +1,11 @@
 """``site evaluate`` and ``site finetune``. They work while the daemon runs, and send nothing but read requests."""
 
-from collections.abc import Sequence
-from contextlib import ExitStack, closing
+import shutil
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 import structlog
@@ -20,9 +22,10 @@ from coframe.site.disclosure_policy import DEFAULT_EXAMPLE_COUNT
 from coframe.site.encoder_process import isolate_encoder
 from coframe.site.input_layout import keep_action_positions
 from coframe.site.logs import LogSource
+from coframe.site.logs.held_out import HeldOutSplit
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import SiteLogs, open_site_logs
+from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs, open_site_logs
 from coframe.site.site_model import EVALUATION_SEED, EVALUATION_WINDOW_COUNT, SiteModel, load_action_map
 from coframe.site.transport import PoolClient
 from coframe.storage.output_files import MODEL_EXPORT_MODE, MODEL_EXPORT_SIGNATURE, write_output_file
@@ -107,15 +110,33 @@ async def evaluate_revisions(
     return scores
 
 
+@contextmanager
+def _create_temporary_split(directory: Path, thread_count: int) -> Iterator[HeldOutSplit]:
+    """For other logs: the site's episodes keep their sides, and ``min_transition_count`` does not apply."""
+    with TemporaryDirectory() as temporary_directory:
+        path = Path(temporary_directory, HELD_OUT_FILE_NAME)
+        with suppress(FileNotFoundError):
+            shutil.copyfile(directory / HELD_OUT_FILE_NAME, path)
+        yield HeldOutSplit(path, thread_count=thread_count)
+
+
 async def write_tuned_revision(
-    pool: PoolClient, directory: Path, settings: SiteSettings, revision: Revision, path: Path
+    pool: PoolClient,
+    directory: Path,
+    settings: SiteSettings,
+    revision: Revision,
+    path: Path,
+    is_other_data: bool = False,
 ) -> TuningResult:
     """Raises ``LogError`` if the site has too few episodes to hold some out."""
     cache, pool_key = PoolCache(), pool.credentials.identity.public_key
     config = await cache.get_revision_config(pool, revision)
     assets = await cache.get_assets(pool, config.assets)
     weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
-    with closing(SiteLogs(directory, settings)) as logs:
+    with (
+        _create_temporary_split(directory, settings.thread_count) if is_other_data else nullcontext() as split,
+        closing(SiteLogs(directory, settings, split=split)) as logs,
+    ):
         source = logs.select_stem(assets.stem, config)
         layout = logs.resolve_layout(assets.stem)
         model = SiteModel(directory, settings, source, layout, config, assets, revision.number, weights)

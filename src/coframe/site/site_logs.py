@@ -71,8 +71,13 @@ class SiteLogs:
     The index is built on first use. It is rebuilt periodically, to include new recordings, and after any failure.
     """
 
-    def __init__(self, directory: Path, settings: SiteSettings, is_daemon: bool = False) -> None:
-        """Only the daemon replaces the stored input layout: a command may read other logs."""
+    def __init__(
+        self, directory: Path, settings: SiteSettings, is_daemon: bool = False, split: HeldOutSplit | None = None
+    ) -> None:
+        """Only the daemon replaces the stored input layout: a command may read other logs, with another ``split``."""
+        self._split = split or HeldOutSplit(
+            directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count, settings.thread_count
+        )
         self._directory = directory
         self._settings = settings
         self._is_daemon = is_daemon
@@ -131,18 +136,14 @@ class SiteLogs:
             isolated_stem = isolate_encoder(stem)
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
-            settings = self._settings
-            split = HeldOutSplit(
-                self._directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count, settings.thread_count
-            )
             logs = keep_action_positions(self._directory, self.load_index(), stem)
             with self._discard_index_on_error():
                 source = LogSource(
                     logs,
                     isolated_stem,
                     feature_cache=self._feature_cache,
-                    split=split,
-                    thread_count=settings.thread_count,
+                    split=self._split,
+                    thread_count=self._settings.thread_count,
                 )
             self._source, self._stem = source, stem
             for problem in source.logs.unreadable:  # Matching can index the logs again, with the pool's cameras.

@@ -81,11 +81,12 @@ def compare_revisions(
 def fine_tune_revision(
     output_path: Path, directory: Path, data: Path | None, revision: int | None, as_json: bool
 ) -> None:
-    settings, _ = _load_local_settings(directory, data)
+    settings, is_other_data = _load_local_settings(directory, data)
     check_output_path(output_path, MODEL_EXPORT_SIGNATURE)
 
     async def tune_revision(pool: PoolClient) -> TuningResult:
-        return await write_tuned_revision(pool, directory, settings, await fetch_revision(pool, revision), output_path)
+        published = await fetch_revision(pool, revision)
+        return await write_tuned_revision(pool, directory, settings, published, output_path, is_other_data)
 
     result = run_with_client(directory, tune_revision)
     if as_json:
