@@ -47,3 +47,6 @@ A model that had written none of the following commits then read their changes t
 
 Since `dc930c9`, `test_upgrade_continues_the_chain_through_an_abort_and_a_revert` failed. The start check now also runs on disks of 0.1.0, and the test's upgraded site then
 reports its release, so `pool upgrade` rightly accepted. The unchanged assertion now comes before the site's upgrade.
+
+A second reader checked two later changes, and found both as strict. `test_upgrade_continues_the_chain_through_an_abort_and_a_revert` raced with the site's report of its release, so its unchanged assertion
+now precedes the site's upgrade. `test_backup_with_altered_members_is_refused` keeps its checks on a pool of format 3, and a further test runs them on format 4.

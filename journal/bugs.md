@@ -67,6 +67,10 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | core 5 | fixed | [failing-reducer](bug-failing-reducer.md) | `deterministic/test_node_faults.py` |
 | core-c 1 | fixed | [full-node-beside-slow-node](bug-full-node-beside-slow-node.md) | `deterministic/test_stripe_faults.py` |
 | core-c 2 | fixed | [recoding-deadlock](bug-recoding-deadlock.md) | `storage/blobs/test_recoding.py` |
+| core-d 1 | fixed | [lost-reply-repeats-command](bug-lost-reply-repeats-command.md) | `node/cluster/test_restore.py`, `administration/test_repeated_commands.py`, `node/test_ledger.py` |
+| core-d 2 | fixed | [pending-revert-resets-history](bug-pending-revert-resets-history.md) | `administration/test_pending_revert.py` |
+| core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
+| core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](bug-revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py` |
@@ -204,6 +208,9 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | operator-c 6 | fixed | [stale-node-set-hashes](bug-stale-node-set-hashes.md) | `node/cluster/test_start_state.py` |
 | operator-c 7 | fixed | [second-remove-node-removes-nothing](bug-second-remove-node-removes-nothing.md) | `administration/test_interrupted_changes.py` |
 | operator-c 8 | fixed | [restore-trusts-archive-listing](bug-restore-trusts-archive-listing.md) | `node/cluster/test_backup.py` |
+| operator-d 2 | fixed | [upgrade-after-restore-excludes-sites](bug-upgrade-after-restore-excludes-sites.md) | `node/cluster/test_upgrade_after_restore.py` |
+| operator-d 3 | fixed | [rolling-upgrade-reports-expired-blobs](bug-rolling-upgrade-reports-expired-blobs.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
+| operator-d 4 | fixed | [explain-prints-uncapped-weights](bug-explain-prints-uncapped-weights.md) | `administration/test_weight_cap.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
@@ -281,6 +288,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | SQLite WAL reset | fixed | [sqlite-log-bit-flip](bug-sqlite-log-bit-flip.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damage_sweep.py` |
 | start-check review 1, operator-d 1 | fixed | [start-check-trusts-stored-releases](bug-start-check-trusts-stored-releases.md) | `node/test_start_check.py` |
 | start-check review 2 | fixed | [old-disks-replace-checkpoints](bug-old-disks-replace-checkpoints.md) | `node/cluster/test_old_disks.py` |
+| start-check review: stripped signature | open in part | [stripped-backup-without-marker](bug-stripped-backup-without-marker.md) | `node/cluster/test_reconciliation.py` |
 | storage 1, core 2 | fixed | [unchecked-working-copy](bug-unchecked-working-copy.md) | `storage/blobs/test_damage.py`, `storage/blobs/test_margin.py` |
 | storage 2 | fixed | [epoch-file-bit-flip](bug-epoch-file-bit-flip.md) | `node/cluster/test_damaged_metadata.py`, `node/cluster/test_start_state.py` |
 | storage 3, core 6, dependencies 1 | fixed | [unreadable-piece](bug-unreadable-piece.md) | `storage/blobs/test_damage.py`, `storage/blobs/test_margin.py` |
