@@ -54,3 +54,22 @@ took 106 s on four shared cores, and 19 s on 32.
 
 The first run under UndefinedBehaviorSanitizer found one more: the verifier's C code loaded integers from an answer that was not
 aligned. The reader now copies such a field.
+
+## Faults that the drawn schedules lacked
+
+Testers of 0.3.0 found bugs that need a hung or crashed API worker, a node that returns errors, or a restart that forgets credits. `test_node_faults.py` has a fixed scenario for each, and reverts its fix in memory.
+As a check of that, each fix was also removed from a copy of the source, and the scenario run with seeds 0 to 7, on 3 and 5 nodes. The suite runs seeds 0 to 3 with the fixes.
+
+| Fault | Removed | Result |
+|---|---|---|
+| A majority's API workers hang for 45 s | The clock's test of `can_serve` | 8 of 8 fail: no delta is accepted |
+| A node's API worker crashes during an upload | The credit for `lost_workers` | 8 of 8 fail: no delta is accepted |
+| A node restarts during an upload | The adoption of `upload_credit_ms` | 8 of 8 fail: no delta is accepted |
+| A node restarts after another's stall of 10 s | The adoption of `stall_ms`, in memory only | 8 of 8 fail: the deadline moves by 0.7 or 0.8 s, and by 9.8 to 10.1 s with the fix |
+| A node's stripe raises in every attempt | The node's vote against itself, and the attempts without each minority | 8 of 8 fail: the round does not end within 10 s |
+| The same | Either of the two | None fails, since the other ends the round |
+| A node damages its stripe in every attempt | The attempts without each minority | 8 of 8 fail: the round does not end within 10 s |
+| A majority's disks refuse writes for 60 s | The refund of refused bytes | 8 of 8 fail: an honest site gets `upload_limit` |
+
+The check showed that no scenario had a restart after a stall, so that one was added. These faults are not in `PROFILES`, since that would change the scenario of every seed; the drawn schedules only pause or kill single workers,
+and fail disks, metadata and evaluations. So no schedule combines them with random faults. Only `tests/node/test_round_clock.py` covers the stalls' credit across a restart of all nodes.

@@ -66,9 +66,13 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
         process = PROCESS.get()
         return UNIX_TIME_AT_START_S + loop.now + (world.hosts[process.host].clock_offset_s if process else 0.0)
 
+    def get_monotonic_time() -> float:
+        process = PROCESS.get()
+        return loop.now * (world.hosts[process.host].clock_rate if process else 1.0)
+
     edges = {
         time: SimpleNamespace(
-            monotonic=loop.time,
+            monotonic=get_monotonic_time if any(host.clock_rate != 1 for host in world.hosts) else loop.time,
             thread_time=lambda: 0.0,
             time=get_unix_time,
             time_ns=lambda: int(1e9 * get_unix_time()),

@@ -7,25 +7,30 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import pytest
+from msgspec.structs import replace
 
+from coframe.concurrency.timing import REPORT_LIFETIME_S
 from coframe.node.api.admission import MAX_DISTINCT_ANSWER_COUNT, _SiteState
 from coframe.node.api.slots import SlotTransitions
 from coframe.node.rounds import director, reducer
 from coframe.node.rounds.clock import RoundClock
 from coframe.node.rounds.publisher import Publisher
 from coframe.node.rounds.reducer import Reducer
+from coframe.node.state.ledger import Ledger
 from coframe.node.workers.core_worker import CoreWorker
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.encoding import FORMAT_VERSION
 from coframe.protocol.errors import Reason, RefusalError
+from coframe.protocol.members import Member
 from coframe.protocol.pool_config import RoundPolicy
 from coframe.protocol.rounds import RoundReport, select_accepted
 from tests.deterministic.evaluation import ANSWER_SIZE
 from tests.deterministic.faults import FaultInjector
 from tests.deterministic.injection import replace_attributes
 from tests.deterministic.loop import Process
+from tests.deterministic.metadata import SimulatedMetadataStore
 from tests.deterministic.mutations import Edit, compile_edits
-from tests.deterministic.nodes import SimulatedPool
+from tests.deterministic.nodes import SimulatedPool, get_key
 from tests.deterministic.scenario import Behavior, Fault, Scenario
 from tests.deterministic.schedule import run_scenario, start_pool
 from tests.deterministic.sites import create_client
@@ -35,6 +40,8 @@ SEEDS = range(4)
 ROUND_TIMEOUT_S = 150.0
 POLICY = RoundPolicy(1, interval_ms=0, deadline_ms=14_500, extension_ms=0, challenge_timeout_ms=3000)
 SLOW_UPLOAD_S = 13.5
+STALL_S = 10
+STALLED_DEADLINE_S = 30
 
 
 class Case(NamedTuple):
@@ -137,6 +144,32 @@ def test_schedules_find_the_reverted_fix(name):
         edits.append(CASES["damaged_update_stripe_in_every_attempt"].reverted_fix)
     with replace_attributes(compile_edits(edits)):
         assert any(find_case_failure(CASES[name], seed) for seed in SEEDS)
+
+
+async def enroll_absent_site(pool: SimulatedPool) -> None:
+    """It sends nothing, so each round stays open until its deadline."""
+    member = Member("absent", public_key=get_key("absent").public_key)
+    await Ledger(SimulatedMetadataStore(pool.etcd, 0)).swap_members([(None, member)])
+
+
+def measure_deadline_shift_after_restart(seed: int) -> float:
+    """One node's API workers hang for ``STALL_S``. After that, the next node restarts."""
+    world = World(seed, node_count=3 + 2 * (seed % 2))
+    stall = create_fault("pause_api_workers", "state_open", STALL_S)
+    restart = Fault("kill_node", "state_open", 0, STALL_S + 2, 0.5, 1, False)
+    policy = replace(POLICY, deadline_ms=STALLED_DEADLINE_S * 1000, extension_ms=30_000)
+    scenario = Scenario("", len(world.nodes), 1, FORMAT_VERSION, policy, (Behavior.HONEST,), (stall, restart), 0.1)
+    _, _, violation = run_round(world, scenario, ROUND_TIMEOUT_S, enroll_absent_site)
+    assert violation is None
+    times_s = {event.name: event.time_s for event in world.trace}
+    return times_s["state_closed"] - times_s["state_open"] - STALLED_DEADLINE_S
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_restarted_node_forgets_a_stall_only_if_the_fix_is_reverted(seed):
+    assert measure_deadline_shift_after_restart(seed) >= STALL_S - REPORT_LIFETIME_S - 1
+    with replace_attributes(compile_edits([Edit(RoundClock, "_observe_peers", {"item.stall_ms or 0": "0"})])):
+        assert measure_deadline_shift_after_restart(seed) < STALL_S / 2
 
 
 def run_abandoned_answers(world: World, interval_s: float, duration_s: float):

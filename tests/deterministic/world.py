@@ -45,6 +45,7 @@ class Host:
     job_delay_s: float = 0.0
     evaluation_error_probability: float = 0.0
     clock_offset_s: float = 0.0
+    clock_rate: float = 1.0  # Of ``time.monotonic``, but not of the timers. Set it before the run.
     has_api_worker: bool = True  # Without one, its peer port stores nothing.
     record_delay_s: float = 0.0  # Of each record that it writes to the blob store.
     is_full: bool = False

@@ -11,6 +11,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import TICK_S
 from coframe.node.rounds import clock, peers
 from coframe.node.rounds.clock import MAX_STORAGE_OUTAGE_S, RoundClock
+from coframe.node.rounds.clock_rates import ClockRates
 from coframe.node.rounds.peers import Heartbeat, NodeProgress
 from coframe.node.rounds.timer import RoundTimer, compute_opening_delay_s
 from coframe.node.state import round_view
@@ -32,6 +33,7 @@ class SimulatedNode:
         self.monotonic = lambda: self.now
         self.get_available_nodes = self.get_working_nodes = lambda: self.available
         self.has_overdue_heartbeat = lambda: False
+        self.clock_rates = ClockRates(self.majority)
 
     def advance_time(self, duration_s, failing_nodes=()):
         """Return the round time afterward."""

@@ -65,7 +65,14 @@ def test_payload_counts_add_up_over_the_workers_and_expire():
 def test_heartbeat_for_an_earlier_release_has_only_the_fields_that_it_accepts():
     progress = peers.NodeProgress(1, 2, stall_ms=3, upload_credit_ms=4)
     heartbeat = Heartbeat(
-        True, False, True, progress=progress, has_api_worker=True, reaches_peer_ports=True, max_round_age=(1, 5)
+        True,
+        False,
+        True,
+        progress=progress,
+        has_api_worker=True,
+        reaches_peer_ports=True,
+        max_round_age=(1, 5),
+        monotonic_ms=6,
     )
     fields = json.loads(encode_message(heartbeat.remove_optional_fields()))
     assert sorted(fields.pop("progress")) == [

@@ -1,7 +1,8 @@
 """Round time: the seconds since the round opened, without those in which no majority of the nodes worked.
 
 Each node counts its own, and adopts a later time from any peer. So a pause or a restart of a minority, even of each
-node in turn, does not stop it.
+node in turn, does not stop it. Each also counts no faster than a majority, so a minority's fast clocks do not
+advance it.
 """
 
 import asyncio
@@ -44,7 +45,7 @@ class RoundClock:
         self._updated_at += elapsed_s
         # After a pause of this process, only the peers know whether the pool worked in the meantime.
         if self._is_running and elapsed_s < FAILURE_TIMEOUT_S:
-            self._time_s += elapsed_s
+            self._time_s += elapsed_s * self._peers.clock_rates.correction_factor
         else:
             self._timer.record_disturbance(self._time_s)
         return self._time_s

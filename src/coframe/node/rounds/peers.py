@@ -23,6 +23,7 @@ from coframe.concurrency.timing import (
     SLOW_NODE_EXPIRY_S,
 )
 from coframe.node.control import ControlClient
+from coframe.node.rounds.clock_rates import ClockRates
 from coframe.node.settings import NodeSettings
 from coframe.node.state.round_view import RoundView
 from coframe.protocol.encoding import Count, Message
@@ -63,6 +64,7 @@ class Heartbeat(Message, frozen=True):
     has_api_worker: bool | UnsetType = UNSET  # Without one, it serves no site and stores no piece for a peer.
     reaches_peer_ports: bool | UnsetType = UNSET  # Of a majority. Otherwise it can store no submission.
     max_round_age: tuple[Count, Count] | UnsetType = UNSET  # The newest round's number, and its age bound in ms.
+    monotonic_ms: Count | UnsetType = UNSET  # Its clock during the reply, for ``ClockRates``.
 
     @property
     def can_serve(self) -> bool:
@@ -70,7 +72,10 @@ class Heartbeat(Message, frozen=True):
 
     def remove_optional_fields(self) -> "Heartbeat":
         progress = replace(self.progress, stall_ms=UNSET, upload_credit_ms=UNSET)
-        return replace(self, progress=progress, has_api_worker=UNSET, reaches_peer_ports=UNSET, max_round_age=UNSET)
+        return replace(self.remove_times(), progress=progress, has_api_worker=UNSET, reaches_peer_ports=UNSET)
+
+    def remove_times(self) -> "Heartbeat":
+        return replace(self, max_round_age=UNSET, monotonic_ms=UNSET)
 
 
 def select_slow_nodes(available: Mapping[int, Heartbeat], majority: int) -> set[int]:
@@ -108,6 +113,7 @@ class Peers:
         self.progress = NodeProgress()
         self.lost_at: dict[int, float] = {}  # When each other node last stopped being available.
         self.changes = Notifier()
+        self.clock_rates = ClockRates(settings.majority)
         self._control = control
         self._view = view
         self._notify = notify
@@ -117,6 +123,7 @@ class Peers:
         self._started_nodes: set[int] = set()  # They have had an API worker since they began to answer.
         self._lagging_until: dict[int, float] = {}
         self._replied_at: dict[int, float] = {}
+        self._unseen_rounds: dict[int, tuple[int, float]] = {}  # By peer: a round number, and a time before it opened.
         self._replies: dict[int, Heartbeat | None] = {
             index: None for index in range(settings.node_count) if index != settings.node_index
         }
@@ -156,8 +163,8 @@ class Peers:
         )
 
     def build_heartbeat_reply(self) -> Heartbeat:
-        heartbeat, age_s = self.build_heartbeat(), self._view.max_round_age_s
-        if math.isinf(age_s):
+        heartbeat = replace(self.build_heartbeat(), monotonic_ms=int(1000 * time.monotonic()))
+        if math.isinf(age_s := self._view.max_round_age_s):
             return heartbeat
         return replace(heartbeat, max_round_age=(self._view.state.round_number, math.ceil(1000 * age_s)))
 
@@ -256,6 +263,17 @@ class Peers:
     def _is_available(self, node_index: int) -> bool:
         return (reply := self._replies[node_index]) is not None and reply.is_available
 
+    def _record_times(self, node_index: int, reply: Heartbeat | None, sent_at: float) -> None:
+        if reply is None or reply.monotonic_ms is UNSET:
+            self.clock_rates.remove_peer(node_index)
+        else:
+            self.clock_rates.record_reply(node_index, reply.monotonic_ms, sent_at, time.monotonic())
+        if reply is not None and reply.max_round_age is not UNSET:
+            round_number, age_ms = reply.max_round_age
+            self._unseen_rounds[node_index] = round_number, sent_at - age_ms / 1000
+            unseen_times = [at for number, at in self._unseen_rounds.values() if number == round_number]
+            self._view.record_unseen_round(round_number, unseen_times, self.majority)
+
     async def _poll_peer(self, node_index: int) -> None:
         while True:
             sent_at = time.monotonic()
@@ -264,10 +282,8 @@ class Peers:
                     reply = await self._control.call(node_index, HEARTBEAT_PATH, Heartbeat, HeartbeatRequest())
             except (UnavailableError, TimeoutError):
                 reply = None
-            if reply is not None and reply.max_round_age is not UNSET:
-                round_number, age_ms = reply.max_round_age
-                self._view.record_unseen_round(round_number, sent_at - age_ms / 1000)
-                reply = replace(reply, max_round_age=UNSET)  # It changes all the time, and wakes nobody.
+            self._record_times(node_index, reply, sent_at)
+            reply = reply and reply.remove_times()  # They change all the time, and wake nobody.
             previous, was_available, now = self._replies[node_index], self._is_available(node_index), time.monotonic()
             self._replies[node_index], self._replied_at[node_index] = reply, now
             if was_available and not self._is_available(node_index) and record_loss(self.lost_at, node_index):

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from coframe.concurrency.tasks import Notifier, run_until_first
@@ -27,7 +27,8 @@ class RoundView:
         self.changes = Notifier()
         self.round_seen_at = self._contact_at = self._current_at = time.monotonic()
         self._round_unseen_at = -math.inf  # The round had not opened then.
-        self._peer_unseen_at = 0, -math.inf  # A round number, and the latest such time that a peer has proved.
+        self._peer_unseen_at = 0, -math.inf  # A round number, and the latest such time that any peer has reported.
+        self._majority_unseen_at = 0, -math.inf  # The same for a majority, so no minority's slow clocks can move it.
         self._failed_at = -math.inf
         self._slow_until = -math.inf  # Until then, a pending read shows a slow store and not a node that is cut off.
 
@@ -44,18 +45,24 @@ class RoundView:
     def round_age_s(self) -> float:
         """The time since the newest round opened. What this process or a peer saw bounds the wall clocks' error."""
         now, wall_age_s = time.monotonic(), (get_unix_time_ms() - self.state.opened_at_ms) / 1000
+        # One peer overrules the wall clock, but only a majority overrules this process's monotonic clock.
+        wall_age_s = min(wall_age_s, now - self._get_unseen_time(*self._peer_unseen_at))
         return min(max(wall_age_s, now - self.round_seen_at), self.max_round_age_s)
 
     @property
     def max_round_age_s(self) -> float:
         """An upper bound of ``round_age_s`` that rests on no wall clock. It may be infinite."""
-        round_number, peer_unseen_at = self._peer_unseen_at
-        is_current = round_number == self.state.round_number
-        return time.monotonic() - max(self._round_unseen_at, peer_unseen_at if is_current else -math.inf)
+        return time.monotonic() - max(self._round_unseen_at, self._get_unseen_time(*self._majority_unseen_at))
 
-    def record_unseen_round(self, round_number: int, unseen_at: float) -> None:
-        """A peer knows that round ``round_number`` had not opened at ``unseen_at``, on this process's clock."""
-        self._peer_unseen_at = max(self._peer_unseen_at, (round_number, unseen_at))
+    def _get_unseen_time(self, round_number: int, unseen_at: float) -> float:
+        return unseen_at if round_number == self.state.round_number else -math.inf
+
+    def record_unseen_round(self, round_number: int, unseen_times: Sequence[float], majority: int) -> None:
+        """Each of ``unseen_times``, on this process's clock, is one peer's time before round ``round_number``."""
+        latest_first = sorted(unseen_times, reverse=True)
+        self._peer_unseen_at = max(self._peer_unseen_at, (round_number, latest_first[0]))
+        if len(latest_first) >= majority:
+            self._majority_unseen_at = max(self._majority_unseen_at, (round_number, latest_first[majority - 1]))
 
     @property
     def contact_age_s(self) -> float:

@@ -1,0 +1,28 @@
+# One node's monotonic clock stopped the openings, or shortened every round
+
+**IDs:** core-d 4, and a lead of that report. **Found by:** a model testing the core. Only a summary of its report remains, so the trigger was derived again.
+
+**How it showed.** One of 3 real nodes ran under libfaketime, with an interval of 30 s and a deadline of 15 s. Its clock's rate changed 2 s after the first opening.
+
+| Rate of that clock | Before: rounds took | Before: openings at | After: rounds took | After: openings at |
+|---|---|---|---|---|
+| Stopped | 15.0 s | No second one in 66 s | 15.0 and 15.2 s | 29.9 and 60.1 s |
+| 3 | 7.7, 5.2 and 5.1 s | 30.1 and 60.2 s | 14.2 and 14.8 s | 29.7 and 59.3 s |
+| 1 | Not run | Not run | 15.0 and 14.9 s | 30.0 and 59.9 s |
+
+In four more runs with the fix, at a load average of 70 on 32 cores, rounds took 15.0 to 19.5 s and intervals 27.3 to 31.4 s.
+
+**Cause.** Each node took the lowest [bound of the round's age](bug-clock-ahead-opens-early.md) that any peer reported, even below the age that it had measured itself, and passed it on.
+Each node also adopts the latest round time of any peer, so the fastest clock set the deadline and the challenge timeouts.
+
+**Fix.** One peer's bound overrules only the wall clock. Only the bound that a majority reports overrules a node's monotonic clock, and is passed on.
+Heartbeats also carry the sender's monotonic clock, from which each node derives an upper bound of each peer's rate. A node whose clock is faster than those of a majority counts the round's time at their rate.
+No delay can lower that bound, so a node with a correct clock counts as before.
+
+**Rejected.** If a node's own measurement always won, a fast clock would open rounds early. Taking a fast node out of service needs a threshold above the 8% by which a time daemon may slew a healthy clock, and smaller errors would remain.
+Adopting only a majority's round time does not help, since any node may close a round.
+
+**Test.** `tests/deterministic/test_clock_rates.py`, `tests/node/test_clock_rates.py`.
+
+**Cost.** One optional heartbeat field. A change of the rate counts in full for up to about 2 s of the fast clock. A fast clock is not corrected on a node of an earlier release, or while fewer than a majority of the nodes are slower and answer.
+If all nodes with correct clocks restart between two openings, a stopped clock delays that opening by at most one interval.
