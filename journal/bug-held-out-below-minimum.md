@@ -6,8 +6,10 @@
 
 **Cause.** The margin applied only to a site that already had the minimum, and an episode never changes sides.
 
-**Fix.** The margin always applies, as docs/logs.md states. Episodes that are already held out stay held out. The test's case below the minimum had expected 2 held-out episodes, and now expects 0.
+**Fix.** Below the minimum, where the site trains no round, the side of a held-out episode is not stored. Once the logs reach the minimum, it is assigned like any new episode, under the margin. Stored sides, also those of 0.3.0, never change.
 
-**Test.** `tests/logs/test_site_logs.py::test_held_out_episodes_do_not_count_and_never_cost_the_minimum`
+**Failed fix.** Holding out nothing below the minimum took `site finetune` and `tuned_export_path` from small sites.
 
-**Cost.** A new site below its minimum has no held-out episodes to evaluate on.
+**Test.** `tests/logs/test_site_logs.py::test_episodes_held_out_below_the_minimum_are_released_to_reach_it`
+
+**Cost.** Below the minimum, each rescan reads the start of those episodes again, and new recordings can replace them. A site that 0.3.0 left short still needs more recordings.

@@ -211,7 +211,20 @@ def test_new_copies_of_one_recording_get_one_side(tmp_path):
     assert (len(training), len(held_out)) == (18 * 30, 2 * 30)
 
 
-@pytest.mark.parametrize(("minimum", "held_out_count"), [(470, 2), (500, 1), (580, 0), (600, 0)])
+def test_episodes_held_out_below_the_minimum_are_released_to_reach_it(tmp_path):
+    write_random_logs(tmp_path / "logs/a.hdf5", 20)
+    sides = read_sides(tmp_path, min_transition_count=600)
+    assert len(sides[1]) == 2 * 30 and read_sides(tmp_path, min_transition_count=600) == sides
+    write_random_logs(tmp_path / "logs/b.hdf5", 1, seed=1)
+    training, held_out = read_sides(tmp_path, min_transition_count=600)
+    assert (len(training), len(held_out)) == (21 * 30, 0)
+    write_random_logs(tmp_path / "logs/c.hdf5", 10, seed=2)
+    held_out = read_sides(tmp_path, min_transition_count=600)[1]
+    assert len(held_out) == 3 * 30 and held_out.isdisjoint(training)
+    assert read_sides(tmp_path, min_transition_count=10_000)[1] == held_out
+
+
+@pytest.mark.parametrize(("minimum", "held_out_count"), [(470, 2), (500, 1), (580, 0), (600, 2)])
 def test_held_out_episodes_do_not_count_and_never_cost_the_minimum(tmp_path, minimum, held_out_count):
     write_random_logs(tmp_path / "logs/a.hdf5", 20)
     with open_source(tmp_path, min_transition_count=minimum) as source:

@@ -1,4 +1,4 @@
-"""Which episodes a site keeps out of training. An episode never changes sides. See journal/held-out-episodes.md."""
+"""Which episodes a site keeps out of training. A stored side never changes. See journal/held-out-episodes.md."""
 
 import fcntl
 from pathlib import Path
@@ -124,7 +124,10 @@ class HeldOutSplit:
             assign_sides(*(is_new_part & np.isin(first_ids, keys) for keys in (training_keys, held_out_keys)))
             assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
-            self._hold_out_new(ids, content_keys, transition_counts, is_eligible, is_new, is_held_out)
+            # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
+            is_provisional = bool(transition_counts[~is_held_out].sum() < self._min_transition_count)
+            counts = None if is_provisional else transition_counts
+            self._hold_out_new(ids, content_keys, counts, is_eligible, is_new, is_held_out)
             keys = np.stack(
                 [
                     version_keys,
@@ -140,7 +143,7 @@ class HeldOutSplit:
             )
             sides = {
                 "training": np.union1d(training_keys, keys[is_read & ~is_held_out]),
-                "held_out": np.union1d(held_out_keys, keys[is_read & is_held_out]),
+                "held_out": np.union1d(held_out_keys, keys[is_read & is_held_out & ~(is_new & is_provisional)]),
                 "key_version": np.array([_KEY_VERSION]),
             }
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
@@ -158,12 +161,15 @@ class HeldOutSplit:
         self,
         episode_ids: EpisodeKeys,
         content_keys: EpisodeKeys,
-        transition_counts: NDArray[np.int64],
+        transition_counts: NDArray[np.int64] | None,
         is_eligible: NDArray[np.bool_],
         is_new: NDArray[np.bool_],
         is_held_out: NDArray[np.bool_],
     ) -> None:
-        """Extend `is_held_out` to its share. The ids are hashes, so the lowest are a reproducible random choice."""
+        """Extend `is_held_out` to its share. The ids are hashes, so the lowest are a reproducible random choice.
+
+        With `transition_counts`, the training side keeps its margin above `min_transition_count`.
+        """
         if (eligible_count := int(is_eligible.sum())) < MIN_EPISODE_COUNT:
             return
         missing_count = max(MIN_HELD_OUT_COUNT, eligible_count // EPISODES_PER_HELD_OUT) - int(is_held_out.sum())
@@ -172,8 +178,9 @@ class HeldOutSplit:
         candidates = first_indices[(is_new & is_eligible & (sizes <= missing_count))[first_indices]]
         candidates = candidates[np.argsort(episode_ids[candidates])]
         chosen = candidates[np.cumsum(sizes[candidates]) <= missing_count]
-        surplus = transition_counts[~is_held_out].sum() - _MINIMUM_MARGIN * self._min_transition_count
-        chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
+        if transition_counts is not None:
+            surplus = transition_counts[~is_held_out].sum() - _MINIMUM_MARGIN * self._min_transition_count
+            chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
         is_held_out[is_new & np.isin(groups, groups[chosen])] = True
 
     def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys, bool]:
