@@ -24,6 +24,17 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | a fix broke `coframe demo` | fixed | [simulated-attackers-decline](bug-simulated-attackers-decline.md) | `system/test_rounds.py`, `administration/test_demo.py` |
 | a lead of the core report | fixed | [evicted-handshake](bug-evicted-handshake.md) | `node/test_connection_guard.py` |
 | alert lead | fixed | [upload-errors-raise-no-alert](bug-upload-errors-raise-no-alert.md) | `administration/test_dashboard_statements.py` |
+| clients-c 1 | fixed | [moved-logs-permute-export](bug-moved-logs-permute-export.md) | `site/test_exports.py` |
+| clients-c 2 | fixed | [stale-action-rotation](bug-stale-action-rotation.md) | `site/test_exports.py` |
+| clients-c 3 | fixed | [extra-column-drops-recordings](bug-extra-column-drops-recordings.md) | `logs/test_mixed_logs.py` |
+| clients-c 4 | fixed | [cache-fills-site-disk](bug-cache-fills-site-disk.md) | `site/test_local_faults.py` |
+| clients-c 5 | fixed | [unwritable-export-stops-site](bug-unwritable-export-stops-site.md) | `site/test_local_faults.py`, `site/test_agent.py` |
+| clients-c 6 | fixed | [damaged-anchor-moves-frame](bug-damaged-anchor-moves-frame.md) | `site/test_exports.py` |
+| clients-c 7 | fixed | [restart-on-full-disk](bug-restart-on-full-disk.md) | `site/test_local_faults.py` |
+| clients-c 8 | fixed | [unreadable-episodes-file](bug-unreadable-episodes-file.md) | `logs/test_mixed_logs.py`, `site/test_local_faults.py` |
+| clients-c 9 | fixed | [quoted-site-limit](bug-quoted-site-limit.md) | `site/test_settings.py` |
+| clients-c 10 | fixed | [rotation-ends-following-replay](bug-rotation-ends-following-replay.md) | `administration/test_delta_access.py` |
+| clients-c 11 | fixed | [bundle-without-model](bug-bundle-without-model.md) | `administration/test_delta_access.py`, `model/test_export_command.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -62,14 +73,26 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | configurations 7, pilot 10 | fixed | [configure-discards-given-gate](bug-configure-discards-given-gate.md) | `administration/test_recipe_change.py` |
 | configurations 8 | fixed | [deep-export-exceeds-tolerance](bug-deep-export-exceeds-tolerance.md) | `model/test_export.py` |
 | configurations 9 | fixed | [huge-timeout](bug-huge-timeout.md) | `administration/test_pool_config_file.py` |
+| connectors-d 1 | fixed | [other-camera-in-other-format](bug-other-camera-in-other-format.md) | `logs/test_recording_selection.py` |
+| connectors-d 2 | fixed | [hdf5-unwritten-frames](bug-hdf5-unwritten-frames.md) | `logs/test_recording_selection.py` |
+| connectors-d 3 | fixed | [held-out-below-minimum](bug-held-out-below-minimum.md) | `logs/test_site_logs.py` |
+| connectors-d 4 | fixed | [column-spelling-between-recordings](bug-column-spelling-between-recordings.md) | `logs/test_recording_selection.py` |
+| connectors-d 5 | fixed | [hdf5-empty-first-demo](bug-hdf5-empty-first-demo.md) | `logs/test_recording_selection.py` |
+| connectors-d 6 | fixed | [finetune-selects-other-data](bug-finetune-selects-other-data.md) | `site/test_exports.py` |
+| connectors-d 7 | fixed | [new-data-set-swaps-actions](bug-new-data-set-swaps-actions.md) | `site/test_exports.py` |
+| connectors-d 8 | fixed | [camera-key-of-other-format](bug-camera-key-of-other-format.md) | `logs/test_recording_selection.py` |
+| connectors-d 9 | fixed | [unused-camera-without-episodes](bug-unused-camera-without-episodes.md) | `logs/test_recording_selection.py` |
+| connectors-d leads | fixed | [multi-array-axis-labels](bug-multi-array-axis-labels.md), [hdf5-unsigned-action](bug-hdf5-unsigned-action.md), [hdf5-root-frame-rate](bug-hdf5-root-frame-rate.md) | `logs/test_recording_selection.py` |
 | core 1 | fixed | [diverged-etcd-member](bug-diverged-etcd-member.md) | `node/cluster/test_damaged_metadata.py` |
 | core 3 | fixed | [failed-request-counted-as-piece](bug-failed-request-counted-as-piece.md) | `storage/blobs/test_damage.py` |
 | core 5 | fixed | [failing-reducer](bug-failing-reducer.md) | `deterministic/test_node_faults.py` |
 | core-c 1 | fixed | [full-node-beside-slow-node](bug-full-node-beside-slow-node.md) | `deterministic/test_stripe_faults.py` |
 | core-c 2 | fixed | [recoding-deadlock](bug-recoding-deadlock.md) | `storage/blobs/test_recoding.py` |
+| core-c 3 to 6 | fixed | [transient-etcd-read-errors](bug-transient-etcd-read-errors.md), [hung-blob-volume](bug-hung-blob-volume.md), [changed-verdict-inputs](bug-changed-verdict-inputs.md) | `node/cluster/test_transient_read_errors.py`, `node/test_hung_volume.py`, `aggregation/test_context.py`, `aggregation/test_changed_loader_inputs.py`, `deterministic/test_changed_inputs.py` |
 | core-d 1 | fixed | [lost-reply-repeats-command](bug-lost-reply-repeats-command.md) | `node/cluster/test_restore.py`, `administration/test_repeated_commands.py`, `node/test_ledger.py` |
 | core-d 2 | fixed | [pending-revert-resets-history](bug-pending-revert-resets-history.md) | `administration/test_pending_revert.py` |
 | core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
+| core-d 4 | fixed | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py` |
 | core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](bug-revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
@@ -219,6 +242,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | pilot 9, site lead (forbidden export) | fixed | [evaluate-needs-lost-blobs](bug-evaluate-needs-lost-blobs.md) | `site/test_exports.py` |
 | pilot 12 | fixed | [explain-names-honest-site](bug-explain-names-honest-site.md) | `administration/test_explanation_causes.py` |
 | pilot 14 | fixed | [printed-commands-unquoted](bug-printed-commands-unquoted.md) | `site/test_enrollment.py` |
+| property test, seed 880004 | fixed | [drift-hides-lost-frame](bug-drift-hides-lost-frame.md) | `logs/test_fault_properties.py` |
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
 | repeated commands: enroll | fixed | [overlapping-enrollments](bug-overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
