@@ -32,6 +32,16 @@ The present version also suspends a wiped node's maintenance for 6 s, and destro
 In the failure the node refused to start, as it may, with "cannot open the metadata database PATH: disk I/O error". The sweep expects a refusal to begin with the path, as the others do.
 The message now does, and the test is unchanged. No wrong record was served.
 
+With seed 2, on the source of f26b0aa, the 72 cases of 3 nodes that all restart passed, and so did the long form of `test_damage_sweep.py`. Each ran once.
+
+The sweep has these limits:
+
+- It damages no temporary file, no snapshot in transfer, no copy for a recovery and no log that was set aside (`UNSWEPT_PATTERNS`).
+- Without a restart, failing reads do not reach etcd itself, which is linked statically.
+- A case damages at most four files of its kind, at a nonzero byte of their first 256 KiB.
+- The load is one round of two sites, and the node is paused while its files are damaged.
+- A single node that neither recovers nor exits within 30 s passes. Only one that exits must name the cause.
+
 ## 2,000 rounds
 
 `python -m benchmarks.faults.long_running_pool DIRECTORY`, once, on dea310d. All rounds ended, in 1,578 s, beside a backup and a matching replay. [Sizing](../docs/sizing.md#a-pool-after-2000-rounds) has the sizes.
