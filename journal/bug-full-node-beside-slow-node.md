@@ -8,7 +8,7 @@ The summary can also mean both faults on one node. That did not reproduce: at 0.
 
 **Cause.** A reduction leaves out the slow nodes if the others are a majority. The full node counted toward that majority, although it could not store the revision.
 
-**Fix.** A node whose disk has refused a revision names itself as slow until that round ends. If the remaining nodes are then no majority, the existing rule counts no node as slow, and all take part. Earlier releases understand the vote.
+**Fix.** A node whose disk has refused a revision names itself as slow until that round ends, or [it has stored the revision](bug-full-node-beside-hung-volume.md). If the remaining nodes are then no majority, the existing rule counts no node as slow, and all take part. Earlier releases understand the vote.
 
 **Rejected.** The vote of `record_lag` expires, and its expiry would cancel a reduction that waits for the slow link.
 

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 import pytest
 from msgspec.structs import replace
 
+from coframe.concurrency.timing import SLOW_NODE_EXPIRY_S
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import SUM_STRIPE_PATH
 from coframe.protocol.encoding import FORMAT_VERSION
@@ -168,3 +169,32 @@ def test_slow_node_stores_the_revision_that_a_full_node_cannot(monkeypatch, node
     monkeypatch.setattr(SimulatedBlobStore, "put_local", put_unless_full)
     # Each attempt outlasts SLOW_NODE_EXPIRY_S, so a vote that expires would not suffice.
     assert run_round_with_slow_stripes(World(0, node_count=node_count), lambda data: read_slowly(data, duration_s=35))
+
+
+@pytest.mark.parametrize(("node_count", "full_nodes", "hung_nodes"), [(3, {0}, {1}), (3, {2}, {0}), (5, {1, 2}, {4})])
+def test_round_is_published_beside_a_hung_volume_once_a_full_node_has_space(
+    monkeypatch, node_count, full_nodes, hung_nodes
+):
+    initialize_store, put_local = SimulatedBlobStore.__init__, SimulatedBlobStore.put_local
+    first_write_time = math.inf
+
+    def initialize_with_votes(store, *arguments):
+        initialize_store(store, *arguments)
+        store.peers.get_lagging_votes = lambda: frozenset(hung_nodes)
+
+    async def put_with_faults(store, *arguments):
+        nonlocal first_write_time
+        first_write_time = min(first_write_time, now := asyncio.get_running_loop().time())
+        if PROCESS.get().host in hung_nodes:
+            await asyncio.Event().wait()
+        # After SLOW_NODE_EXPIRY_S, every node directs an attempt that waits for the hung node.
+        if PROCESS.get().host in full_nodes and now < first_write_time + 2 * SLOW_NODE_EXPIRY_S:
+            raise RefusalError(Reason.STORAGE_FULL, "0 bytes are free")
+        return await put_local(store, *arguments)
+
+    monkeypatch.setattr(SimulatedBlobStore, "__init__", initialize_with_votes)
+    monkeypatch.setattr(SimulatedBlobStore, "put_local", put_with_faults)
+    report, _, violation = run_honest_round(World(0, node_count=node_count))
+    assert violation is None
+    assert report is not None
+    assert report.revision is not None

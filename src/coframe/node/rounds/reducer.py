@@ -8,7 +8,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NamedTuple, NoReturn, TypeVar
 
@@ -284,11 +284,29 @@ class Reducer:
 
     async def _store_revision(self, plan: Plan, update: Bytes, weights: NDArray[np.int32]) -> Sequence[BlobRef]:
         store_blob = partial(self._blobs.put_local, BlobKind.REVISION, plan.round_number)
-        try:
+
+        async def store_blobs() -> Sequence[BlobRef]:
             return await asyncio.gather(store_blob(update), store_blob(weights.data.cast("B")))
+
+        try:
+            return await store_blobs()
         except RefusalError:
-            self._peers.unstored_round_number = max(self._peers.unstored_round_number, plan.round_number)
+            if plan.round_number > self._peers.unstored_round_number:
+                self._peers.unstored_round_number = plan.round_number
+                start_task(self._retry_refused_write(plan.round_number, store_blobs))
             raise
+
+    async def _retry_refused_write(self, round_number: int, store_blobs: Callable[[], Awaitable[object]]) -> None:
+        """Withdraw this node's vote against itself once it has the revision. The attempts may wait for a hung node."""
+        while True:
+            await asyncio.sleep(FAILURE_TIMEOUT_S)
+            if (active := self._follower.active) is None or active.record.round_number != round_number:
+                return
+            with suppress(RefusalError):
+                await store_blobs()
+                if self._peers.unstored_round_number == round_number:
+                    self._peers.unstored_round_number = 0
+                return
 
 
 def _get_stripe(active: ActiveRound, plan: Plan, node_index: int) -> Stripe:
