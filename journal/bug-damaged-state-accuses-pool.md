@@ -6,7 +6,7 @@
 
 **Cause.** Stored messages were taken as signed without a check.
 
-**Fix.** `read_state` and `read_history` verify the signatures, the presence of the keys, and the unsigned round numbers. A checksum in the file was rejected: 0.3.0 would carry a stale one along after a downgrade. A damaged trace would have failed an audit, so the trace and the seeds have checksums, and the site names the file and does not answer.
+**Fix.** `read_state` and `read_history` verify the signatures, the presence of the keys, and the unsigned round numbers. A checksum in the file was rejected: 0.3.0 would carry a stale one along after a downgrade. A damaged trace would have failed an audit, so the trace and the seeds have checksums, and the site names the file and does not answer. It [now restores the file](bug-damaged-trace-suspends-site.md).
 
 **Test.** `tests/site/test_local_faults.py::test_no_flipped_bit_changes_a_signed_message_that_the_site_loads`, `tests/site/test_local_faults.py::test_damage_to_any_file_fails_no_audit_and_accuses_no_pool`
 

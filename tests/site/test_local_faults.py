@@ -300,6 +300,7 @@ async def test_damage_to_any_file_fails_no_audit_and_accuses_no_pool(
                 cause = read_history(site_directory).entries[-1].error_message or ""
             except CoframeError as error:
                 cause = str(error)
+            assert pool.is_audited(2) or name.parent.name != "round-2", (name, cause)
             assert pool.is_audited(2) or name.name in cause or f"{name.parent} " in cause, (name, cause)
         if pool.is_audited(2):
             pool.verify_audit(2, frame)

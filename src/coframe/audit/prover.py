@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from coframe.audit.base_responder import BaseResponder
 from coframe.audit.committed_run import CommittedRun, TrainerFactory
@@ -35,7 +36,10 @@ class Prover:
         *,
         create_trainer: TrainerFactory = Trainer,
         responder_types: ResponderTypes = RESPONDER_TYPES,
+        uses_step_records: bool = True,
     ) -> None:
+        """With `uses_step_records` of False, it trains every layer again, which gives the same answers."""
+        self._uses_step_records = uses_step_records
         self._files, self._thread_count = TraceDirectory(directory), thread_count
         self._memory_trace, self._create_trainer, self._responder_types = memory_trace, create_trainer, responder_types
         self._responder: BaseResponder[Any, Any] | None = None
@@ -62,6 +66,8 @@ class Prover:
 
     def _load_responder(self) -> BaseResponder[Any, Any]:
         files, manifest = self._files, self._files.load_manifest()
+        if not self._uses_step_records:
+            manifest = replace(manifest, has_step_records=False, stored_layers=())
         model, recipe = manifest.model, manifest.recipe
         secret, context = bytes.fromhex(manifest.secret), bytes.fromhex(manifest.context)
         start_weights = files.map_array("start_weights", np.int32, (get_parameter_count(model),))

@@ -239,6 +239,7 @@ class SiteClient(PoolFollower):
             try:
                 contribution = contributor.build_contribution(job)
                 payload = write_payload(job.directory, contribution.payload)
+                contributor.protect_files(job.directory)
             except OSError:
                 self.store.remove_round_directories()  # The trace may have filled the disk that records the cause.
                 raise
@@ -319,6 +320,7 @@ class SiteClient(PoolFollower):
         await self.store.update_state()  # The write that created ``pending`` may have failed.
         commitment = pending.commitment.message
         directory = self.store.get_round_directory(commitment.round_number)
+        await asyncio.to_thread(self.contributor.restore_files, directory)
         payload = await asyncio.to_thread(load_payload, directory, commitment.payload)
         return PreparedSubmission(pending.commitment, payload, directory, self.contributor, pending.warning)
 

@@ -100,5 +100,11 @@ class Contributor:
             return self.trace_memory_budget
         return int(AVAILABLE_MEMORY_SHARE * get_available_memory()) - estimate_training_memory(config.model)
 
+    def protect_files(self, directory: Path) -> None:
+        """Store what ``restore_files`` needs, once ``directory`` holds the trace and the payload."""
+
+    def restore_files(self, directory: Path) -> None:
+        """Restore a damaged payload. May raise ``IntegrityError``."""
+
     def create_prover(self, directory: Path) -> AuditResponder:
         return Prover(directory, self.thread_count, self._memory_traces.get(directory))

@@ -8,6 +8,7 @@ from pathlib import Path
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.audit.prover import Prover
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
 from coframe.protocol.encoding import Bytes
@@ -22,12 +23,7 @@ from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import SiteModel
-from coframe.site.trace_checksums import (
-    save_seed_checksum,
-    save_trace_checksums,
-    verify_seed_checksums,
-    verify_trace_checksums,
-)
+from coframe.site.trace_checksums import restore_seeds, restore_trace, save_seed_copy, save_trace_checksums
 
 logger = structlog.get_logger()
 
@@ -42,9 +38,9 @@ class _PrioritizedResponder:
 
     def answer(self, exchange_index: int, seed: bytes) -> Bytes:
         with self.suspend_background():
-            verify_seed_checksums(self.directory)
+            restore_seeds(self.directory)
             answer = self.responder.answer(exchange_index, seed)
-            save_seed_checksum(self.directory, exchange_index, seed)
+            save_seed_copy(self.directory, exchange_index, seed)
             return answer
 
 
@@ -75,7 +71,6 @@ class LogContributor(Contributor):
             self.frame = align_to_site_frame(self._directory, job.config.model, job.assets, job.base_weights).rotation
         with self._suspend_background():
             contribution = super().build_contribution(job)
-            save_trace_checksums(job.directory, self.thread_count)
             warning = predict_refusal(job, contribution.payload)
         if warning is not None:
             advice = get_advice(warning.reason)
@@ -92,10 +87,18 @@ class LogContributor(Contributor):
             logger.warning("the action rotation was not fitted", cause=str(error))
         return map_transitions(transitions, model.load_action_map())
 
+    def protect_files(self, directory: Path) -> None:
+        with self._suspend_background():
+            save_trace_checksums(directory, self.thread_count, int(self._settings.max_disk_gb * 1e9))
+
+    def restore_files(self, directory: Path) -> None:
+        restore_trace(directory, self.thread_count, needs_step_records=False)
+
     def create_prover(self, directory: Path) -> AuditResponder:
-        if self._memory_traces.get(directory) is None:  # The answers come from the files.
-            verify_trace_checksums(directory, self.thread_count)
-        return _PrioritizedResponder(super().create_prover(directory), directory, self._suspend_background)
+        memory_trace = self._memory_traces.get(directory)  # It replaces the step records, but not the other files.
+        has_step_records = restore_trace(directory, self.thread_count, needs_step_records=memory_trace is None)
+        prover = Prover(directory, self.thread_count, memory_trace, uses_step_records=has_step_records)
+        return _PrioritizedResponder(prover, directory, self._suspend_background)
 
     @contextmanager
     def _suspend_background(self) -> Iterator[None]:

@@ -1,55 +1,176 @@
-"""Checksums of a pending round's trace. An answer from a damaged trace would fail the audit, as a forgery does."""
+"""Checksums and parity of a pending round's files.
 
+An answer from a damaged trace would fail the audit, as a forgery does, and an unanswered audit is an offense too.
+"""
+
+import errno
+import os
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
+import numpy as np
+import structlog
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
-from coframe.protocol.encoding import Digest, Message, encode_message, hash_bytes
+from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
-CHECKSUMS_FILE_NAME = "checksums.json"
+CHECKSUMS_FILE_NAMES = ("checksums.json", "checksums-copy.json")
+PARITY_FILE_NAME = "parity.bin"
+STEP_RECORD_FILE_NAMES = ("tensors.bin", "leaves.bin")  # A prover that trains again needs neither.
+_READ_SIZE = 1 << 22
+
+logger = structlog.get_logger()
 
 
-class TraceChecksums(Message, frozen=True):
-    digests: dict[str, Digest]  # By file name.
+class _Segment(Message, frozen=True):
+    name: str
+    offset: Count
+    size: Count
+    digest: Digest
+
+
+class _ChecksumsFile(Message, frozen=True):
+    segments: tuple[_Segment, ...]  # In the order of their offsets within each file.
+    checksum: Digest
     version: Literal[1] = 1
 
 
-def _hash_file(path: Path, thread_count: int) -> str:
-    return blake3(max_threads=thread_count).update_mmap(path).hexdigest()
+def _hash_segments(segments: Iterable[_Segment]) -> str:
+    return hash_bytes(b"".join(map(encode_message, segments)))
 
 
-def _build_damage_error(path: Path, checksum_name: str) -> IntegrityError:
-    return IntegrityError(
-        f"{path} is missing or does not match its checksum in {checksum_name}, so the site does not answer the audit"
-    )
+def _hash_range(path: Path, offset: int, size: int, thread_count: int, parity: NDArray[np.uint8] | None = None) -> str:
+    """Return the digest of ``size`` bytes at ``offset``, and XOR them into the start of ``parity``."""
+    hasher = blake3(max_threads=thread_count)
+    with path.open("rb") as file:
+        file.seek(offset)
+        for start in range(0, size, _READ_SIZE):
+            hasher.update(chunk := file.read(min(_READ_SIZE, size - start)))
+            if parity is not None:
+                parity[start : start + len(chunk)] ^= np.frombuffer(chunk, np.uint8)
+    return hasher.hexdigest()
 
 
-def save_trace_checksums(directory: Path, thread_count: int) -> None:
-    digests = {path.name: _hash_file(path, thread_count) for path in directory.iterdir()}
-    write_file_atomically(directory / CHECKSUMS_FILE_NAME, encode_message(TraceChecksums(digests)), PRIVATE_FILE_MODE)
+def _raise_unless_damage(error: OSError) -> None:
+    """The caller retries after any other error, such as a lack of file descriptors."""
+    if error.errno not in (errno.ENOENT, errno.EIO):
+        raise error
 
 
-def verify_trace_checksums(directory: Path, thread_count: int) -> None:
-    """Raise ``IntegrityError`` with the path of a damaged file."""
-    if (directory / CHECKSUMS_FILE_NAME).exists():  # Releases up to 0.3.0 wrote none.
-        for name, digest in read_message_file(directory / CHECKSUMS_FILE_NAME, TraceChecksums).digests.items():
-            if not (path := directory / name).is_file() or _hash_file(path, thread_count) != digest:
-                raise _build_damage_error(path, CHECKSUMS_FILE_NAME)
+def save_trace_checksums(directory: Path, thread_count: int, max_disk_size: int) -> None:
+    """Store the digest of each segment, and the XOR of all segments if the disk and ``max_disk_size`` have room.
+
+    Only the step records have several segments, so the parity restores any other file as a whole.
+    """
+    sizes = {path.name: path.stat().st_size for path in sorted(directory.iterdir())}
+    segment_size = max(size for name, size in sizes.items() if name not in STEP_RECORD_FILE_NAMES)
+    parity, segments = np.zeros(segment_size, np.uint8), []
+    for name, file_size in sizes.items():
+        for offset in range(0, file_size, segment_size):
+            size = min(segment_size, file_size - offset)
+            digest = _hash_range(directory / name, offset, size, thread_count, parity)
+            segments.append(_Segment(name, offset, size, digest))
+    content = encode_message(_ChecksumsFile(tuple(segments), _hash_segments(segments)))
+    for name in CHECKSUMS_FILE_NAMES:
+        write_file_atomically(directory / name, content, PRIVATE_FILE_MODE)
+    # The site also holds the base weights and the best weights, of which each fits in one segment.
+    if sum(sizes.values()) + 3 * segment_size <= max_disk_size:
+        with suppress(OSError):
+            write_file_atomically(directory / PARITY_FILE_NAME, parity.data, PRIVATE_FILE_MODE)
 
 
-def save_seed_checksum(directory: Path, exchange_index: int, seed: bytes) -> None:
-    """The checksum is the name of an empty file, which a crash cannot tear and which needs no disk block."""
-    (directory / f"seed-{exchange_index}.{hash_bytes(seed)}").touch(PRIVATE_FILE_MODE)
+def _load_segments(directory: Path) -> tuple[_Segment, ...]:
+    paths = [path for name in CHECKSUMS_FILE_NAMES if (path := directory / name).exists()]
+    for path in paths:
+        try:
+            file = read_message_file(path, _ChecksumsFile)
+            if file.checksum == _hash_segments(file.segments):
+                return file.segments
+        except IntegrityError:
+            continue
+        except OSError as error:
+            _raise_unless_damage(error)
+    if paths:
+        raise IntegrityError(f"{paths[0]} is damaged and has no intact copy, so the site does not answer the audit")
+    return ()  # Releases up to 0.3.0 wrote none.
 
 
-def verify_seed_checksums(directory: Path) -> None:
-    """Raise ``IntegrityError`` with the path of a damaged seed, on which all later answers depend."""
+def _is_intact(directory: Path, segment: _Segment, thread_count: int) -> bool:
+    try:
+        return _hash_range(directory / segment.name, segment.offset, segment.size, thread_count) == segment.digest
+    except OSError as error:
+        _raise_unless_damage(error)
+        return False
+
+
+def _restore_segment(directory: Path, damaged: _Segment, segments: Iterable[_Segment], thread_count: int) -> bool:
+    """Return False if the parity or another segment is damaged too."""
+    content, path = np.zeros(damaged.size, np.uint8), directory / damaged.name
+    ranges = [(other.name, other.offset, min(other.size, damaged.size)) for other in segments if other != damaged]
+    try:
+        for name, offset, size in [(PARITY_FILE_NAME, 0, damaged.size), *ranges]:
+            _hash_range(directory / name, offset, size, thread_count, content)
+    except OSError as error:
+        _raise_unless_damage(error)
+        return False
+    if hash_bytes(content.data) != damaged.digest:
+        return False
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, PRIVATE_FILE_MODE), "wb") as file:
+        file.seek(damaged.offset)
+        file.write(content.data)  # After a crash, the next process checks and restores it again.
+    logger.warning("a damaged file was restored from the parity", path=str(path))
+    return True
+
+
+def restore_trace(directory: Path, thread_count: int, needs_step_records: bool = True) -> bool:
+    """Restore a damaged file of the round. Return False if the step records are needed and remain damaged.
+
+    Raises ``IntegrityError`` with the path of any other file that remains damaged.
+    """
+    segments, has_step_records = _load_segments(directory), True
+    for segment in segments:
+        is_step_record = segment.name in STEP_RECORD_FILE_NAMES
+        if is_step_record and not (needs_step_records and has_step_records):
+            continue
+        if _is_intact(directory, segment, thread_count) or _restore_segment(directory, segment, segments, thread_count):
+            continue
+        if not is_step_record:
+            raise IntegrityError(
+                f"{directory / segment.name} is missing or does not match its checksum, and {PARITY_FILE_NAME} cannot "
+                "restore it, so the site does not answer the audit"
+            )
+        logger.warning("training again in place of a damaged file", path=str(directory / segment.name))
+        has_step_records = False
+    for name, size in {segment.name: segment.offset + segment.size for segment in segments}.items():
+        with suppress(FileNotFoundError):
+            if (directory / name).stat().st_size > size:
+                os.truncate(directory / name, size)
+    return has_step_records
+
+
+def save_seed_copy(directory: Path, exchange_index: int, seed: bytes) -> None:
+    """The copy is the name of an empty file, which a crash cannot tear and which needs no disk block.
+
+    Call it only once the prover has recorded ``seed``.
+    """
+    (directory / f"seed-{exchange_index}.{seed.hex()}.{hash_bytes(seed)}").touch(PRIVATE_FILE_MODE)
+
+
+def restore_seeds(directory: Path) -> None:
+    """Restore each damaged seed: all later answers depend on it, and the prover must refuse any other."""
     for exchange_index in range(EXCHANGE_COUNT):
         path = directory / f"seed-{exchange_index}"
-        for checksum_path in directory.glob(f"{path.name}.*"):
-            if not path.is_file() or checksum_path.suffix != f".{hash_bytes(path.read_bytes())}":
-                raise _build_damage_error(path, checksum_path.name)
+        for copy_path in directory.glob(f"{path.name}.*.*"):
+            try:
+                seed = bytes.fromhex(copy_path.suffixes[0][1:])
+            except ValueError:
+                continue
+            if copy_path.suffix == f".{hash_bytes(seed)}" and not (path.is_file() and path.read_bytes() == seed):
+                write_file_atomically(path, seed, PRIVATE_FILE_MODE)
+                logger.warning("a damaged seed was restored from its copy", path=str(path))
