@@ -10,4 +10,4 @@
 
 **Test.** `tests/logs/test_recording_selection.py::test_other_camera_in_another_format_is_unreadable`
 
-**Cost.** One camera with unrelated names in two formats, such as `top` and `cam_high`, is read in only one of them until it is renamed in the files.
+**Cost.** One camera with unrelated names in two formats, such as `top` and `cam_high`, is read in only one of them until `camera_rename` joins the names, which the message proposes (`test_camera_rename_joins_unrelated_camera_names`). `rename` was not extended to cameras, because a joint and a camera can have one name, such as `wrist`.

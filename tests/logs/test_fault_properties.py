@@ -24,7 +24,7 @@ from tests.logs.indexed_writers import (
 from tests.logs.test_damaged_logs import CODECS
 from tests.logs.test_hdf5_links import write_merged_file
 
-SEEDS = (*range(13), 24, 95, 308, 1232, 1291)
+SEEDS = (*range(13), 24, 95, 308, 1232, 1291, 880204)
 
 
 def choose_video_options(generator):
@@ -132,6 +132,12 @@ def test_drifting_rows_do_not_hide_a_lost_frame(tmp_path):
     write_v2_episode(tmp_path, 0, range(27), 1.0488 * np.arange(27) / FPS, range(28), lost_indices=[11])
     write_v2_episode(tmp_path, 1, range(100, 120))
     assert read_frame_ids(tmp_path) == set(range(100, 120))
+
+
+def test_lower_rate_elsewhere_in_the_episode_does_not_hide_a_lost_frame(tmp_path):
+    frame_ids, times_ms = np.delete(np.arange(80), 10), np.cumsum(np.repeat([40, 60], [20, 60]))
+    write_unsorted_bag(tmp_path, list_image_messages(frame_ids, times_ms[frame_ids].tolist()))
+    assert read_frame_ids(tmp_path) == set(frame_ids)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -77,6 +77,14 @@ def test_camera_of_the_pool_is_found_despite_a_generic_word(tmp_path, stem):
     assert match_site_logs(tmp_path, stem).logs.selected_cameras == ("/top_image",)
 
 
+def test_renamed_camera_is_read_as_the_camera_of_the_pool(tmp_path, stem):
+    write_bag(tmp_path, "a", (POOL_CAMERA, "/wrist/image_raw"))
+    write_aloha(tmp_path / "b.hdf5", "cam_high")
+    options = {"action_names": ("lift", "tilt"), "fps": 10, "check_ranges": False}
+    assert "--camera-rename" in match_site_logs(tmp_path, stem, **options).logs.unreadable[0]
+    assert match_site_logs(tmp_path, stem, **options, camera_rename={"cam_high": POOL_CAMERA}).logs.episode_count == 2
+
+
 def test_joint_states_in_another_container_are_not_read_as_commands(tmp_path):
     write_bag(tmp_path, "a")
     write_bag(tmp_path, "b", write_file=write_humble_sqlite, topics=["/joint_states"])

@@ -4,7 +4,7 @@ import h5py
 import numpy as np
 import pytest
 
-from coframe.site.logs import LogOptions, open_logs
+from coframe.site.logs import LogError, LogOptions, open_logs
 from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
 from tests.logs.writers import write_random_logs
 
@@ -42,7 +42,20 @@ def test_black_frame_before_the_end_is_read(tmp_path):
     write_aloha(path := tmp_path / "episode_0.hdf5")
     with h5py.File(path, "a") as file:
         file["observations/images/top"][:5] = file["observations/images/top"][-1, :3] = 0
-    assert open_logs(path).transition_count == 19
+    logs = open_logs(path)
+    assert logs.transition_count == 19 and len(logs.read_frames(logs.episodes[0], 2, 20, (4, 4))[0]) == 18
+
+
+@pytest.mark.parametrize("chunks", [None, (8, 4, 4, 3)])
+def test_unwritten_frames_between_written_frames_are_unreadable(tmp_path, chunks):
+    write_aloha(path := tmp_path / "episode_0.hdf5", chunks=chunks, written_count=10)
+    with h5py.File(path, "a") as file:
+        file["observations/images/top"][13:] = FRAMES[13:]
+    logs = open_logs(path)
+    for start in (0, 10, 12):
+        with pytest.raises(LogError, match=f"frame {max(start, 10)} .* was never written"):
+            logs.read_frames(logs.episodes[0], start, 20, (4, 4))
+    assert logs.read_frames(logs.episodes[0], 13, 20, (4, 4))[0].all()
 
 
 @pytest.mark.parametrize("dtype", [np.uint8, np.bool_])
@@ -125,3 +138,22 @@ def test_one_column_is_not_read_for_two_spellings(tmp_path):
     write_bag(tmp_path / "a", ("pan", "pan.pos"))
     write_bag(tmp_path / "b", ("pan", "tilt"))
     assert open_logs(tmp_path).episode_count == 1
+
+
+@pytest.mark.parametrize("camera", [None, "top"])
+def test_camera_rename_joins_unrelated_camera_names(tmp_path, camera):
+    for name in ("a", "b"):
+        write_bag(tmp_path / name)
+    write_aloha(tmp_path / "c.hdf5", "cam_high")
+    options = {"camera": camera, "action_names": ("pan", "tilt")}
+    [message] = open_logs(tmp_path, LogOptions(**options)).unreadable
+    assert "c.hdf5" in message and "--camera-rename 'cam_high=" in message
+    for camera_rename in ({"cam_high": "top"}, {"cam_high": "/top/image_raw"}):
+        logs = open_logs(tmp_path, LogOptions(**options, camera_rename=camera_rename))
+        assert (logs.episode_count, logs.unreadable) == (3, [])
+
+
+def test_camera_rename_rejects_equal_names_in_one_recording(tmp_path):
+    write_bag(tmp_path, other_messages=list_images(FRAMES, "/wrist/image_raw"))
+    with pytest.raises(LogError, match="expected distinct names"):
+        open_logs(tmp_path, LogOptions(camera="top", camera_rename={"/wrist/image_raw": "/top/image_raw"}))

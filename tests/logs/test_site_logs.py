@@ -224,6 +224,19 @@ def test_episodes_held_out_below_the_minimum_are_released_to_reach_it(tmp_path):
     assert read_sides(tmp_path, min_transition_count=10_000)[1] == held_out
 
 
+@pytest.mark.parametrize("minimum", [2000, 10_000])
+def test_reencoded_copy_of_a_provisionally_held_out_episode_gets_its_side(tmp_path, minimum):
+    write_random_logs(tmp_path / "logs/a.hdf5", 20, frame_count=70)
+    assert len(read_sides(tmp_path, min_transition_count=minimum)[1]) == 2 * 70
+    with h5py.File(shutil.copy(tmp_path / "logs/a.hdf5", tmp_path / "logs/b.hdf5"), "a") as file:
+        for demo in file["data"].values():
+            for images in demo["obs"].values():
+                images[:] = images[:] ^ 1
+    with open_source(tmp_path, min_transition_count=minimum) as source:
+        names = [episode.name for episode in source.logs.episodes[source._is_held_out]]
+    assert len(names) == 4 and names[:2] == names[2:]
+
+
 @pytest.mark.parametrize(("minimum", "held_out_count"), [(470, 2), (500, 1), (580, 0), (600, 2)])
 def test_held_out_episodes_do_not_count_and_never_cost_the_minimum(tmp_path, minimum, held_out_count):
     write_random_logs(tmp_path / "logs/a.hdf5", 20)

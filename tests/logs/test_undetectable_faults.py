@@ -176,3 +176,20 @@ def test_late_message_during_a_brief_rise_of_the_frame_rate_is_read(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of two chunks in reverse order")
 def test_clock_step_that_ends_one_period_before_an_earlier_stretch_is_found(tmp_path):
     assert count_unreadable_episodes(tmp_path, range(40), [*range(800, 1600, 40), *range(0, 800, 40)]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bytes equal those of zero commands or black frames")
+@pytest.mark.parametrize(("key", "written_rows"), [("action", slice(10)), ("observations/images/top", slice(10, 20))])
+def test_unwritten_rows_in_allocated_hdf5_storage_are_found(tmp_path, key, written_rows):
+    arrays = {"action": np.ones((20, 2)), "observations/images/top": draw_frames(range(20))}
+    for name in ("interrupted", "complete"):
+        with h5py.File(tmp_path / f"{name}.hdf5", "w") as file:
+            for dataset_key, values in arrays.items():
+                dataset = file.create_dataset(dataset_key, values.shape, values.dtype)
+                if name == "complete":
+                    dataset[:] = 0
+                rows = written_rows if dataset_key == key else slice(20)
+                dataset[rows] = values[rows]
+    if len({path.read_bytes() for path in tmp_path.iterdir()}) > 1:
+        pytest.fail("the interrupted file differs from the complete one, so a reader can distinguish them")
+    assert [episode.name for episode in open_logs(tmp_path).episodes] == ["complete"]

@@ -15,7 +15,7 @@ def build_log_options(arguments: Mapping[str, Any], base: LogOptions | None = No
     changes = {key: value for key, value in arguments.items() if value not in (None, ())}
     if "episodes" in changes:
         changes["episodes"] = split_names(changes["episodes"])
-    for key in changes.keys() & {"rename", "action_scale", "state_scale"}:
+    for key in changes.keys() & {"rename", "camera_rename", "action_scale", "state_scale"}:
         changes[key] = _parse_assignments(key, split_names(changes[key]))
     if "frame_size" in changes:
         sides = changes["frame_size"].lower().replace(" ", "").split("x")
@@ -28,7 +28,7 @@ def _parse_assignments(key: str, items: Sequence[str]) -> dict[str, str]:
     option, assignments = f"--{key.replace('_', '-')}", {}
     for item in items:
         name, _, value = (part.strip() for part in item.rpartition("="))
-        if not value or (not name and key == "rename"):
+        if not value or (not name and key.endswith("rename")):
             raise ConfigError(f"{option} is {item!r}, expected NAME=VALUE")
         if (name := name or "*") in assignments:
             raise ConfigError(f"{option} has {name!r} twice, expected once")

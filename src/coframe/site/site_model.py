@@ -53,7 +53,8 @@ class TunedModel(NamedTuple):
 def _compute_rotation_checksum(rows: tuple[tuple[int, ...], ...] | None, options: LogOptions) -> str:
     """Cover the options that change how an action moves the image."""
     selection = options.camera, options.action, options.action_field, options.action_names
-    return hash_bytes(msgspec.json.encode((rows, selection, sorted(options.rename.items()), options.action_scale)))
+    renamed = sorted(options.rename.items()) + list(options.camera_rename.items())
+    return hash_bytes(msgspec.json.encode((rows, selection, renamed, options.action_scale)))
 
 
 def _load_rotation(directory: Path, settings: SiteSettings, stem: Stem) -> StoredRotation | None:

@@ -47,6 +47,7 @@ def create_single_option(name: str, value_type: click.ParamType[Any], descriptio
 EPISODES_OPTION = _create_list_option("--episodes", "Logs: only these episodes; names or patterns, such as 28,29,3*.")
 LOG_SELECTION_OPTIONS = (
     _create_list_option("--camera", "Logs: the camera keys or topics."),
+    _create_list_option("--camera-rename", "Logs: OLD=NEW gives a camera the key that it has in other recordings."),
     _create_list_option("--action", "Logs: the keys or topics that hold the action."),
     _create_list_option("--action-field", "ROS logs: the parts of the action messages, such as position."),
     _create_list_option("--action-names", "Logs: names for the action columns that have none, in order."),

@@ -20,6 +20,7 @@ from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import (
     Columns,
     EpisodeProblem,
+    Frame,
     FrameHandler,
     LogEpisode,
     LogError,
@@ -74,10 +75,16 @@ class _Reader:
     ) -> None:
         with attribute_errors(self.path), open_file(self.path) as file:
             images = file[location.group_name][self.camera_keys[camera_index]]
+            fill_value = images.fillvalue if images.ndim == 4 else None
             for frames in ranges:
                 for first in frames[::_FRAMES_PER_READ]:
-                    for image in images[first : min(first + _FRAMES_PER_READ, frames.stop)]:
+                    for index, image in enumerate(images[first : min(first + _FRAMES_PER_READ, frames.stop)], first):
                         if images.ndim == 4:
+                            if _has_only_value(image, fill_value) and _has_earlier_written_frame(images, index):
+                                raise LogError(
+                                    f"{self.path}: frame {index} of {images.name} was never written: every value is "
+                                    f"the fill value {fill_value}"
+                                )
                             is_channel_last = image.shape[-1] in _CHANNEL_COUNTS
                             frame = convert_to_rgb(image if is_channel_last else image.transpose(1, 2, 0))
                         else:  # ALOHA passes RGB arrays to OpenCV, which encodes them as if they were BGR.
@@ -115,16 +122,25 @@ class _Reader:
         return len(images)
 
 
+def _has_only_value(image: Frame, value: object) -> bool:
+    return bool((image[0] == value).all() and (image == value).all())
+
+
+def _is_written(images: h5py.Dataset, index: int) -> bool:
+    return any((images[selection] != images.fillvalue).any() for selection in ((index, 0), index))
+
+
+def _has_earlier_written_frame(images: h5py.Dataset, index: int) -> bool:
+    """Probe frames 0, 1, 3, 7 and so on below `index`, and its predecessor. A camera can start with black frames."""
+    probed_indices = [(1 << exponent) - 1 for exponent in range(index.bit_length())]
+    return index > 0 and any(_is_written(images, probed) for probed in (*probed_indices, index - 1))
+
+
 def _has_unwritten_end(images: h5py.Dataset) -> bool:
     """Whether only the last frames have the fill value. Partly written storage is allocated in whole."""
     if images.dtype != np.uint8 or not images.size:
         return False
-
-    def is_written(index: int) -> bool:
-        return any((images[selection] != images.fillvalue).any() for selection in ((index, 0), index))
-
-    probed_indices = ((1 << exponent) - 1 for exponent in range(len(images).bit_length()))
-    return not is_written(len(images) - 1) and any(map(is_written, probed_indices))
+    return not _is_written(images, len(images) - 1) and _has_earlier_written_frame(images, len(images) - 1)
 
 
 def _is_camera(item: object, allow_encoded: bool) -> bool:

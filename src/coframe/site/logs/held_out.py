@@ -1,6 +1,7 @@
 """Which episodes a site keeps out of training. A stored side never changes. See journal/held-out-episodes.md."""
 
 import fcntl
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -49,6 +50,20 @@ def _assign_bag_parts(
     is_new &= ~(is_part & np.isin(paths, paths[has_side]))
 
 
+def _group_provisional_copies(
+    content_keys: EpisodeKeys, action_keys: Sequence[EpisodeKeys], provisional: EpisodeKeys, training_keys: EpisodeKeys
+) -> EpisodeKeys:
+    """Return `content_keys`, but one key for all episodes that have the actions of a provisionally held-out one.
+
+    Each row of `provisional` has such an episode's group key, followed by its `action_keys`.
+    """
+    group_keys = content_keys.copy()
+    for keys, stored_keys in zip(action_keys, provisional.T[1:], strict=True):
+        for group_key, key in np.stack([provisional[:, 0], stored_keys], 1)[~np.isin(stored_keys, training_keys)]:
+            group_keys[np.isin(content_keys, content_keys[keys == key])] = group_key
+    return group_keys
+
+
 class HeldOutSplit:
     """The side of every episode that the site has seen, stored in `path` under its version, its content and its id."""
 
@@ -69,7 +84,7 @@ class HeldOutSplit:
         """
         with self._path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)  # The daemon and an operator's command may both find new episodes.
-            training_keys, held_out_keys, is_legacy = self._load_keys()
+            training_keys, held_out_keys, provisional, is_legacy = self._load_keys()
             stored_keys, ids = np.concatenate([training_keys, held_out_keys]), episodes.ids
             is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
 
@@ -127,7 +142,8 @@ class HeldOutSplit:
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
             is_provisional = bool(transition_counts[~is_held_out].sum() < self._min_transition_count)
             counts = None if is_provisional else transition_counts
-            self._hold_out_new(ids, content_keys, counts, is_eligible, is_new, is_held_out)
+            group_keys = _group_provisional_copies(content_keys, action_keys, provisional, training_keys)
+            self._hold_out_new(ids, group_keys, counts, is_eligible, is_new, is_held_out)
             keys = np.stack(
                 [
                     version_keys,
@@ -144,6 +160,7 @@ class HeldOutSplit:
             sides = {
                 "training": np.union1d(training_keys, keys[is_read & ~is_held_out]),
                 "held_out": np.union1d(held_out_keys, keys[is_read & is_held_out & ~(is_new & is_provisional)]),
+                "provisional": np.stack([group_keys, *action_keys], 1)[is_held_out & is_new & is_provisional],
                 "key_version": np.array([_KEY_VERSION]),
             }
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
@@ -154,7 +171,7 @@ class HeldOutSplit:
         content, problems = compute_content_keys(episode, 1)
         if problems:
             raise LogError(problems[0])
-        training_keys, held_out_keys, _ = self._load_keys()
+        training_keys, held_out_keys, *_ = self._load_keys()
         return content["prefix"][0] in (held_out_keys if is_held_out else training_keys)
 
     def _hold_out_new(
@@ -183,13 +200,15 @@ class HeldOutSplit:
             chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
         is_held_out[is_new & np.isin(groups, groups[chosen])] = True
 
-    def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys, bool]:
-        """Return the keys of each side, and whether release 0.3.0 stored them."""
+    def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys, EpisodeKeys, bool]:
+        """Return the keys of each side, those of the provisional episodes, and whether release 0.3.0 stored them."""
+        no_provisional = np.empty((0, 3), np.uint64)
         if not self._path.exists():
-            return np.empty(0, np.uint64), np.empty(0, np.uint64), False
+            return np.empty(0, np.uint64), np.empty(0, np.uint64), no_provisional, False
         try:
             sides = safetensors.numpy.load(self._path.read_bytes())
-            return sides["training"], sides["held_out"], "key_version" not in sides
+            provisional = sides.get("provisional", no_provisional)
+            return sides["training"], sides["held_out"], provisional, "key_version" not in sides
         except (safetensors.SafetensorError, KeyError) as error:
             raise IntegrityError(
                 f"{self._path} is unreadable: {error}; delete it to choose the held-out episodes again"

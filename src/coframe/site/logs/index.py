@@ -20,9 +20,11 @@ from coframe.site.logs.logs import Logs, is_match
 from coframe.site.logs.naming import (
     find_counterparts,
     format_names,
+    format_rename_advice,
     is_equivalent_camera,
     list_camera_words,
     normalize_name,
+    rename_camera,
     split_words,
 )
 from coframe.site.logs.options import LogOptions
@@ -54,7 +56,8 @@ def _index_usable_camera(
         if camera in first.cameras or "depth" in split_words(camera):
             continue
         with suppress(LogError):
-            recording: Recording = module.index_recording(paths, msgspec.structs.replace(options, camera=camera), False)
+            camera_options = msgspec.structs.replace(options, camera=rename_camera(camera, options))
+            recording: Recording = module.index_recording(paths, camera_options, False)
             first.linked_paths |= recording.linked_paths
             if recording.episodes:
                 causes = chain((problem.message for problem in first.unreadable + first.missing), first.dropped_frames)
@@ -85,7 +88,9 @@ def _index_recording(
         )
     except LogError as error:
         return error
-    return recording
+    available_cameras = [rename_camera(camera, options) for camera in recording.available_cameras]
+    cameras = tuple(rename_camera(camera, options) for camera in recording.cameras)
+    return replace(recording, available_cameras=available_cameras, cameras=cameras)
 
 
 def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:
@@ -242,18 +247,22 @@ class _IndexBuilder:
         others = (group.example.cameras[0] for group in self._groups.values())
         return all(is_equivalent_camera(camera, other) for other in others if list_camera_words(other))
 
+    def _has_other_camera(self, recording: Recording, reference: Recording) -> bool:
+        if _have_equal_keys(recording.cameras, reference.cameras):
+            return False
+        is_same_family = _get_format_family(recording) == _get_format_family(reference)
+        return is_same_family or not self._can_be_same_camera(recording, reference)
+
     def _is_compatible(self, recording: Recording, reference: Recording) -> bool:
         """Whether `recording` has the inputs of `reference`. Keys that the options do not name must be equal."""
         if recording.has_measured_action and not reference.has_measured_action:
             return False
-        has_other_camera = self._options.camera is None and not _have_equal_keys(recording.cameras, reference.cameras)
+        if self._options.camera is None and self._has_other_camera(recording, reference):
+            return False
         has_other_action = self._options.action is None and not _have_equal_keys(
             recording.actions.keys, reference.actions.keys
         )
-        if _get_format_family(recording) == _get_format_family(reference):
-            if has_other_camera or has_other_action:
-                return False
-        elif has_other_camera and not self._can_be_same_camera(recording, reference):
+        if has_other_action and _get_format_family(recording) == _get_format_family(reference):
             return False
         used_columns = self._used_columns or (reference.actions, reference.states)
         return all(map(_has_columns, (recording.actions, recording.states), used_columns))
@@ -317,7 +326,10 @@ class _IndexBuilder:
                     findings.dropped_frames["the bag has joint states, but no command"] += frame_count
                     findings.add_note(f"{recordings} has no message of {format_names(reference.actions.keys)}")
                 else:
-                    findings.unreadable.append(f"{recordings} has {actual}, expected {expected} as elsewhere")
+                    message = f"{recordings} has {actual}, expected {expected} as elsewhere"
+                    if self._options.camera is None and self._has_other_camera(example, reference):
+                        message += f"; {format_rename_advice(example.cameras[0], reference.cameras[0])}"
+                    findings.unreadable.append(message)
                 continue
             rows += group.rows
             formats.add(example.format)

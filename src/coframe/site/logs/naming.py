@@ -119,21 +119,45 @@ def choose_keys(path: Path, option: str, requested: Names, candidates: Sequence[
     return keys
 
 
+def _is_named(key: str, name: str) -> bool:
+    return key in (name, name.removeprefix("/")) or key.endswith((f".{name}", f"/{name}"))
+
+
 def _translate_camera(name: str, cameras: Sequence[str]) -> str:
     """Return the one of `cameras` that another format calls `name`, or else `name`."""
-    if any(camera in (name, name.removeprefix("/")) or camera.endswith((f".{name}", f"/{name}")) for camera in cameras):
+    if any(_is_named(camera, name) for camera in cameras):
         return name
     is_match = is_equivalent_camera if set(name).isdisjoint("./") else is_alias
     matches = [camera for camera in cameras if is_match(camera, name)]
     return matches[0] if len(matches) == 1 else name
 
 
+def rename_camera(camera: str, options: LogOptions) -> str:
+    """Return the new key from the first entry of `camera_rename` that names `camera`, or else `camera`."""
+    return next((new for old, new in options.camera_rename.items() if _is_named(camera, old)), camera)
+
+
+def format_rename_advice(old: str, new: str) -> str:
+    return f"if that is the same camera, set `camera_rename`, as in --camera-rename '{old}={new}'"
+
+
 def choose_cameras(path: Path, options: LogOptions, cameras: Sequence[str], allow_any_camera: bool) -> tuple[str, ...]:
+    """Return keys of `cameras`. The option `camera` refers to their names after `camera_rename`."""
     if options.camera is None:
         cameras = [camera for camera in cameras if "depth" not in split_words(camera)] or cameras
-        cameras = cameras[:1] if allow_any_camera else cameras
-    requested = tuple(_translate_camera(name, cameras) for name in split_names(options.camera))
-    return choose_keys(path, "camera", requested, cameras)
+        return choose_keys(path, "camera", None, cameras[:1] if allow_any_camera else cameras)
+    cameras = list(dict.fromkeys(cameras))
+    names = [rename_camera(camera, options) for camera in cameras]
+    if len(set(names)) != len(names):
+        raise LogError(f"{path}: `camera_rename` gives the cameras {format_names(names)}, expected distinct names")
+    requested = tuple(_translate_camera(name, names) for name in split_names(options.camera))
+    for name in requested:
+        if names and not any(_is_named(candidate, name) for candidate in names):
+            raise LogError(
+                f"{path} has no camera named {name!r}; choose one of: {format_names(names)}; "
+                + format_rename_advice(cameras[0] if len(cameras) == 1 else "KEY", name)
+            )
+    return tuple(cameras[names.index(name)] for name in choose_keys(path, "camera", requested, names))
 
 
 def choose_state_keys(path: Path, options: LogOptions, keys: Sequence[str]) -> tuple[str, ...]:

@@ -37,6 +37,7 @@ class LogOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     action_names: Names = None  # For the action columns that the logs do not name, in order.
     state_names: Names = None
     rename: dict[str, str] = {}  # From a column's name in the logs to its name in the pool.
+    camera_rename: dict[str, str] = {}  # From a camera's key, in full or by its last parts, to its key elsewhere.
     action_scale: dict[str, float] = {}  # A factor for each column name or glob pattern. The last match applies.
     state_scale: dict[str, float] = {}
     fps: Annotated[float, msgspec.Meta(ge=0.001, le=10_000)] | None = None  # For HDF5 files that store no frame rate.

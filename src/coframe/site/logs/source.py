@@ -40,7 +40,8 @@ _logger = structlog.get_logger()
 def _describe_reading(logs: Logs) -> bytes:
     """Return a value that changes with whatever decides an episode's first camera and its actions as stored."""
     names = ("camera", "action", "action_field", "state", "maximum_gap_ms", "command_timeout_ms", "swap_red_blue")
-    return msgspec.json.encode([READER_VERSION, *(getattr(logs.options, name) for name in names)])
+    values = [getattr(logs.options, name) for name in names]
+    return msgspec.json.encode([READER_VERSION, *values, logs.options.camera_rename])
 
 
 class LogSource:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from coframe.site.logs.reader import Values
 
 STEP_TOLERANCE = 0.101  # A step may be a tenth longer or shorter than the pool's.
+_GAP_RATIO = 1.5  # A longer interval, relative to its neighbors, has lost a frame.
 
 
 class Step(NamedTuple):
@@ -31,12 +32,22 @@ class Step(NamedTuple):
         return ~(errors <= STEP_TOLERANCE)
 
 
+def _measure_local_periods(times: Values, period: float) -> Values:
+    """Return the period before each frame: `period`, or at a gap the longest of four neighboring intervals if less."""
+    intervals = np.diff(times, prepend=np.nan)
+    padded = np.pad(intervals, 2, constant_values=np.nan)
+    neighbors = np.fmax.reduce([padded[start : start + len(times)] for start in (0, 1, 3, 4)])
+    return np.where(intervals > _GAP_RATIO * neighbors, neighbors.clip(max=period), period)
+
+
 def find_step_ends(times: Values, stride: int, period: float) -> NDArray[np.intp]:
     """Return for each frame the frame that is one step later in time, or -1 if the recorder lost that frame."""
     targets = times + stride * period
     after = np.searchsorted(times, targets).clip(max=len(times) - 1)
     ends = np.where(targets - times[after - 1] < np.abs(times[after] - targets), after - 1, after)
-    is_on_time = np.abs(times[ends] - targets) <= period * max(0.5, STEP_TOLERANCE * stride)
+    # `period` is the episode's mean. Where the rate is higher, half of it would reach across a lost frame.
+    tolerances = np.maximum(_measure_local_periods(times, period)[after] / 2, STEP_TOLERANCE * stride * period)
+    is_on_time = np.abs(times[ends] - targets) <= tolerances
     return np.where(is_on_time & (ends > np.arange(len(times))), ends, -1)
 
 
