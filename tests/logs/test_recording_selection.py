@@ -157,3 +157,21 @@ def test_camera_rename_rejects_equal_names_in_one_recording(tmp_path):
     write_bag(tmp_path, other_messages=list_images(FRAMES, "/wrist/image_raw"))
     with pytest.raises(LogError, match="expected distinct names"):
         open_logs(tmp_path, LogOptions(camera="top", camera_rename={"/wrist/image_raw": "/top/image_raw"}))
+
+
+@pytest.mark.parametrize("attributes", [{"env_args": "task=lift"}, {"env_args": "[]"}, {"fps": [30, 60]}])
+def test_invalid_frame_rate_of_the_root_group_is_ignored(tmp_path, attributes):
+    write_random_logs(path := tmp_path / "demos.hdf5", 1)
+    with h5py.File(path, "a") as file:
+        file.attrs.update(attributes)
+    assert open_logs(path, LogOptions(fps=50)).frame_period_s == 0.02
+
+
+def test_base_action_without_storage_is_not_a_default_action(tmp_path):
+    write_aloha(path := tmp_path / "episode_0.hdf5")
+    with h5py.File(path, "a") as file:
+        file.create_dataset("base_action", (20, 2), float)
+    logs = open_logs(path)
+    assert logs.actions.keys == ("action",) and "base_action" in str(logs.findings.notes)
+    with pytest.raises(LogError, match="never written"):
+        open_logs(path, LogOptions(action="action,base_action"))

@@ -119,6 +119,12 @@ VARIANTS = {
         frame_stride=2,
         keys=("obs/roof_image", "commands", "obs/angles"),
     ),
+    "a renamed camera": LogVariant(
+        'camera_rename = { roof_image = "front_image", front_image = "unused_image" }\n' + SAME_NAMES,
+        np.eye(3),
+        np.eye(2),
+        keys=("obs/roof_image", *POOL_KEYS[1:]),
+    ),
     "a bag's fields, channel order and pauses": BagVariant(
         'action = "/arm"\naction_field = "velocity"\nstate = "/joints"\nstate_field = "effort"\nswap_red_blue = true\n'
         'maximum_gap_ms = 500\ncommand_timeout_ms = 150\nrename = { "x.velocity" = "x", "y.velocity" = "y", '

@@ -13,7 +13,7 @@ import h5py
 import numpy as np
 
 from coframe.site.logs.disk_cache import describe_files
-from coframe.site.logs.hdf5_links import iterate_source_files, list_linked_files, open_file
+from coframe.site.logs.hdf5_links import iterate_source_files, lacks_storage, list_linked_files, open_file
 from coframe.site.logs.images import convert_to_rgb, decode_image
 from coframe.site.logs.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
 from coframe.site.logs.options import LogOptions
@@ -207,7 +207,9 @@ def _read_conventions(*owners: h5py.Group | None) -> _Conventions:
     """Each attribute comes from the first of `owners` that has it. The frame rate can also be in their root groups."""
     groups = [owner for owner in owners if owner is not None]
     attributes: Mapping[str, Any] = ChainMap(*(group.attrs for group in groups))
-    frame_rate = _read_frame_rate(attributes) or _read_frame_rate(ChainMap(*(group.file.attrs for group in groups)))
+    if (frame_rate := _read_frame_rate(attributes)) is None:
+        with suppress(AttributeError, TypeError, ValueError):  # No format defines the attributes of a root group.
+            frame_rate = _read_frame_rate(ChainMap(*(group.file.attrs for group in groups)))
     is_bottom_up = attributes.get("macros_image_convention") in ("opengl", b"opengl")
     return _Conventions(frame_rate, "bddl_file_name" in attributes, is_bottom_up)
 
@@ -280,6 +282,10 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
         action_keys = [
             key for key in numeric_keys if options.action or key in _ACTION_KEYS or first[key].dtype.kind in "fi"
         ]
+        is_default_base = options.action is None and format_name == "aloha" and "base_action" in action_keys
+        if is_default_base and lacks_storage(first["base_action"]):  # A stationary robot's recorder only creates it.
+            action_keys.remove("base_action")
+            recording.notes.append("base_action was never written in some files, and is not part of their action")
         recording.actions, action_masks = select_vector("action", choose_action_keys(path, options, action_keys))
         recording.states, state_masks = select_vector("state", choose_state_keys(path, options, numeric_keys))
         frame_rate = conventions[0].frame_rate or options.fps

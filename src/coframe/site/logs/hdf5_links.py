@@ -64,12 +64,17 @@ def _count_required_rows(source: Any) -> int:
     return 0
 
 
+def lacks_storage(dataset: h5py.Dataset) -> bool:
+    """Whether `dataset` has rows, of which none was written."""
+    return bool(dataset.size) and not (dataset.is_virtual or dataset.external or dataset.id.get_storage_size())
+
+
 def _has_unallocated_rows(dataset: h5py.Dataset, row_count: int) -> bool:
     """Whether HDF5 returns the fill value for a part of the first `row_count` rows (0: all) that has no storage."""
     if dataset.is_virtual or dataset.external or not dataset.size:
         return False
     if dataset.chunks is None:
-        return not dataset.id.get_storage_size()
+        return lacks_storage(dataset)
     offsets = [range(0, size, step) for size, step in zip(dataset.shape, dataset.chunks, strict=True)]
     if dataset.id.get_num_chunks() >= math.prod(map(len, offsets)):
         return False
