@@ -192,15 +192,27 @@ class PoolFollower:
     async def _keep_best_weights(self, record: RoundRecord, round_size: int) -> None:
         """Copy the best weights while the site holds them. After a restore, no other copy may exist."""
         path, limit = self.store.work_directory / BEST_WEIGHTS_FILE_NAME, self.options.max_disk_bytes
-        entry, best = self._roster_entries.get(record.roster), record.best_weights
-        has_space = limit is None or round_size + best.size <= limit
+        entry = self._roster_entries.get(record.roster)
+        has_space = limit is None or round_size + record.best_weights.size <= limit
         with suppress(OSError):
             if entry is None or not is_roster_replica(entry) or not has_space:
                 self._best_weights_digest = None
                 path.unlink(missing_ok=True)
-            elif self.weights.digest == best.digest != self._best_weights_digest:
-                await asyncio.to_thread(self.weights.copy_file, path)
-                self._best_weights_digest = best.digest
+            elif not (record.is_revert and path.exists()):  # A cancellation would return to the earlier best revision.
+                await self._copy_best_weights(record.best_weights, path)
+
+    async def _keep_revert_target(self, revision: Revision) -> None:
+        """Replace the copy of the best weights if ``revision`` completes a revert, while the site holds its target."""
+        path, signed = self.store.work_directory / BEST_WEIGHTS_FILE_NAME, self.store.state.record
+        if signed is not None and signed.message.is_revert and signed.message.round_number == revision.round_number:
+            with suppress(OSError):
+                if path.exists():
+                    await self._copy_best_weights(signed.message.best_weights, path)
+
+    async def _copy_best_weights(self, best: BlobRef, path: Path) -> None:
+        if self.weights.digest == best.digest != self._best_weights_digest:
+            await asyncio.to_thread(self.weights.copy_file, path)
+            self._best_weights_digest = best.digest
 
     async def _copy_roster(self, record: RoundRecord) -> None:
         if get_round_format(record.version).records.hides_sites:
@@ -246,6 +258,7 @@ class PoolFollower:
         saving = asyncio.create_task(self.chain.save_head())
         try:
             if outcome.revision is not None:
+                await self._keep_revert_target(outcome.revision.message)
                 await self.synchronize_weights(self.get_head().weights)
         finally:
             await saving

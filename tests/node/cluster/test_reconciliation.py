@@ -436,6 +436,25 @@ async def test_best_revision_after_the_backup_stays_the_best(pool, has_copy):
         assert (await open_next_round(pool, 3)).best_revision == 1
 
 
+async def test_cancelled_revert_leaves_the_sites_copy_of_the_best_weights(pool):
+    async with LocalCluster(pool.directory):
+        await pool.enroll_sites("a")
+        await back_up_pool(pool)
+        await pool.run_round(1)
+        await run_command(pool.directory, "revert", 1)  # It makes revision 1 the best.
+        await run_command(pool.directory, "configure", "--set", "gates.weight_decay=0.5")  # Ruins revision 2.
+        await pool.run_round(2)
+        await run_command(pool.directory, "revert", 0)
+        assert (await open_next_round(pool, 3)).best_revision == 0
+        await pool.sites["a"].prepare_submission(await pool.sites["a"].wait_for_round())
+        await run_command(pool.directory, "abort")
+        await run_command(pool.directory, "revert", "--cancel")
+    async with restore_cluster(pool) as cluster:
+        await report_heads(pool, "a")
+        await run_command(cluster.directory, "reconcile")
+        assert (await open_next_round(pool, 4)).best_revision == 1
+
+
 def write_manifest(directory: Path, manifest: BackupManifest) -> Backup:
     content = encode_message({"manifest": manifest, "manifest_hash": hash_message(manifest)})
     (directory / MANIFEST_NAME).write_bytes(content)
