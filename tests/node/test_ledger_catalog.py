@@ -68,7 +68,7 @@ async def test_reports_are_evicted_only_once_no_node_can_return_to_an_earlier_re
         ),
         transact=AsyncMock(side_effect=lambda _, puts: records.update(puts)),
     )
-    blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(retention_round_count=0))
+    blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(archive_url="", retention_round_count=0))
     catalog = LedgerCatalog(metadata, blobs)
     catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
     catalog._ledger.get_state.return_value = RoundState("ended", GENESIS)
@@ -79,7 +79,7 @@ async def test_reports_are_evicted_only_once_no_node_can_return_to_an_earlier_re
 async def test_best_revision_from_before_a_pending_revert_is_in_use():
     """Retention would otherwise delete the weights that the round after a cancellation needs."""
     metadata = AsyncMock(get=AsyncMock(return_value=None), get_prefix=AsyncMock(return_value={}))
-    blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(retention_round_count=0))
+    blobs = Mock(peers=Mock(node_index=0, node_count=1), options=Mock(archive_url="", retention_round_count=0))
     catalog = LedgerCatalog(metadata, blobs)
     catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=5)))
     catalog._ledger.get_state.return_value = RoundState("ended", REVISION_4, RECORD_4)
@@ -103,7 +103,10 @@ async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_
         transact=AsyncMock(side_effect=lambda _, puts: records.update(puts)),
     )
     for index in [*(index for index, count in enumerate(counts) if count is not None), 0]:
-        blobs = Mock(peers=Mock(node_index=index, node_count=3), options=Mock(retention_round_count=counts[index]))
+        blobs = Mock(
+            peers=Mock(node_index=index, node_count=3),
+            options=Mock(archive_url="", retention_round_count=counts[index]),
+        )
         catalog = LedgerCatalog(metadata, blobs)
         catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
         catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
@@ -111,3 +114,40 @@ async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_
         progress = await catalog.get_progress()
     assert (progress.retention_round_count, progress.presumed_retention_round_count) == expected
     assert progress.deleted_round_count == progress.expired_round_count
+
+
+@pytest.mark.parametrize(
+    ("archive_urls", "is_upgrade_complete", "is_space_requested", "expected"),
+    [
+        (("/mnt/a", "/mnt/a", ""), True, True, (False, True)),
+        (("s3://a", "s3://b", "s3://a"), True, False, (False, True)),
+        (("s3://a", "s3://a/", "s3://a"), True, False, (True, False)),
+        (("/mnt/a", "/mnt/b", "/mnt/a"), True, False, (True, False)),
+        (("/mnt/a", "/mnt/a", None), True, True, (False, False)),
+        (("/mnt/a", "/mnt/a", None), False, False, (False, False)),
+        (("/mnt/a", "/mnt/a", None), False, True, (True, False)),
+        (("", "/mnt/a", "/mnt/a"), True, False, (False, True)),
+    ],
+)
+async def test_node_evicts_only_while_all_nodes_publish_its_archive(
+    archive_urls, is_upgrade_complete, is_space_requested, expected
+):
+    """None is a node that publishes nothing. ``expected`` has node 0's ``may_evict``, and whether it has a conflict."""
+    records = {STAGE_KEY: b"1"} if is_upgrade_complete else {}
+    metadata = SimpleNamespace(
+        get=AsyncMock(side_effect=records.get),
+        get_prefix=AsyncMock(
+            side_effect=lambda prefix: {key: records[key] for key in records if key.startswith(prefix)}
+        ),
+        transact=AsyncMock(side_effect=lambda _, puts: records.update(puts)),
+    )
+    for index in [*(index for index, url in enumerate(archive_urls) if url is not None), 0]:
+        options = Mock(archive_url=archive_urls[index], retention_round_count=0)
+        blobs = Mock(peers=Mock(node_index=index, node_count=3), options=options)
+        blobs.directory.space.is_space_requested.return_value = is_space_requested
+        catalog = LedgerCatalog(metadata, blobs)
+        catalog._ledger = AsyncMock(get_settings=AsyncMock(return_value=Mock(revert_to=None)))
+        catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
+        catalog._list_config_blobs = AsyncMock(return_value=[])
+        progress = await catalog.get_progress()
+    assert (progress.may_evict, progress.archive_conflict is not None) == expected

@@ -17,7 +17,7 @@ from coframe.storage.blobs import StorageOptions, archiving, maintenance
 from coframe.storage.blobs import archive as archive_module
 from coframe.storage.blobs.layout import Piece
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
-from tests.storage.blobs.store_cluster import create_blob, flip_byte
+from tests.storage.blobs.store_cluster import create_blob, flip_byte, wait_until
 
 SIZE = 100_000
 
@@ -432,3 +432,83 @@ async def test_round_that_nodes_of_release_0_2_0_have_expired_is_not_lost(start_
     get_progress.return_value = replace(progress, presumed_retention_round_count=0)  # Another node keeps all rounds.
     status = await worker.run_pass()
     assert (status.lost_count, status.missing_blob_count) == ((1, 0) if len(old_nodes) == 2 else (0, 1))
+
+
+async def test_blocked_uploads_delay_no_repair(start_cluster, root, monkeypatch):
+    pool, is_released = await start_pool(start_cluster, root), asyncio.Event()
+    write_blob = archive_module.DirectoryArchive.write_blob
+
+    async def block_write(*arguments):
+        await is_released.wait()
+        await write_blob(*arguments)
+
+    monkeypatch.setattr(archive_module.DirectoryArchive, "write_blob", block_write)
+    monkeypatch.setattr(archiving.Archiver, "select_share", lambda _, blobs: list(blobs))
+    for _ in range(4):
+        await pool.save_blob(SIZE)
+        pool.ended_round_number += 1
+    await pool.cluster.wipe_node(2)
+    try:
+        async with asyncio.timeout(30):
+            while not (status := await pool.get_maintenance(2).run_pass()).is_repair_complete:
+                await asyncio.sleep(0.02)
+        pool.check_invariant()
+        assert (status.pending_round_count, status.unarchived_bytes) == (4, 4 * SIZE)
+    finally:
+        is_released.set()
+    await pool.run_until_idle()
+    assert {blob.round_number for blob in pool.contents if pool.cluster.get_holdings(blob)} == {4}
+    await pool.check_reads(0)
+
+
+async def test_weights_that_a_slow_transfer_evicts_return_for_a_revert(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, node_count=1)
+    weights, is_released = await pool.save_blob(SIZE, BlobKind.REVISION), asyncio.Event()
+    await pool.end_round()
+    evict_piece, evicted_pieces = archiving.Archiver.evict_piece, []
+
+    async def block_eviction(archiver, piece, is_read_back):
+        await is_released.wait()
+        await evict_piece(archiver, piece, is_read_back)
+        evicted_pieces.append(piece)
+
+    monkeypatch.setattr(archiving.Archiver, "evict_piece", block_eviction)
+    pool.ended_round_number += 1
+    async with asyncio.timeout(30):
+        await pool.run_passes()
+        pool.blobs_in_use = frozenset({weights})
+        await pool.run_until_idle()
+        is_released.set()
+        await wait_until(lambda: evicted_pieces)
+    await pool.run_until_idle()
+    assert pool.cluster.get_holdings(weights)
+
+
+def override_progress(pool, monkeypatch, **changes) -> None:
+    async def get_progress():
+        return replace(await MaintainedCluster.get_progress(pool), **changes)
+
+    monkeypatch.setattr(pool, "get_progress", get_progress)
+
+
+async def test_eviction_waits_until_all_nodes_have_the_archive(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, local_round_count=0)
+    override_progress(pool, monkeypatch, may_evict=False)
+    blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    pool.check_invariant()
+    override_progress(pool, monkeypatch, may_evict=True)
+    await pool.run_until_idle()
+    assert not pool.cluster.get_holdings(blob)
+
+
+async def test_node_without_the_archive_counts_no_evicted_blob_as_lost(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, local_round_count=0)
+    await pool.save_blob(SIZE)
+    await pool.end_round()
+    await pool.cluster.stop_node(2)
+    pool.cluster.options = StorageOptions()
+    await pool.cluster.start_node(2)
+    override_progress(pool, monkeypatch, may_evict=False, archive_conflict="archive_url differs")
+    status = await pool.get_maintenance(2).run_pass()
+    assert (status.lost_count, status.missing_blob_count, status.last_error) == (0, 1, "archive_url differs")

@@ -244,3 +244,28 @@ async def test_prompt_upload_resumes_after_a_loss_of_the_majority(start_cluster)
         await cluster.stop_node(node)
     assert await get_reason(store.receive_upload("upload", blob, 0, stream_bytes(data))) is Reason.UNAVAILABLE
     assert await store.get_upload_offset("upload") == blob.size
+
+
+@pytest.mark.parametrize("kind", [BlobKind.REVISION, BlobKind.RECORD])
+async def test_copies_that_reads_keep_leave_the_reserve(start_cluster, kind):
+    cluster = await start_cluster(3, capacity_bytes=2_000_000)
+    store, (blob, data) = cluster.stores[0], create_blob(50_000, kind=kind)
+    await store.put_local(BlobKind.REVISION, 2, bytes(1_790_000))
+    await cluster.stores[1].put_local(kind, 1, data)
+    assert not await store.prepare_download(blob)
+    assert bytes(await store.get(blob)) == data
+    assert cluster.get_holdings(blob).keys() == {1}
+    assert (await store.get_local_path(blob)).read_bytes() == data
+
+
+async def test_lack_of_a_majority_requests_no_space(start_cluster):
+    cluster = await start_cluster(3, capacity_bytes=2_000_000)
+    store = cluster.stores[0]
+    for node in (1, 2):
+        await cluster.stop_node(node)
+    assert not await store.has_capacity(1000)
+    assert not store.directory.space.is_space_requested()
+    await cluster.start_node(1)
+    await wait_until(lambda: 1 in store.peers.list_live_nodes())
+    assert not await store.has_capacity(3_000_000)
+    assert store.directory.space.is_space_requested()

@@ -9,6 +9,7 @@ from coframe.node.api import rollback_routes
 from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.http_buffers import send_buffer
+from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import Reason, RefusalError
@@ -73,10 +74,16 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         # Every site downloads this at the same moment, so all share one buffer.
         update = await call.context.head_update.get_result(blob, partial(blobs.get, blob))
         return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
-    if blob.kind != BlobKind.SUBMISSION and await blobs.prepare_download(blob):
+    if blob.kind != BlobKind.SUBMISSION and await blobs.prepare_download(blob, _is_in_use(view.state, blob)):
         return await _send_blocks(call, blob)
     async with call.context.downloads.acquire_permit(member, blob.size):
-        return await _send_range(call, await blobs.get(blob), MIN_DOWNLOAD_BYTES_PER_S)
+        return await _send_range(call, await blobs.read_blob(blob), MIN_DOWNLOAD_BYTES_PER_S)
+
+
+def _is_in_use(state: RoundState, blob: BlobRef) -> bool:
+    """Return whether all sites may need ``blob``. A copy of an older one would take the room of the next rounds."""
+    is_base = state.record is not None and blob in (state.record.base_weights, state.record.best_weights)
+    return is_base or not 0 < blob.round_number < state.head.round_number
 
 
 def _get_range(call: Call, size: int) -> tuple[int, int, dict[str, str] | None]:

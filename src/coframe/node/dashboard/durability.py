@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import UNSET
 
+from coframe.node.dashboard.links import BrokenLink, count_link_margin
 from coframe.node.etcd.membership import count_tolerated_failures
 from coframe.node.etcd.rejoin import fetch_local_voter_urls
 from coframe.node.etcd.supervisor_api import fetch_statuses
@@ -44,7 +45,11 @@ def _has_checked_disk(node: NodeStatus, generation: int) -> bool:
 
 
 def assess_durability(
-    nodes: Sequence[NodeStatus], generation: int, failure_limit: int, spare_count: int | None = None
+    nodes: Sequence[NodeStatus],
+    generation: int,
+    failure_limit: int,
+    spare_count: int | None = None,
+    broken_links: Sequence[BrokenLink] = (),
 ) -> Durability:
     """No failure is allowed until every available node has checked its disk for the node set of ``generation``.
 
@@ -72,6 +77,8 @@ def assess_durability(
     else:
         sentences = ["No loss is known." if is_unknown or error else "Nothing is lost."]
     margin = 0 if is_unknown else max(0, tolerated_count)
+    if broken_links:
+        margin = min(margin, count_link_margin(nodes, broken_links))
     lacks_spare = spare_count is not None and spare_count < margin
     margin = min(margin, margin if spare_count is None else spare_count)
     if is_unknown:
@@ -81,11 +88,13 @@ def assess_durability(
         sentences.append(f"The pool survives {failures}.")
     if lacks_spare:
         sentences.append("With fewer nodes no round would open, because a disk lacks the room or does not answer.")
+    if not is_unknown:  # A starting node does not reach every port yet.
+        sentences += dict.fromkeys(link.describe_failure() for link in broken_links)
     if down_count:
         sentences.append("Restart or replace each node that is not available.")
     elif missing_count and not is_unknown and not error:
         sentences.append(f"The nodes are restoring the redundancy of {missing_count} blobs.")
     if error:
         sentences.append(f"Maintenance is delayed: {error}.")
-    is_degraded = bool(is_unknown or lacks_spare or down_count or lost_count or missing_count)
+    is_degraded = bool(is_unknown or lacks_spare or down_count or lost_count or missing_count or broken_links)
     return Durability(lost_count, margin, is_degraded, " ".join(sentences))

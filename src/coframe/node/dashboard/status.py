@@ -17,6 +17,7 @@ from coframe.node.certificates import EXPIRY_WARNING_PERIOD, RENEWAL_ADVICE
 from coframe.node.control import ControlClient
 from coframe.node.dashboard.durability import assess_durability, fetch_failure_limit
 from coframe.node.dashboard.health import fetch_health_and_release
+from coframe.node.dashboard.links import fetch_broken_links
 from coframe.node.dashboard.restarts import has_node_started_recently, is_pool_switching
 from coframe.node.rounds.opener import get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
@@ -172,6 +173,7 @@ async def read_status(
     round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
     blobs = context.runtime.blobs
     spare_count = await blobs.count_spare_nodes(round_bytes, [node.index for node in nodes if node.is_available])
+    broken_links = await fetch_broken_links(control, nodes) if failure_limit > 0 else []
     live_round = None
     if state.record is not None:
         contributions = ended_contributions if state.phase == "ended" else live_contributions
@@ -189,7 +191,7 @@ async def read_status(
         notices=notices + progress_notices,
         progress_notices=progress_notices,
         durability=_describe_restart(
-            assess_durability(nodes, blobs.peers.generation, failure_limit, spare_count), nodes
+            assess_durability(nodes, blobs.peers.generation, failure_limit, spare_count, broken_links), nodes
         ),
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,

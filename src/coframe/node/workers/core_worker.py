@@ -16,6 +16,7 @@ from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, 
 from coframe.node.balancing import compute_excess_counts
 from coframe.node.control import ControlClient, serve_control
 from coframe.node.dashboard.health import HEALTH_PATH, measure_health
+from coframe.node.dashboard.links import LINKS_PATH, probe_links
 from coframe.node.dashboard.restarts import STARTUP_PATH, Startup, has_started_recently
 from coframe.node.http_buffers import build_reply
 from coframe.node.rounds.active_round import RoundFollower
@@ -87,6 +88,7 @@ class CoreWorker:
             TRANSFER_PATH: self._handle_transfers,
             WORKER_REPORT_PATH: self._handle_worker_report,
             HEALTH_PATH: self._handle_health,
+            LINKS_PATH: self._handle_links,
             STARTUP_PATH: self._handle_startup,
             ROUND_TIMES_PATH: self._handle_round_times,
             ROUTING_PATH: self._handle_routing,
@@ -191,6 +193,9 @@ class CoreWorker:
 
     async def _handle_startup(self, _: web.Request) -> web.Response:
         return build_reply(Startup(has_started_recently()))
+
+    async def _handle_links(self, _: web.Request) -> web.Response:
+        return build_reply(await probe_links(self._runtime, self.peers.get_answering_nodes().keys()))
 
     async def _handle_health(self, _: web.Request) -> web.Response:
         heartbeat, is_full = self.peers.build_heartbeat(), self.peers.is_full

@@ -10,6 +10,13 @@ from msgspec import UNSET
 
 from coframe.node.ownership import OWNER_FILE_NAME
 from coframe.node.runtime import open_runtime
+from coframe.node.state.archives import (
+    ARCHIVE_PREFIX,
+    NO_ARCHIVE,
+    describe_archive_conflict,
+    encode_archive_url,
+    list_archives,
+)
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.reconciliation import list_supplied_weights
 from coframe.node.state.records import Records
@@ -50,6 +57,22 @@ class LedgerCatalog:
         values[key] = value
         return get_longest_retention(values, peers.node_count), get_presumed_retention(values, peers.node_count)
 
+    async def _exchange_archive(self) -> tuple[bool, str | None]:
+        """Publish this node's archive. Return whether all nodes can read an evicted blob, and any known conflict."""
+        peers, values = self._blobs.peers, await self._metadata.get_prefix(ARCHIVE_PREFIX)
+        key = f"{ARCHIVE_PREFIX}{peers.node_index}"
+        value = encode_archive_url(self._blobs.options.archive_url)
+        if values.get(key) != value and (values or value != NO_ARCHIVE):
+            with suppress(RefusalError):  # A pool whose metadata is full still needs its repair.
+                await self._metadata.transact({key: values.get(key)}, {key: value})
+        archives = list_archives(values | {key: value}, peers.node_count)
+        conflict = describe_archive_conflict(archives, peers.node_index)
+        if conflict is None and value != NO_ARCHIVE and None in archives:
+            # A node of an earlier release publishes nothing, and full disks must not stop the rounds during an upgrade.
+            is_upgrading = not await self._check_report_eviction()
+            return is_upgrading and self._blobs.directory.space.is_space_requested(), None
+        return conflict is None, conflict
+
     async def _exchange_expired_round(self, round_number: int) -> int:
         """Record that the rounds up to ``round_number`` have expired, and return the newest that ever has."""
         value = await self._metadata.get(EXPIRED_ROUND_KEY)
@@ -82,6 +105,7 @@ class LedgerCatalog:
             if number is not None and number <= state.head.number:
                 blobs_in_use.add((await self._records.get_revision(state, number)).weights)
         retention_round_count, presumed_retention_round_count = await self._exchange_retention()
+        may_evict, archive_conflict = await self._exchange_archive()
         progress = PoolProgress(
             state.round_number,
             state.ended_round_number,
@@ -90,6 +114,8 @@ class LedgerCatalog:
             retention_round_count,
             may_evict_reports=await self._check_report_eviction(),
             presumed_retention_round_count=presumed_retention_round_count,
+            may_evict=may_evict,
+            archive_conflict=archive_conflict,
         )
         return replace(progress, deleted_round_count=await self._exchange_expired_round(progress.expired_round_count))
 

@@ -257,10 +257,10 @@ class PieceDirectory:
         fsync_directory(self._create_round_directory(piece))  # The writer may not have reached its own.
         return True
 
-    def store_piece(self, piece: Piece, data: Bytes) -> None:
+    def store_piece(self, piece: Piece, data: Bytes, may_use_reserve: bool = True) -> None:
         """Durably store this node's piece of the blob whose content is ``data``."""
         if not self.confirm_piece(piece):
-            self.write_piece(piece, data)
+            self.write_piece(piece, data, may_use_reserve)
 
     def has_wrong_shard(self, shard: Piece, data: Bytes) -> bool:
         """Return whether ``shard`` passes its checksums, but does not encode ``data``."""
@@ -270,18 +270,18 @@ class PieceDirectory:
                 return True
         return False
 
-    def write_piece(self, piece: Piece, data: Bytes) -> None:
+    def write_piece(self, piece: Piece, data: Bytes, may_use_reserve: bool = True) -> None:
         """Like ``store_piece``, but it replaces an existing file."""
         transfer_id = create_transfer_id()
         checksums = []
         try:
-            self.begin_piece(piece, transfer_id, may_use_reserve=True)
+            self.begin_piece(piece, transfer_id, may_use_reserve)
             for stripe_index in range(count_stripes(piece.blob)):
                 stripe = get_stripe(data, piece, stripe_index)
                 [chunk] = encode_chunks(stripe, piece.data_shard_count, [self.node_index])
                 if not piece.is_full_copy:
                     checksums.append(piece.compute_checksum(self.node_index, stripe_index, chunk))
-                self.write_chunk(piece, transfer_id, stripe_index, chunk, may_use_reserve=True)
+                self.write_chunk(piece, transfer_id, stripe_index, chunk, may_use_reserve)
             self.commit_piece(piece, transfer_id, checksums)
         finally:
             self.discard_partial_piece(piece, transfer_id)

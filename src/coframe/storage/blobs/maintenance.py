@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import Protocol
 import structlog
 from msgspec import UNSET
 
+from coframe.concurrency.tasks import start_task
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.status import MaintenanceStatus
@@ -33,6 +35,7 @@ from coframe.storage.clock import get_unix_time_ms
 PASS_INTERVAL_S = 1.0
 COLLECTION_INTERVAL_S = 10.0
 PASS_DURATION_S = 2.0  # After this long, a pass over many rounds looks for newer work.
+TRANSFER_WAIT_S = 1.0  # A longer transfer to or from the archive continues beside the checks of the rounds.
 RETRY_DELAY_FACTOR = 10  # Listing unfinished rounds again takes at most a tenth of the time.
 MAX_LISTING_TIME_S = 0.05  # A longer listing has waited for a failing node.
 MAX_RETRY_DELAY_S = 60.0
@@ -55,6 +58,8 @@ class PoolProgress:
     may_evict_reports: bool = True  # Earlier releases count an evicted report as missing.
     # The longest that any node has published. The others may delete by it, so older submissions are not checked.
     presumed_retention_round_count: int = 0
+    may_evict: bool = True  # A node without the archive cannot read an evicted blob.
+    archive_conflict: str | None = None  # Names a node that has published another archive than this one.
 
     @property
     def expired_round_count(self) -> int:
@@ -122,9 +127,16 @@ class Maintenance:
         self._collection_time = 0.0
         self._report_eviction_time = time.monotonic() + REPORT_EVICTION_DELAY_S
         self._has_incomplete_listing = False
+        self._unevicted_rounds: set[int] = set()  # They were due for eviction while ``may_evict`` was false.
+        self._transfer: tuple[int, asyncio.Task[None]] | None = None  # A round number, and its archiving.
+        self._transfer_error: str | None = None  # Of the last transfer that has ended.
 
     async def run(self) -> None:
-        await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
+        try:
+            await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
+        finally:
+            if self._transfer is not None and self._transfer[1].cancel():
+                await asyncio.wait([self._transfer[1]])
 
     async def run_pass(self) -> MaintenanceStatus:
         """Check the pending rounds that are due, and report the status, also every second meanwhile."""
@@ -198,7 +210,8 @@ class Maintenance:
             await self._maintain_round(round_number, self._progress or progress)
         # A site that returns needs the report of its last round, so reports are the last data to be evicted for space.
         progress = self._progress or progress
-        if progress.round_number > progress.ended_round_number or not self._directory.space.is_space_requested():
+        has_other_work = progress.round_number > progress.ended_round_number or self._transfer is not None
+        if has_other_work or not self._directory.space.is_space_requested():
             self._postpone_report_eviction()
         elif time.monotonic() >= self._report_eviction_time:
             self._schedule_report_eviction(progress, 0)
@@ -208,6 +221,7 @@ class Maintenance:
 
     async def _report_status(self, checked_at_ms: int) -> MaintenanceStatus:
         checks, generation = self._checks.pending.values(), self._store.peers.generation
+        archive_conflict = self._progress.archive_conflict if self._progress else None
         status = MaintenanceStatus(
             checked_at_ms=checked_at_ms,
             is_repair_complete=all(check.is_repaired for check in checks),
@@ -218,7 +232,7 @@ class Maintenance:
             corrupt_count=self._corrupt_count,
             stored_bytes=sum(self._stored_bytes.values()),
             unarchived_bytes=sum(check.unarchived_bytes for check in checks),
-            last_error=next((check.error for check in checks if check.error), None),
+            last_error=next((check.error for check in checks if check.error), archive_conflict),
             tolerated_loss_count=self._checks.count_tolerated_losses(),
             generation=generation or UNSET,
         )
@@ -297,6 +311,9 @@ class Maintenance:
             for blob in previous.blobs_in_use ^ progress.blobs_in_use:
                 if blob.round_number <= progress.ended_round_number and (self._archiver or not blob.round_number):
                     checks.schedule_routine_check(blob.round_number)
+        while progress.may_evict and self._unevicted_rounds:
+            checks.schedule_routine_check(self._unevicted_rounds.pop())
+        self._collect_transfer()
         await self._find_damage(progress)
         live_nodes = set(self._store.peers.list_live_nodes())
         if self._has_incomplete_listing and len(live_nodes) >= self._store.peers.node_count:
@@ -401,6 +418,10 @@ class Maintenance:
 
     def _conclude_check(self, round_number: int, inventory: Inventory, check: RoundCheck) -> None:
         """The margin is known from here on, however long the archiving of the round takes."""
+        conflict = self._progress.archive_conflict if self._progress else None
+        if conflict and self._archiver is None and round_number and check.lost_count:
+            # The blobs may have been evicted. The nodes that have the archive report a loss.
+            check.missing_count, check.lost_count, check.error = check.missing_count + check.lost_count, 0, conflict
         check.is_checked, check.absent_nodes = inventory.is_complete, inventory.absent_nodes
         check.is_examined = inventory.has_majority and self._directory.node_index not in inventory.absent_nodes
         self._checks.record_check(round_number, check)
@@ -517,6 +538,9 @@ class Maintenance:
         unarchived_blobs = kept_blobs - archived_blobs
         is_suspect = round_number in self._checks.suspect_rounds
         is_evictable = age >= options.local_round_count or self._directory.space.is_space_requested()
+        if is_evictable and self._archiver is not None and not progress.may_evict:
+            is_evictable = False
+            self._unevicted_rounds.add(round_number)
         # The archive protects what it has. Still, a node restores its lost pieces of blobs that the nodes keep.
         local_blobs = {
             blob
@@ -536,27 +560,62 @@ class Maintenance:
         if archiver is None:
             return
 
-        await archiver.delete_blobs(round_number, blobs - retained_blobs)
-        is_expired = round_number <= progress.expired_round_count
-        if is_expired and not submissions and (reports := await archiver.list_records(round_number) - blobs):
-            await archiver.delete_blobs(round_number, await self._catalog.list_lost_submissions(round_number, reports))
-        uploaded_blobs = await archiver.upload_share(round_number, list(unarchived_blobs & readable_blobs))
-        check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
-        check.is_work_left |= bool(unarchived_blobs)
-        evictable_blobs = ((archived_blobs & kept_blobs) | uploaded_blobs) - progress.blobs_in_use
         # The report goes last, since only it tells what the nodes must keep while the archive is unreachable.
         is_report_evictable = is_evictable and round_number <= self._evicted_report_count and not unarchived_blobs
-        for piece in sorted(own_pieces, key=lambda piece: piece.blob.kind is BlobKind.RECORD):
-            if piece.blob in evictable_blobs and (
-                is_report_evictable if piece.blob.kind is BlobKind.RECORD else is_evictable
-            ):
-                await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
-                if piece.blob.kind is not BlobKind.RECORD:
-                    self._postpone_report_eviction()
+        due_pieces = [
+            piece
+            for piece in sorted(own_pieces, key=lambda piece: piece.blob.kind is BlobKind.RECORD)
+            if piece.blob in kept_blobs
+            and piece.blob not in progress.blobs_in_use
+            and (is_report_evictable if piece.blob.kind is BlobKind.RECORD else is_evictable)
+        ]
+        is_expired = round_number <= progress.expired_round_count
+
+        async def archive_round(archiver: Archiver = archiver) -> None:
+            await archiver.delete_blobs(round_number, blobs - retained_blobs)
+            if is_expired and not submissions and (reports := await archiver.list_records(round_number) - blobs):
+                lost_submissions = await self._catalog.list_lost_submissions(round_number, reports)
+                await archiver.delete_blobs(round_number, lost_submissions)
+            uploaded_blobs = await archiver.upload_share(round_number, list(unarchived_blobs & readable_blobs))
+            check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
+            for piece in due_pieces:
+                if piece.blob in archived_blobs or piece.blob in uploaded_blobs:
+                    await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
+                    if piece.blob.kind is not BlobKind.RECORD:
+                        self._postpone_report_eviction()
+
+        check.is_work_left |= bool(unarchived_blobs)
+        if is_expired or unarchived_blobs or due_pieces:
+            await self._run_transfer(round_number, archive_round, check)
+        else:
+            await archive_round()  # It sends no request.
         if is_evictable:
             await run_disk_task(self._directory.delete_empty_directories, round_number)
         elif inventory.is_complete:
             await self._repairer.recode_blobs(self._list_degraded_blobs(kept_blobs, inventory), inventory, check)
+
+    async def _run_transfer(
+        self, round_number: int, archive_round: Callable[[], Coroutine[object, None, None]], check: RoundCheck
+    ) -> None:
+        """Start ``archive_round`` unless another transfer is running. No repair waits for a slow archive."""
+        self._collect_transfer()
+        if self._transfer is None:
+            self._transfer = round_number, (task := start_task(archive_round()))
+            if (await asyncio.wait([task], timeout=TRANSFER_WAIT_S))[0]:
+                self._transfer = self._transfer_error = None
+                task.result()
+                return
+        check.is_work_left, check.error = True, check.error or self._transfer_error
+
+    def _collect_transfer(self) -> None:
+        """The transfer has acted on an earlier listing and progress, so its round is checked again."""
+        if self._transfer is not None and self._transfer[1].done():
+            (round_number, task), self._transfer, self._transfer_error = self._transfer, None, None
+            self._checks.schedule_routine_check(round_number)
+            try:
+                task.result()
+            except RefusalError as error:
+                self._transfer_error = str(error)
 
     async def _refresh_progress(
         self, round_number: int, progress: PoolProgress, blobs: set[BlobRef], inventory: Inventory

@@ -1,6 +1,7 @@
 """The interface of the blob store. Each process of a node has one instance, and they share one directory."""
 
 import asyncio
+import os
 from collections.abc import Iterable
 from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from functools import partial
@@ -100,8 +101,8 @@ class BlobStore:
         if data is None:
             data, is_evicted = await self._fetch_blob(blob)
             if blob.kind is not BlobKind.SUBMISSION and not is_evicted:
-                with suppress(RefusalError):  # A full disk must not fail a read.
-                    await run_disk_task(self.directory.store_piece, Piece(blob, FULL_COPY), data)
+                with suppress(RefusalError):  # The copy is a cache: it leaves the reserve, and must not fail a read.
+                    await run_disk_task(self.directory.store_piece, Piece(blob, FULL_COPY), data, False)
         return data.toreadonly()
 
     async def get_local_path(self, blob: BlobRef) -> Path:
@@ -109,8 +110,11 @@ class BlobStore:
         await self._share_full_copy(blob, is_required=True)
         return self.directory.get_path(Piece(blob, FULL_COPY))
 
-    async def prepare_download(self, blob: BlobRef) -> bool:
-        """Return whether ``read_block`` can serve ``blob``. It cannot if it is evicted, or the disk has no room."""
+    async def prepare_download(self, blob: BlobRef, may_store_copy: bool = True) -> bool:
+        """Return whether ``read_block`` can serve ``blob``. A new copy needs room outside the reserve."""
+        path = self.directory.get_path(Piece(blob, FULL_COPY))
+        if not may_store_copy and not await asyncio.to_thread(os.path.exists, path):
+            return False
         return await self._share_full_copy(blob, is_required=False)
 
     async def read_block(self, blob: BlobRef, block_index: int) -> memoryview:
@@ -162,10 +166,12 @@ class BlobStore:
         def is_sufficient(replies: dict[int, Reply]) -> bool:
             return self._can_store(byte_count, _list_available_bytes(replies))
 
-        if is_sufficient(await self.peers.query_nodes(GetStatus(), None, is_sufficient, CAPACITY_TIMEOUT_S)):
+        replies = await self.peers.query_nodes(GetStatus(), None, is_sufficient, CAPACITY_TIMEOUT_S)
+        if is_sufficient(replies):
             return True
-        with suppress(RefusalError):
-            await run_compute_task(self.directory.space.request_space)
+        if len(_list_available_bytes(replies)) > self.peers.fault_tolerance:  # Without a majority, no eviction helps.
+            with suppress(RefusalError):
+                await run_compute_task(self.directory.space.request_space)
         return False
 
     async def count_spare_nodes(self, byte_count: int, node_indices: Iterable[int]) -> int:
@@ -236,7 +242,7 @@ class BlobStore:
         try:
             if not await run_disk_task(self.directory.verify_piece, piece):
                 data = await (self.read_blob(blob) if is_required else fetch_blob(self.peers, blob))
-                await run_disk_task(self.directory.store_piece, piece, data)
+                await run_disk_task(self.directory.store_piece, piece, data, is_required)
         except RefusalError:
             if is_required:
                 raise

@@ -1,0 +1,13 @@
+# Uploads that the archive never answered delayed repair
+
+**ID:** core-e 1. **Found by:** a model testing the core.
+
+**How it showed.** An S3 endpoint answered listings but no PUT. A node with an empty disk repaired one round every 122 s.
+
+**Cause.** One loop repaired each round and then awaited its uploads, so each unarchived round cost the request's timeout. A backoff would not cover an archive that is slow but works.
+
+**Fix.** The deletions, uploads and evictions of a round run as a task, one at a time. The loop waits 1 s for it, and then continues with the other rounds, whose transfers stay pending. A task that ends later has acted on an earlier listing, so its round is checked again, which also restores weights that a revert has begun to need.
+
+**Test.** `tests/storage/blobs/test_archive_faults.py::test_blocked_uploads_delay_no_repair` and `::test_weights_that_a_slow_transfer_evicts_return_for_a_revert`.
+
+**Cost.** During a long transfer the pending rounds are listed repeatedly, also in the archive, and the next transfer can start a second or more after the last has ended. The check of a round still waits for the read of an evicted report, of weights for a revert, and of an object that has failed a read.

@@ -1,0 +1,13 @@
+# The failure margin ignored a cut link between two nodes
+
+**ID:** core-e 3. **Found by:** a model testing the core.
+
+**How it showed.** A firewall dropped etcd's port between nodes 1 and 2. `pool status` allowed one more failure, and after the loss of node 0 no round ended.
+
+**Cause.** The margin counted the available nodes. Nothing checked that the remaining ones reach each other, and two etcd followers do not need their link until the leader fails.
+
+**Fix.** For a status that would allow a failure, each node reports on the new control endpoint `/links` which internal ports of the others it cannot reach: by its heartbeats, a ping of the peer port, and TCP connections to the supervisor and etcd ports. The margin is the largest number of failures that always leaves a fully connected majority, and the description names each broken link. `NodeHealth` is unchanged, since earlier releases refuse unknown fields.
+
+**Test.** `tests/node/test_links.py`.
+
+**Cost.** A status takes one more round of requests, and 2 s longer while a link drops packets. The margin is conservative: a cut supervisor port counts too. A proxy that accepts connections to the etcd port and forwards nothing is not detected, nor is a link between two nodes of 0.3.0 or older.

@@ -1,0 +1,111 @@
+"""Which nodes reach each other. Two followers do not use their etcd link until the leader fails, so it is probed."""
+
+import asyncio
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from itertools import combinations
+from typing import NamedTuple
+
+from coframe.concurrency.name_lookups import resolve_host
+from coframe.concurrency.timing import FAILURE_TIMEOUT_S
+from coframe.node.control import ControlClient, MissingEndpointError
+from coframe.node.runtime import NodeRuntime
+from coframe.protocol.encoding import Count, Message
+from coframe.protocol.errors import CoframeError
+from coframe.protocol.status import NodeStatus
+from coframe.storage.blobs.messages import Ping
+
+LINKS_PATH = "/links"
+PROBE_TIMEOUT_S = FAILURE_TIMEOUT_S  # Covers one retransmission of a SYN.
+
+
+class LinkReport(Message, frozen=True):
+    unreachable_ports: tuple[tuple[Count, Count], ...]  # Each has a node index and a port.
+
+
+class BrokenLink(NamedTuple):
+    source_index: int
+    target_index: int
+    port: int | None  # None if the source did not report its links.
+
+    def describe_failure(self) -> str:
+        if self.port is None:
+            return f"Node {self.source_index} has not reported whether it reaches the other nodes."
+        return f"Node {self.source_index} cannot reach port {self.port} of node {self.target_index}."
+
+
+async def probe_links(runtime: NodeRuntime, reachable_nodes: Collection[int]) -> LinkReport:
+    """``reachable_nodes`` answer this node's heartbeats. Their other internal ports are probed."""
+
+    async def list_unreachable_ports(node_index: int) -> list[tuple[int, int]]:
+        address = runtime.settings.nodes[node_index]
+        if node_index not in reachable_nodes:
+            return [(node_index, address.control_port)]
+        probes = {
+            address.peer_port: _answers_ping(runtime, node_index),
+            address.supervisor_port: _accepts_connection(address.host, address.supervisor_port),
+            address.etcd_peer_port: _accepts_connection(address.host, address.etcd_peer_port),
+        }
+        results = await asyncio.gather(*probes.values())
+        return [(node_index, port) for port, is_reachable in zip(probes, results, strict=True) if not is_reachable]
+
+    indices = [index for index in range(runtime.settings.node_count) if index != runtime.settings.node_index]
+    results = await asyncio.gather(*map(list_unreachable_ports, indices))
+    return LinkReport(tuple(item for items in results for item in items))
+
+
+async def _answers_ping(runtime: NodeRuntime, node_index: int) -> bool:
+    return bool(await runtime.blobs.peers.query_nodes(Ping(), [node_index], timeout_s=PROBE_TIMEOUT_S))
+
+
+async def _accepts_connection(host: str, port: int) -> bool:
+    async def connect_address(address: str) -> bool:
+        with suppress(OSError):
+            (await asyncio.open_connection(address, port))[1].close()
+            return True
+        return False
+
+    attempts: list[asyncio.Task[bool]] = []
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            attempts += [asyncio.create_task(connect_address(address)) for _, address in await resolve_host(host)]
+            while not any(attempt.done() and attempt.result() for attempt in attempts):
+                if not (pending := [attempt for attempt in attempts if not attempt.done()]):
+                    return False
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            return True
+    except OSError:
+        return False
+    finally:
+        for attempt in attempts:
+            attempt.cancel()
+
+
+async def fetch_broken_links(control: ControlClient, nodes: Sequence[NodeStatus]) -> list[BrokenLink]:
+    """Return the broken links among the available nodes. Releases before 0.4.0 lack the endpoint, and report none."""
+    indices = [node.index for node in nodes if node.is_available]
+
+    async def fetch_node_links(source_index: int) -> list[BrokenLink]:
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S + FAILURE_TIMEOUT_S):
+                report = await control.call(source_index, LINKS_PATH, LinkReport)
+        except MissingEndpointError:
+            return []
+        except (CoframeError, TimeoutError):
+            return [BrokenLink(source_index, index, None) for index in indices if index != source_index]
+        return [BrokenLink(source_index, index, port) for index, port in report.unreachable_ports if index in indices]
+
+    return [link for links in await asyncio.gather(*map(fetch_node_links, indices)) for link in links]
+
+
+def count_link_margin(nodes: Sequence[NodeStatus], broken_links: Collection[BrokenLink]) -> int:
+    """Return how many available nodes may fail, whichever they are, and leave a majority that all reach each other."""
+    indices, majority = [node.index for node in nodes if node.is_available], len(nodes) // 2 + 1
+
+    def has_connected_majority(remaining: Sequence[int]) -> bool:
+        return any(
+            not any(link.source_index in subset and link.target_index in subset for link in broken_links)
+            for subset in combinations(remaining, majority)
+        )
+
+    return sum(all(map(has_connected_majority, combinations(indices, size))) for size in range(majority, len(indices)))

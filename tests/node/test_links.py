@@ -1,0 +1,64 @@
+"""The failure margin of nodes that are all available, but do not all reach each other."""
+
+import socket
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from coframe.node.control import MissingEndpointError
+from coframe.node.dashboard.durability import assess_durability
+from coframe.node.dashboard.links import BrokenLink, LinkReport, fetch_broken_links, probe_links
+from coframe.protocol.errors import UnavailableError
+from coframe.protocol.nodes import NodeAddress
+from coframe.protocol.status import MaintenanceStatus, NodeHealth, NodeStatus
+
+HEALTH = NodeHealth(True, True, 0, 0, 0, 0, MaintenanceStatus(0, True, 0, 0, 0, 0, 0, 0, 0, None))
+
+
+def build_nodes(node_count: int) -> list[NodeStatus]:
+    return [NodeStatus(index, "", "follower", HEALTH) for index in range(node_count)]
+
+
+@pytest.mark.parametrize(
+    ("node_count", "pairs", "expected"),
+    [
+        (3, [], 1),
+        (3, [(1, 2)], 0),
+        (5, [(1, 2)], 1),
+        (5, [(1, 2), (1, 3), (1, 4)], 1),
+        (5, [(1, 2), (3, 4)], 0),
+        (7, [(1, 2)], 2),
+    ],
+)
+def test_margin_leaves_a_connected_majority(node_count, pairs, expected):
+    links = [BrokenLink(source_index, target_index, 2380) for source_index, target_index in pairs]
+    durability = assess_durability(build_nodes(node_count), 0, node_count // 2, None, links)
+    assert (durability.tolerated_failure_count, durability.is_degraded) == (expected, bool(pairs))
+    assert ("Node 1 cannot reach port 2380 of node 2." in durability.description) == bool(pairs)
+
+
+async def test_probe_names_each_unreachable_port():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as supervisor,
+        socket.create_server(("127.0.0.1", 0)) as etcd,
+        socket.socket() as reservation,
+    ):
+        reservation.bind(("127.0.0.1", 0))
+        supervisor_port, etcd_port, closed_port = (item.getsockname()[1] for item in (supervisor, etcd, reservation))
+        nodes = [
+            NodeAddress("127.0.0.1", 1, 2, 3, supervisor_port, closed_port if index == 1 else etcd_port)
+            for index in range(5)
+        ]
+        query_nodes = AsyncMock(side_effect=lambda _, indices, timeout_s: {} if indices == [2] else {indices[0]: None})
+        runtime = SimpleNamespace(
+            settings=SimpleNamespace(nodes=nodes, node_count=5, node_index=0),
+            blobs=SimpleNamespace(peers=SimpleNamespace(query_nodes=query_nodes)),
+        )
+        assert await probe_links(runtime, {1, 2, 4}) == LinkReport(((1, closed_port), (2, 2), (3, 3)))
+
+
+async def test_links_of_a_silent_node_count_as_broken_and_those_of_an_earlier_release_do_not():
+    replies = [MissingEndpointError("no endpoint"), UnavailableError("no reply"), LinkReport(((0, 2380), (3, 2380)))]
+    links = await fetch_broken_links(SimpleNamespace(call=AsyncMock(side_effect=replies)), build_nodes(3))
+    assert links == [BrokenLink(1, 0, None), BrokenLink(1, 2, None), BrokenLink(2, 0, 2380)]
