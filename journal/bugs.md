@@ -94,6 +94,11 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
 | core-d 4 | fixed | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py` |
 | core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](bug-revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
+| core-e 1 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
+| core-e 2 | fixed | [downloads-use-the-reserve](bug-downloads-use-the-reserve.md) | `node/test_download_copies.py`, `storage/blobs/test_uploads.py` |
+| core-e 3 | fixed | [margin-ignores-cut-links](bug-margin-ignores-cut-links.md) | `node/test_links.py` |
+| core-e 4 | fixed | [outage-evicts-local-rounds](bug-outage-evicts-local-rounds.md) | `storage/blobs/test_uploads.py` |
+| core-e 5 | fixed | [enabling-archive-reports-loss](bug-enabling-archive-reports-loss.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py` |
@@ -246,6 +251,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
 | repeated commands: enroll | fixed | [overlapping-enrollments](bug-overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
+| revert review 1 | fixed | [cancelled-revert-replaces-best-copy](bug-cancelled-revert-replaces-best-copy.md) | `node/cluster/test_reconciliation.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](bug-full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 4, lead 3 | fixed | [hung-api-workers](bug-hung-api-workers.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
@@ -308,6 +314,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | site 19, pilot 15 | fixed | [python-api-raises-numpy-errors](bug-python-api-raises-numpy-errors.md) | `model/test_export.py` |
 | site leads (--follow batches, --auditor-key) | fixed | [auditor-never-catches-up](bug-auditor-never-catches-up.md) | `administration/test_delta_access.py` |
 | site leads (join, rotate-key) | fixed | [interrupted-key-change](bug-interrupted-key-change.md) | `site/test_enrollment.py` |
+| site review 1 | open in part | [damaged-trace-suspends-site](bug-damaged-trace-suspends-site.md) | `site/test_damaged_trace.py` |
 | slow rejoin of a young cluster | fixed | [slow-rejoin](bug-slow-rejoin.md) | `node/test_catch_up.py`, `node/cluster/test_rejoin_transfer.py` |
 | SQLite WAL reset | fixed | [sqlite-log-bit-flip](bug-sqlite-log-bit-flip.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damage_sweep.py` |
 | start-check review 1, operator-d 1 | fixed | [start-check-trusts-stored-releases](bug-start-check-trusts-stored-releases.md) | `node/test_start_check.py` |
