@@ -542,11 +542,17 @@ class Maintenance:
             is_evictable = False
             self._unevicted_rounds.add(round_number)
         # The archive protects what it has. Still, a node restores its lost pieces of blobs that the nodes keep.
+        # Another node may have evicted its pieces early. It does not restore those, so they do not count as missing.
+        restorable_blobs = {
+            blob
+            for blob in kept_blobs
+            if is_suspect and not is_evictable and self._repairer.choose_code(blob, inventory)
+        }
         local_blobs = {
             blob
             for blob in kept_blobs
             if blob in progress.blobs_in_use
-            or (age < MIN_LOCAL_REPORT_COUNT if blob.kind is BlobKind.RECORD else is_suspect and not is_evictable)
+            or (age < MIN_LOCAL_REPORT_COUNT if blob.kind is BlobKind.RECORD else blob in restorable_blobs)
         }
         readable_blobs = {blob for blob in kept_blobs if count_tolerated_losses(inventory.holdings[blob]) >= 0}
         await self._repairer.repair_blobs(unarchived_blobs | local_blobs & readable_blobs, inventory, is_suspect, check)

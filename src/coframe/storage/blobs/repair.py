@@ -120,6 +120,11 @@ class Repairer:
     def is_blob_lost(self, blob: BlobRef, inventory: Inventory) -> bool:
         return count_tolerated_losses(inventory.holdings[blob]) < 0 and inventory.is_final
 
+    def choose_code(self, blob: BlobRef, inventory: Inventory) -> int | None:
+        """Return the code of the piece of ``blob`` that this node can add, if it lacks redundancy."""
+        at_rest_code = self._store.get_at_rest_piece(blob).data_shard_count
+        return choose_repair_code(inventory.holdings[blob], self._node_index, self._node_count, at_rest_code)
+
     async def repair_blobs(
         self, blobs: Iterable[BlobRef], inventory: Inventory, may_have_lost_pieces: bool, check: RoundCheck
     ) -> None:
@@ -133,8 +138,7 @@ class Repairer:
             if blob.kind is not BlobKind.SUBMISSION and blob.round_number == 0 and self._node_index not in holdings:
                 code = FULL_COPY if holdings else None  # Every node needs the configuration and the assets.
             elif inventory.is_complete or may_have_lost_pieces:
-                at_rest_code = self._store.get_at_rest_piece(blob).data_shard_count
-                code = choose_repair_code(holdings, self._node_index, self._node_count, at_rest_code)
+                code = self.choose_code(blob, inventory)
             is_added = code is not None and await self._add_piece(Piece(blob, code), holdings, check)
             self.repaired_count += is_added
             tolerated_count = count_tolerated_losses(select_serving_holdings(holdings, self._node_count))
