@@ -1,7 +1,11 @@
-"""The download cap of a replay's worker processes."""
+"""The download cap and the request count of a replay's worker processes."""
 
 from types import SimpleNamespace
 
+import pytest
+
+from coframe.node.rate_limits import CONCURRENT_REQUESTS
+from coframe.protocol.members import Role
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.sources import PoolSource, share_download_cap
 from coframe.site.link import Link
@@ -26,3 +30,26 @@ async def test_cap_is_divided_among_the_workers_that_evaluate_the_round(credenti
         recomputer._workers = [worker] * 8
         await recomputer.evaluate_submissions((context, None), ["first", "second"])
     assert [link.downlink.chunk_size for link in links] == [Link(None, 4).downlink.chunk_size] * 2
+
+
+@pytest.mark.parametrize("role", [Role.SITE, Role.AUDITOR])
+@pytest.mark.parametrize("thread_count", [2, 8, 32, 96])
+async def test_open_downloads_stay_below_the_request_limit_of_the_role(credentials, monkeypatch, role, thread_count):
+    source, window_sizes = PoolSource(credentials.identity, credentials.name, b"", NetworkSettings(), None), []
+
+    def evaluate_submissions(_context, _blobs, _queue, window_size, _worker_count):
+        window_sizes.append(window_size)
+        return {}, b""
+
+    async def read_blob(_):
+        return b""
+
+    context = SimpleNamespace(record=SimpleNamespace(config=0, base_weights=1), config=SimpleNamespace(assets=2))
+    worker = SimpleNamespace(evaluate_submissions=evaluate_submissions, kill=lambda: None, close=lambda: None)
+    monkeypatch.setattr("coframe.replay.recomputation.ReplayWorker", lambda *_: worker)
+    with Recomputer(read_blob, thread_count, source) as recomputer:
+        if role == Role.SITE:
+            recomputer.limit_downloads_for_site()
+        recomputer.start_workers(200)
+        await recomputer.evaluate_submissions((context, None), range(200))
+    assert 1 < sum(window_sizes) < CONCURRENT_REQUESTS[role]

@@ -16,6 +16,7 @@ from coframe.protocol.members import PoolIdentity
 from coframe.protocol.rounds import ZERO_DIGEST, Commitment
 from coframe.protocol.routing import AVOID_NODES_HEADER, PREFERRED_NODE_HEADER
 from coframe.protocol.signatures import SigningKey
+from coframe.replay.history_checks import locate_errors
 from coframe.site.credentials import Credentials
 from coframe.site.http_session import TCP_NOTSENT_LOWAT
 from coframe.site.link import MAX_UNSENT_BYTES, Link
@@ -371,3 +372,56 @@ async def test_answer_is_not_sent_again_once_its_challenge_has_ended(pool, nodes
     pool.results[1] = None
     async with asyncio.timeout(10):
         assert (await answering).challenge is None
+
+
+@pytest.mark.parametrize("is_other_process", [False, True])
+async def test_download_does_not_time_out_while_another_advances(pool, nodes, credentials, tmp_path, is_other_process):
+    async def cut_queued_download(name, request):
+        nonlocal failure_count
+        if name == "request" and queued.digest in request.path and failure_count < 4:
+            failure_count += 1
+            await other_client.download_blob(other)
+            request.transport.abort()
+
+    failure_count, queued, other = 0, pool.add_blob(DATA[:100]), pool.add_blob(DATA[:200])
+    for node in nodes:
+        node.on_point = cut_queued_download
+    link = other_link = Link()
+    if is_other_process:
+        other_link = Link()
+        with (tmp_path / "progress").open("w+b") as file:
+            for item in (link, other_link):
+                item.share_download_progress(file.fileno())
+    async with (
+        PoolClient(credentials, ClientOptions(retry_timeout_s=1e-6, link=link)) as client,
+        PoolClient(credentials, ClientOptions(link=other_link)) as other_client,
+    ):
+        assert await client.download_blob(queued) == DATA[:100]
+    assert failure_count == 4
+
+
+async def test_download_waits_for_as_long_as_the_node_sends_interim_replies(pool, nodes, client, monkeypatch):
+    async def queue_download(name, request):
+        if name == "request":
+            await wait_until(lambda: probe_count >= 3)
+
+    def report_interim_reply(_):
+        nonlocal probe_count
+        probe_count += 1
+        return -1.0
+
+    probe_count, nodes[0].on_point, client.connection.idle_timeout_s = 0, queue_download, 0
+    monkeypatch.setattr("coframe.site.watchdog.MAX_PROCESSING_S", 0)
+    monkeypatch.setattr("coframe.site.watchdog.measure_receive_idle_time", report_interim_reply)
+    assert await client.download_blob(pool.add_blob(DATA[:100])) == DATA[:100]
+    assert probe_count >= 3
+    assert [len(node.targets) for node in nodes] == [1, 0, 0]
+
+
+async def test_lasting_rate_limit_is_no_difference_of_a_replay(credentials):
+    async def refuse_request(_):
+        raise RefusalError(Reason.RATE_LIMITED, "16 requests are open")
+
+    async with PoolClient(credentials, ClientOptions(retry_timeout_s=0)) as client:
+        with pytest.raises(UnavailableError, match=r"^rate_limited: "), locate_errors("round 1"):
+            await client.connection.run_operation(refuse_request)

@@ -89,8 +89,9 @@ class RefusalError(CoframeError):
 class UnavailableError(RefusalError):
     """The coordinator could not complete an operation. A write may still have taken effect; retry it."""
 
-    def __init__(self, message: str) -> None:
-        super().__init__(Reason.UNAVAILABLE, message)
+    def __init__(self, message: str, reason: Reason = Reason.UNAVAILABLE) -> None:
+        """``reason`` must be retryable."""
+        super().__init__(reason, message)
         self.args = (message,)
 
 

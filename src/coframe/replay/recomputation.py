@@ -1,6 +1,8 @@
 """Runs the revision function of an ended round on this machine, for replay and for ``pool explain``."""
 
 import asyncio
+import os
+import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -20,6 +22,7 @@ from coframe.replay.worker import ReplayWorker, read_submission
 MEMORY_PER_THREAD = 1 << 30  # Ample for a worker process with a model of 20 million parameters.
 MAX_WINDOW_SIZE = 3
 MAX_DOWNLOAD_COUNT = 60  # Below the number of requests that an API worker lets an auditor have open.
+MAX_SITE_DOWNLOAD_COUNT = 8  # Half of a site's limit, which its daemon shares.
 CACHED_BLOB_COUNT = 6  # A round's configuration, assets, base, best and new weights, and one spare.
 
 T = TypeVar("T")
@@ -43,6 +46,14 @@ def _choose_thread_count() -> int:
     return max(1, min(count_available_cores(), get_available_memory() // MEMORY_PER_THREAD))
 
 
+def _create_shared_file() -> int:
+    """Return the descriptor of an anonymous file. A Python built for an old C library lacks ``memfd_create``."""
+    if hasattr(os, "memfd_create"):
+        return os.memfd_create("coframe")
+    with tempfile.TemporaryFile() as file:
+        return os.dup(file.fileno())
+
+
 class Recomputer:
     """A thread pool and a blob reader. It serves one round at a time, and reuses memory from one to the next.
 
@@ -59,6 +70,8 @@ class Recomputer:
         self._blob_cache: TaskCache[BlobRef, Bytes] = TaskCache(CACHED_BLOB_COUNT)
         self._loader = ContextLoader(self.read_cached_blob, self.run_in_thread)
         self._workers: list[ReplayWorker] = []
+        self._max_download_count = MAX_DOWNLOAD_COUNT
+        self._progress_descriptor: int | None = None
         self._partial_sum: PartialSum | None = None
 
     def __enter__(self) -> Self:
@@ -70,6 +83,8 @@ class Recomputer:
         self._executor.shutdown(cancel_futures=True)
         for worker in self._workers:
             worker.close()
+        if self._progress_descriptor is not None:
+            os.close(self._progress_descriptor)
 
     async def read_cached_blob(self, blob: BlobRef, verified_content: Bytes | None = None) -> Bytes:
         """Read a blob that the next round may need too. ``verified_content`` replaces the read."""
@@ -89,11 +104,17 @@ class Recomputer:
         """A site cannot read them. From now on, only ``compute_update`` gives the nodes' result."""
         self._loader.reads_withheld = False
 
+    def limit_downloads_for_site(self) -> None:
+        """Call it before ``start_workers``."""
+        self._max_download_count = MAX_SITE_DOWNLOAD_COUNT
+
     def start_workers(self, submission_count: int) -> None:
         """Use up to one worker process for each submission from now on, if there is a source."""
         if self._source is not None and self.thread_count > 1:
-            for index in range(len(self._workers), min(self.thread_count, submission_count)):
-                self._workers.append(ReplayWorker(self._source, index))
+            if self._progress_descriptor is None:
+                self._progress_descriptor = _create_shared_file()
+            for index in range(len(self._workers), min(self.thread_count, submission_count, self._max_download_count)):
+                self._workers.append(ReplayWorker(self._source, index, self._progress_descriptor))
 
     async def start_round(self, record: RoundRecord, secret: str, is_for_verdicts: bool = False) -> RoundComputation:
         """``record`` has the round's penalties."""
@@ -119,7 +140,8 @@ class Recomputer:
     async def _evaluate_in_workers(self, context: RoundContext, submissions: Sequence[Submission]) -> Evaluations:
         references = context.record.config, context.config.assets, context.record.base_weights
         blobs = {blob: await self.read_cached_blob(blob) for blob in references}
-        window_size = max(1, min(MAX_WINDOW_SIZE, min(MAX_DOWNLOAD_COUNT, len(submissions)) // len(self._workers)))
+        download_count = min(self._max_download_count, len(submissions))
+        window_size = max(1, min(MAX_WINDOW_SIZE, download_count // len(self._workers)))
         queue = iter(list(submissions))  # A list's iterator is thread-safe.
         workers = self._workers[: len(submissions)]
         shares = await asyncio.gather(

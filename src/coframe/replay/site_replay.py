@@ -56,6 +56,7 @@ class SiteReplay:
         if is_complete:
             await self._check_newest_rounds(history)
         recomputer.omit_withheld_episodes()
+        recomputer.limit_downloads_for_site()
         self._previous = await self._fetch_previous_extract(history)
         for index, result in enumerate(signed.message for signed in history.results):
             with locate_errors(f"round {result.round_number}"):

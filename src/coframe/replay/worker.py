@@ -36,6 +36,7 @@ PIPE_SIZE = 1 << 20
 class _Setup(Message, frozen=True):
     source: BlobSource
     worker_index: int
+    progress_descriptor: int
 
 
 class _StartRound(Message, frozen=True, tag=True):
@@ -77,17 +78,19 @@ async def read_submission(read_blob: BlobReader, submission: Submission) -> tupl
 class ReplayWorker:
     """The parent's handle. Its methods block, and one thread at a time may use it."""
 
-    def __init__(self, source: BlobSource, worker_index: int) -> None:
+    def __init__(self, source: BlobSource, worker_index: int, progress_descriptor: int) -> None:
+        """All workers of a replay record their downloads' progress in the file ``progress_descriptor``."""
         self._process = subprocess.Popen(
             build_module_command(__name__),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             pipesize=PIPE_SIZE,
+            pass_fds=[progress_descriptor],
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         )
         assert self._process.stdin is not None and self._process.stdout is not None
         self._requests, self._replies = self._process.stdin, self._process.stdout
-        _write_frames(self._requests, [encode_message(_Setup(source, worker_index))])
+        _write_frames(self._requests, [encode_message(_Setup(source, worker_index, progress_descriptor))])
 
     def evaluate_submissions(
         self,
@@ -204,6 +207,7 @@ async def _serve_requests(requests: IO[bytes], replies: IO[bytes]) -> None:
 
     tasks: set[asyncio.Task[None]] = set()
     setup, link = decode_message(await read_frame(), _Setup), Link()
+    link.share_download_progress(setup.progress_descriptor)
     async with open_source(setup.source, setup.worker_index, link) as read_blob:
         evaluator = _Evaluator(read_blob, replies)
         while True:

@@ -87,7 +87,7 @@ class Attempt:
         self._active_at = time.monotonic()
         self._local_wait_count = 0
         self.upload_duration_s = 0.0  # What a failover would have to repeat.
-        self.has_download_advanced = False  # Whether the next attempt resumes at a later offset.
+        self.is_download = False  # Whether the current request reads a blob.
         self.expected_wait_s = 0.0
         self.tcp_socket: socket.socket | None = None  # Of the current request.
         self._transport: asyncio.Transport | None = None
@@ -102,6 +102,7 @@ class Attempt:
         """Return the decoded reply, or None if it is empty. Raises ``RefusalError`` for an error reply."""
         exchange = Exchange(self.node_index, request.method, request.target, request.message, time.monotonic())
         self.tcp_socket = self._transport = None
+        self.is_download = request.receive_chunk is not None
         token = transport_observer.set(self._record_transport)
         try:
             await self._run_exchange(request, exchange)
@@ -195,10 +196,7 @@ class Attempt:
         if is_success and request.receive_chunk is not None:
             if request.range_start and response.status != 206:
                 raise UnavailableError(f"the reply to a Range request has status {response.status}, expected 206")
-            try:
-                await self._read_chunks(response, request.receive_chunk, exchange)
-            finally:
-                self.has_download_advanced |= exchange.received_bytes > 0
+            await self._read_chunks(response, request.receive_chunk, exchange, is_blob=True)
             return
         content = bytearray()
 
@@ -227,13 +225,19 @@ class Attempt:
             self._client.idle_timeout_s = min(max(share_s, MIN_IDLE_S), MAX_IDLE_S)
 
     async def _read_chunks(
-        self, response: aiohttp.ClientResponse, receive_chunk: Callable[[bytes], None], exchange: Exchange
+        self,
+        response: aiohttp.ClientResponse,
+        receive_chunk: Callable[[bytes], None],
+        exchange: Exchange,
+        is_blob: bool = False,
     ) -> None:
         # Unlike readany, readchunk does not copy the buffered chunks into one.
         while not response.content.at_eof():
             chunk, _ = await response.content.readchunk()
             exchange.received_bytes += len(chunk)
             await self._wait_locally(self._link.downlink.wait_for_bytes(len(chunk)))
+            if is_blob and chunk:
+                self._link.record_download_progress()
             receive_chunk(chunk)
 
     async def _wait_locally(self, delay: Awaitable[None]) -> None:

@@ -108,7 +108,10 @@ class Connection(ClientState):
             if all(isinstance(errors.get(url), ProxyLimitError) for url in self.node_urls):
                 raise RefusalError(Reason.REQUEST_TOO_LARGE, failure.message)
             failed_at = time.monotonic()
-            if first_failure_at is None or attempt.has_download_advanced:
+            # A node queues downloads, so this one may wait for the others that share the link.
+            if first_failure_at is None or (
+                attempt.is_download and self.options.link.has_download_advanced(first_failure_at)
+            ):
                 first_failure_at = failed_at
             self._check_retry_timeout(failed_at - first_failure_at, failure, errors)
             if failed_at - first_failure_at >= LASTING_FAILURE_S:
@@ -133,9 +136,7 @@ class Connection(ClientState):
                 logger.warning("no node is available; retrying", duration_s=round(duration_s), cause=causes)
         elif duration_s >= timeout_s:
             message = f"no node completed the request within {timeout_s:g} s ({causes})"
-            if failure.reason == Reason.UNAVAILABLE:
-                raise UnavailableError(message)
-            raise RefusalError(failure.reason, message)
+            raise UnavailableError(message, failure.reason)
 
     async def _should_leave_node(self, node_index: int, failure: RefusalError, node_failure_count: int) -> bool:
         """A node that may be ready gets a second attempt: an upload resumes only on the node that has its bytes."""

@@ -1,6 +1,8 @@
-"""A client's bandwidth caps."""
+"""A client's bandwidth caps, and the progress of its downloads."""
 
 import asyncio
+import mmap
+import os
 import time
 
 MAX_CHUNK_BYTES = 1 << 20
@@ -11,6 +13,7 @@ BURST_DURATION_S = 0.05
 UNSENT_DURATION_S = 0.5
 MIN_UNSENT_BYTES = 1 << 16
 MAX_UNSENT_BYTES = 1 << 19  # A failover sends these again.
+_TIMESTAMP_BYTES = 8
 
 
 class RateLimiter:
@@ -43,3 +46,16 @@ class Link:
         # A capped upload would otherwise fill the send buffer for many seconds before it notices a dead node.
         byte_count = MAX_UNSENT_BYTES if uplink_mbit_s is None else int(uplink_mbit_s * 1e6 / 8 * UNSENT_DURATION_S)
         self.max_unsent_bytes = min(max(byte_count, MIN_UNSENT_BYTES), MAX_UNSENT_BYTES)
+        self._downloaded_at = memoryview(bytearray(_TIMESTAMP_BYTES)).cast("d")
+
+    def share_download_progress(self, descriptor: int) -> None:
+        """Store the time in the file ``descriptor``, which the other processes of this command map too."""
+        os.ftruncate(descriptor, _TIMESTAMP_BYTES)
+        self._downloaded_at = memoryview(mmap.mmap(descriptor, _TIMESTAMP_BYTES)).cast("d")
+
+    def record_download_progress(self) -> None:
+        self._downloaded_at[0] = time.monotonic()
+
+    def has_download_advanced(self, since: float) -> bool:
+        """Return whether any download has received a byte after the ``time.monotonic`` value ``since``."""
+        return self._downloaded_at[0] > since

@@ -13,7 +13,7 @@ from coframe.site.http_session import measure_receive_idle_time
 from coframe.site.node_monitor import GRACE_PERIOD_S
 
 PROBE_INTERVAL_S = 0.5
-MAX_PROCESSING_S = 120.0  # The idle timeout while the node sends interim replies.
+MAX_PROCESSING_S = 120.0  # The idle timeout while the node sends interim replies, except in a download.
 MAX_UPLOAD_EXTRA_TIMEOUT_S = 3.0
 SLOW_NODE_GRACE_S = 2.0  # For a body in progress. A slow node gets no new work, so it can often finish this.
 
@@ -56,9 +56,9 @@ class Watchdog:
             await asyncio.sleep(PROBE_INTERVAL_S)
             idle_s = attempt.get_idle_duration()
             timeout_s = attempt.expected_wait_s + self.client.idle_timeout_s * timeout_factor
-            if idle_s >= timeout_s and (
-                idle_s >= MAX_PROCESSING_S or measure_receive_idle_time(attempt.tcp_socket) >= timeout_s
-            ):
+            # A download gets interim replies only in the node's queue, where a retry would lose its position.
+            is_overdue = idle_s >= MAX_PROCESSING_S and not attempt.is_download
+            if idle_s >= timeout_s and (is_overdue or measure_receive_idle_time(attempt.tcp_socket) >= timeout_s):
                 return IdleConnectionError(f"the connection carried no byte for {idle_s:.1f} s")
             # A transfer that advances is probed too: the reply says whether the node is slow.
             extra_timeout_s = min(attempt.upload_duration_s, MAX_UPLOAD_EXTRA_TIMEOUT_S)
