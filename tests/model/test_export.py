@@ -67,11 +67,22 @@ def test_two_cameras_and_a_state_vector_match_the_integer_model(tmp_path):
         model.encode_frames(frames)
     with pytest.raises(ShapeError, match="expected a list of 2 arrays"):
         model.encode_frames(frames[0], states)
+    for cameras, state in ([frames[0], frames[1][0]], states[0, 0]), ([frames[0][0, 0], frames[1][0, 0]], states):
+        full_cameras = [np.broadcast_to(camera, (4, 7, *camera.shape[-3:])) for camera in cameras]
+        expected = model.encode_frames(full_cameras, np.broadcast_to(state, states.shape))
+        np.testing.assert_array_equal(model.encode_frames(cameras, state), expected)
+    for cameras in (None, [frames[0], None], [frames[0], [[[0, 0, 0]]]], [frames[0], frames[1][:3]]):
+        with pytest.raises(ShapeError):
+            model.encode_frames(cameras, states)
+    for wrong_states in (states[:3], states[..., :1], 0.0):
+        with pytest.raises(ShapeError):
+            model.encode_frames(frames, wrong_states)
 
 
+@pytest.mark.parametrize("depths", [(3, 8, 1), (1, 1, 1)])
 @pytest.mark.parametrize("activation", ["relu", "leaky_relu"])
-def test_deep_model_equals_the_integer_model(tmp_path, activation):
-    config, path = ModelConfig(256, 16, 128, Architecture(3, 8, 1, activation=activation)), tmp_path / "model"
+def test_model_of_any_depth_equals_the_integer_model(tmp_path, activation, depths):
+    config, path = ModelConfig(256, 16, 128, Architecture(*depths, activation=activation)), tmp_path / "model"
     weights, raw = initialize_weights(config, 0), generate_raw_episodes(99, 64)
     weights = train(
         config, Recipe(20), weights, EpisodeSource(generate_mixed_episodes(STEM, [0], 16)).sample_transitions(1280, b"")

@@ -1,7 +1,7 @@
-"""The public Python API: encode frames and predict with an exported revision, in float32."""
+"""The public Python API: encode frames and predict with an exported revision. Results are float32."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -13,7 +13,6 @@ from coframe.model.formats import BIAS_INPUT, INT16_LIMIT, LEAK_SHIFT, STEM_LIMI
 from coframe.model.layout import LATENT_WIDTH, Part
 from coframe.model.stem import CameraFrames, EncoderMap, prepare_pixels, quantize_actions
 from coframe.protocol.errors import CoframeError, IntegrityError
-from coframe.protocol.model_config import Architecture
 from coframe.protocol.releases import UPGRADE_ADVICE
 
 Float32Array = NDArray[np.float32]
@@ -45,6 +44,22 @@ def _convert_array(name: str, values: ArrayLike, dtype: type[np.generic] | None 
     return array
 
 
+def _broadcast_axes(subject: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
+    try:
+        return np.broadcast_shapes(*shapes)
+    except ValueError as error:
+        actual = " and ".join(map(str, shapes))
+        raise ShapeError(f"{subject} have the leading axes {actual}, expected axes that broadcast") from error
+
+
+def _broadcast_cameras(frames: CameraFrames) -> list[NDArray[np.uint8]]:
+    inputs = frames if isinstance(frames, Sequence) else [frames]
+    cameras = [_convert_array(f"the frames of camera {index}", camera) for index, camera in enumerate(inputs)]
+    shape = _broadcast_axes("the cameras", *(camera.shape[:-3] for camera in cameras))
+    # `resize_frames` refuses a camera with fewer than 3 axes.
+    return [np.broadcast_to(camera, shape + camera.shape[-3:]) if camera.ndim >= 3 else camera for camera in cameras]
+
+
 def _count_layers(tensors: Mapping[str, Float32Array], part: Part) -> int:
     return sum(name.startswith(part) and name.endswith(".bias") for name in tensors)
 
@@ -62,17 +77,10 @@ class WorldModel:
         self.tensors, self.metadata = tensors, metadata
         has_encoder = "stem.encoder.model" in tensors
         self._encoder = EncoderMap.from_tensors(tensors, "stem.encoder.", thread_count=0) if has_encoder else None
-        # Rounding errors grow with the depth. Beyond the presets', only the integer model's own rounding keeps the
+        # Rounding errors grow with the depth and the weights, so only the integer model's own rounding keeps the
         # tolerance of docs/model.md. That needs exact sums, and so float64.
-        presets = Architecture()
-        self._is_exact = (
-            _count_layers(tensors, "encoder") > presets.encoder_depth + 1
-            or _count_layers(tensors, "predictor") > presets.predictor_depth + 1
-        )
         self._weights: dict[str, Any] = {
-            name: tensor.astype(np.float64) if self._is_exact else tensor
-            for name, tensor in tensors.items()
-            if name.endswith(".weight")
+            name: tensor.astype(np.float64) for name, tensor in tensors.items() if name.endswith(".weight")
         }
 
     @classmethod
@@ -110,16 +118,17 @@ class WorldModel:
 
     def compute_features(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
         """Map the arguments of `encode_frames` to the stem's features [..., feature]."""
-        weight = self._weights["stem.frame.weight"]
+        weight, frames = self._weights["stem.frame.weight"], _broadcast_cameras(frames)
         if self._encoder is None:
             pixels = prepare_pixels(frames, self.camera_count, (weight.shape[1] // self.camera_count, weight.shape[2]))
         else:
             pixels = self._encoder.compute_levels(frames)
         features = _apply_weight(pixels, weight) + self.tensors["stem.frame.bias"]
         state_values = np.empty((*pixels.shape[:-1], 0)) if states is None else _convert_array("states", states)
-        check_shape("states", state_values, (*pixels.shape[:-1], self.state_width))
+        check_shape("states", state_values, (*state_values.shape[:-1], self.state_width))
+        _broadcast_axes("frames and states", pixels.shape[:-1], state_values.shape[:-1])
         if self.state_width:
-            features += self._project_vectors("state", state_values)
+            features = features + self._project_vectors("state", state_values)
         return self._round_values(features, _FEATURE_LIMIT)
 
     def encode_frames(self, frames: CameraFrames, states: ArrayLike | None = None) -> Float32Array:
@@ -144,13 +153,7 @@ class WorldModel:
         current = _convert_latents(latents)
         features = self._project_vectors("action", _convert_array("actions", actions))
         features = self._round_values(features, _FEATURE_LIMIT)
-        try:
-            shape = np.broadcast_shapes(current.shape[:-1], features.shape[:-1])
-        except ValueError as error:
-            raise ShapeError(
-                f"latents and actions have the leading axes {current.shape[:-1]} and {features.shape[:-1]}, "
-                "expected axes that broadcast"
-            ) from error
+        shape = _broadcast_axes("latents and actions", current.shape[:-1], features.shape[:-1])
         inputs = np.concatenate([np.broadcast_to(part, (*shape, part.shape[-1])) for part in (current, features)], -1)
         increments = self._run_layers("predictor", inputs)
         return (current + increments).clip(-_ACTIVATION_LIMIT, _ACTIVATION_LIMIT)
@@ -171,8 +174,7 @@ class WorldModel:
         return _apply_weight(quantize_actions(values, center, scale, f"{kind}s"), self._weights[f"stem.{kind}.weight"])
 
     def _round_values(self, values: Float32Array, limit: float) -> Float32Array:
-        if self._is_exact:
-            values = (np.floor(values * BIAS_INPUT + 0.5) / BIAS_INPUT).astype(np.float32)
+        values = (np.floor(values * BIAS_INPUT + 0.5) / BIAS_INPUT).astype(np.float32)
         return values.clip(-limit, limit)
 
     def _run_layers(self, part: Part, values: Float32Array) -> Float32Array:
@@ -181,7 +183,7 @@ class WorldModel:
         for position in range(layer_count):
             if position:
                 leak = _NEGATIVE_SLOPES[self.metadata["activation"]] * values
-                values = np.maximum(values, np.floor(leak * BIAS_INPUT) / BIAS_INPUT if self._is_exact else leak)
+                values = np.maximum(values, np.floor(leak * BIAS_INPUT) / BIAS_INPUT)
             values = _apply_weight(values, self._weights[f"{part}.{position}.weight"])
             values = self._round_values(values + self.tensors[f"{part}.{position}.bias"], _ACTIVATION_LIMIT)
         return values
