@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import numpy as np
+import psutil
 import pytest
 import safetensors.numpy
 from matplotlib import cbook
@@ -25,7 +26,7 @@ from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site import encoder_process
 from coframe.site.credentials import load_credentials
 from coframe.site.encoder_process import IsolatedEncoder
-from coframe.site.logs import LogOptions, open_logs, read_public_data
+from coframe.site.logs import LogError, LogOptions, open_logs, read_public_data
 from coframe.site.pool_cache import PoolCache
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs
@@ -272,3 +273,26 @@ def test_encoder_process_that_hangs_or_crashes_is_replaced(monkeypatch, signal_n
     child = encoder._ensure_process()._process
     del encoder
     assert child.returncode is not None
+
+
+def test_rescans_and_failed_indexing_use_one_encoder_process(tmp_path):
+    logs = open_logs(write_logs(tmp_path / "logs"), options := LogOptions(camera="top", frame_size=(8, 8)))
+    _, stem, _ = read_public_data(logs, MODEL_PRESETS["small"], None, FrameEncoder(build_tiling_model(1)))
+    earlier_children, references = set(psutil.Process().children()), []
+    with closing(SiteLogs(tmp_path, SiteSettings(logs.path, logs=options, rescan_interval_h=0))) as site_logs:
+        for _ in range(2):
+            references.append(site_logs.select_stem(type(stem).from_tensors(stem.to_tensors())))
+            site_logs.rescan_if_due()
+        logs.path.rename(tmp_path / "unmounted")
+        for call in (site_logs.rescan_if_due, lambda: site_logs.select_stem(stem)):
+            with pytest.raises(LogError) as error:
+                call()
+            references.append(error)
+        assert len(set(psutil.Process().children()) - earlier_children) == 1
+
+
+def test_process_that_fails_to_load_the_encoder_is_stopped():
+    earlier_children = set(psutil.Process().children())
+    with pytest.raises(EncoderError) as error:
+        IsolatedEncoder(b"not a model", (8, 8)).load()
+    assert error.traceback and set(psutil.Process().children()) <= earlier_children

@@ -1,6 +1,9 @@
 import json
+import subprocess
+import sys
 
 import pytest
+import safetensors.numpy
 
 from coframe.model.world_model import WorldModel
 from coframe.protocol.errors import CoframeError
@@ -37,3 +40,7 @@ def test_pool_and_bundle_export_the_same_revisions(tmp_path):
     assert genesis[2] != head[2]
     assert export_revision("--bundle", tmp_path / "bundle") == head
     assert export_revision("--bundle", tmp_path / "bundle", "--revision", 0) == genesis
+    command = sys.executable, "-m", "coframe", "model", "export", "/dev/stdout", "--bundle", tmp_path / "bundle"
+    result = subprocess.run(command, capture_output=True, check=True, timeout=120)
+    assert safetensors.numpy.load(result.stdout)["encoder.0.weight"].tobytes() == head[2]
+    assert b"Wrote revision 1" in result.stderr

@@ -13,6 +13,7 @@ from structlog.testing import capture_logs
 from coframe.aggregation.payload import get_frame
 from coframe.alignment.frames import fold_rotation, generate_frame
 from coframe.audit.disclosure import DisclosureError
+from coframe.model.frame_encoder import EncoderError
 from coframe.model.world_model import WorldModel
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.config_files import ConfigError
@@ -33,6 +34,7 @@ from coframe.site.state import HistoryEntry, SiteStore, read_history
 from coframe.site.status import read_status
 from coframe.site.work_directory import get_work_directory
 from tests.administration.live_pool import invoke_command
+from tests.logs.writers import write_random_logs
 from tests.site.mock_pool import wait_until
 from tests.site.user_files import USER_FILE_NAMES, write_user_files
 
@@ -290,3 +292,36 @@ async def test_missing_or_unusable_logs_end_the_daemon_at_the_start(site_directo
         await start_agent(site_directory, data=None)
     with pytest.raises(LogError, match="front_image"):
         await start_agent(site_directory, logs=LogOptions(camera="wrist"))
+
+
+@pytest.mark.parametrize("is_command", [False, True])
+def test_held_out_episodes_leave_the_transitions_that_a_long_recipe_requires(pool, tmp_path, pool_assets, is_command):
+    write_random_logs(path := tmp_path / "logs.hdf5", 12, 101)
+    config = replace(pool.config, recipe=replace(pool.config.recipe, local_steps=750))
+    settings = SiteSettings(path, disclosure=DisclosurePolicy(min_transition_count=720))
+    with closing(SiteLogs(tmp_path, settings, round_config=config if is_command else None)) as logs:
+        if not is_command:
+            logs.prepare_sample(pool_assets.stem, config)
+        assert logs.select_stem(pool_assets.stem, pool.config).transition_count >= 1080
+
+
+def test_provisional_episodes_are_assigned_again_once_the_recipe_is_shorter(pool, tmp_path, pool_assets):
+    write_random_logs(path := tmp_path / "logs.hdf5", 12, 101)
+    config = replace(pool.config, recipe=replace(pool.config.recipe, local_steps=750))
+    with closing(
+        SiteLogs(tmp_path, SiteSettings(path, disclosure=DisclosurePolicy(min_transition_count=1100)))
+    ) as logs:
+        for round_config in (config, pool.config):
+            logs.prepare_sample(pool_assets.stem, round_config)
+        assert logs.select_stem(pool_assets.stem).transition_count == 1200
+
+
+async def test_encoder_failure_at_a_restart_does_not_end_the_daemon(pool, site_directory, monkeypatch):
+    def fail_once(*_, prepare_sample=SiteLogs.prepare_sample):
+        monkeypatch.setattr(SiteLogs, "prepare_sample", prepare_sample)
+        raise EncoderError("the encoder's process exited with status -9")
+
+    await run_audited_round(pool, site_directory)
+    monkeypatch.setattr(SiteLogs, "prepare_sample", fail_once)
+    await run_audited_round(pool, site_directory)
+    assert pool.is_audited(2)

@@ -8,12 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.site.agent import SiteAgent
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.credentials import load_credentials
 from coframe.site.disclosure_policy import DAY_MS, PINNED_LIMITS_FILE_NAME, DisclosurePolicy
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import load_settings
-from coframe.site.state import read_history
+from coframe.site.state import HistoryEntry, read_history
 from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import wait_until
 from tests.site.test_agent import start_agent
@@ -130,3 +131,10 @@ async def test_directory_that_is_restored_during_an_audit_refuses_a_second_chall
         with pytest.raises(DisclosureError):
             submission = await site.load_submission()
             await site.answer_audit(submission, await site.submit(submission))
+
+
+@pytest.mark.parametrize("code", ["not_on_roster", "late", "local_error"])
+def test_missed_round_permits_no_error_report_before_the_first_receipt(site_directory, code):
+    agent = SiteAgent(site_directory, load_settings(site_directory))
+    agent._record_entry(HistoryEntry(1, 0, 1, None, None, None, error_code=code, error_message="missed"))
+    assert agent._is_declining

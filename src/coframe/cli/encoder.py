@@ -7,7 +7,7 @@ import click
 import msgspec
 import safetensors.numpy
 
-from coframe.cli.output import print_json
+from coframe.cli.output import print_json, reserve_standard_output
 from coframe.model.frame_encoder import INSTALLATION_ADVICE, EncoderError, FrameEncoder
 from coframe.protocol.encoding import hash_bytes
 from coframe.storage.output_files import check_output_file, write_output_file
@@ -54,6 +54,7 @@ def write_encoder(output_path: Path, model: str, stage_count: int, as_json: bool
     content = build_resnet_encoder(weights, stage_count, config.pretrained_cfg.mean, config.pretrained_cfg.std)
     FrameEncoder(content).load()
     write_output_file(output_path, content, signature, 0o644)
+    reserve_standard_output(output_path)
     if as_json:
         print_json({"path": output_path, "size": len(content), "hash": hash_bytes(content)})
     else:

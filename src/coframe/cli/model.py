@@ -11,7 +11,7 @@ import numpy as np
 from coframe.aggregation.assets import decode_assets
 from coframe.cli.client import check_revision_number, choose_source, fetch_revision, run_with_client
 from coframe.cli.interrupts import interrupt_immediately
-from coframe.cli.output import print_json
+from coframe.cli.output import print_json, reserve_standard_output
 from coframe.model.export import export_model
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.config_files import ConfigError
@@ -26,6 +26,7 @@ from coframe.replay.pool_history import is_round_aborted, is_round_lost
 from coframe.site.input_layout import load_input_layout
 from coframe.site.network_settings import SETTINGS_FILE_NAME
 from coframe.site.pool_cache import PoolCache
+from coframe.site.revision_commands import find_round_config
 from coframe.site.settings import load_settings
 from coframe.site.site_export import Export, build_site_export, describe_revision
 from coframe.site.site_logs import SiteLogs
@@ -44,6 +45,7 @@ def export_revision(
     else:
         content, metadata = asyncio.run(_export_from_bundle(source, revision))
     write_output_file(output_path, content, MODEL_EXPORT_SIGNATURE, MODEL_EXPORT_MODE)
+    reserve_standard_output(output_path)
     if as_json:
         print_json({**metadata, "revision": int(metadata["revision"]), "path": output_path})
     else:
@@ -54,7 +56,8 @@ async def _export_from_pool(client: PoolClient, directory: Path, number: int | N
     revision = await fetch_revision(client, number)
     site_directory = directory if (await client.get_member()).role == Role.SITE else None
     config, pool_key = await PoolCache().get_revision_config(client, revision), client.credentials.identity.public_key
-    return await _build_export(pool_key, revision, config, client.download_blob, site_directory)
+    round_config = None if site_directory is None else await find_round_config(client)
+    return await _build_export(pool_key, revision, config, client.download_blob, site_directory, round_config)
 
 
 async def _export_from_bundle(directory: Path, number: int | None) -> Export:
@@ -93,6 +96,7 @@ async def _build_export(
     config: PoolConfig,
     read_blob: Callable[[BlobRef], Awaitable[Bytes]],
     site_directory: Path | None = None,
+    round_config: PoolConfig | None = None,
 ) -> Export:
     assets = decode_assets(await read_blob(config.assets))
     weights = np.frombuffer(await read_blob(revision.weights), np.int32)
@@ -101,7 +105,7 @@ async def _build_export(
         return Export(export_model(config.model, assets.stem, weights, metadata), metadata)
     settings, layout = load_settings(site_directory), None
     if settings.data is not None:
-        with closing(SiteLogs(site_directory, settings)) as logs:
+        with closing(SiteLogs(site_directory, settings, round_config=round_config or config)) as logs:
             layout = logs.resolve_layout(assets.stem)
     elif (layout := load_input_layout(site_directory, None, settings.logs, assets.stem)) is None and (
         settings.logs.action_scale or settings.logs.state_scale

@@ -2,7 +2,10 @@
 
 import csv
 import io
+import os
+import sys
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from itertools import zip_longest
 from pathlib import Path
 
@@ -26,6 +29,13 @@ def create_console(stderr: bool = False) -> Console:
     if not console.is_terminal:
         console.width = REDIRECTED_WIDTH
     return console
+
+
+def reserve_standard_output(output_path: Path) -> None:
+    """Print to standard error from now on, if ``output_path`` is the pipe of standard output."""
+    with suppress(OSError):
+        if output_path.is_fifo() and os.path.samestat(output_path.stat(), os.fstat(sys.stdout.fileno())):
+            sys.stdout = sys.stderr
 
 
 def print_json(value: object) -> None:
@@ -79,3 +89,4 @@ def write_csv(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object
     header = text.getvalue().encode("utf-8-sig")
     writer.writerows(map(escape_formula, row) for row in rows)
     write_output_file(path, text.getvalue().encode("utf-8-sig"), header)
+    reserve_standard_output(path)

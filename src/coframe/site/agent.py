@@ -14,6 +14,7 @@ import structlog
 from coframe.aggregation.assets import PoolAssets
 from coframe.audit.disclosure import DisclosureError
 from coframe.model.formats import Int32Array
+from coframe.model.frame_encoder import EncoderError
 from coframe.protocol.config_files import ConfigError
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
@@ -132,7 +133,7 @@ class SiteAgent:
         self._revision_jobs = RevisionJobs(self._update_export)
         self._error_delay_s = MIN_ERROR_DELAY_S
         self._has_ended_round = False
-        self._is_declining = False
+        self._is_declining = True  # Until a receipt shows that the present logs and limits permit a delta.
         self._has_clock_error: bool | None = None
 
     async def run(self) -> None:
@@ -262,7 +263,7 @@ class SiteAgent:
         stem = (await site.options.cache.get_assets(site.pool, config.assets)).stem
         try:
             await asyncio.to_thread(logs.prepare_sample, stem, config)
-        except LogError as error:
+        except (LogError, EncoderError) as error:
             self._report_failure(NoticeKind.LOGS, "the logs are unusable", error)
             if logs.load_stored_layout(stem) is None:
                 raise

@@ -53,7 +53,7 @@ class _EncoderProcess:
                 stdin=child_end.fileno(),
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # Each of its threads would count toward the limit.
             )
-        weakref.finalize(self, _stop_process, self._process, self._control)
+        self.stop = weakref.finalize(self, _stop_process, self._process, self._control)
 
     @property
     def is_running(self) -> bool:
@@ -96,7 +96,11 @@ class IsolatedEncoder(FrameEncoder):
         with self._lock:
             if self._process is None or not self._process.is_running:
                 process = _EncoderProcess()
-                self._provider = process.send_request(self.content)
+                try:
+                    self._provider = process.send_request(self.content)
+                except EncoderError:  # Its traceback would keep the process running.
+                    process.stop()
+                    raise
                 self._process = process
             return self._process
 
@@ -110,10 +114,16 @@ class IsolatedEncoder(FrameEncoder):
         return np.concatenate([self._ensure_process().send_request(batch, max_side) for batch in batches])
 
 
-def isolate_encoder(stem: Stem) -> Stem:
-    """Return a stem that computes the same features, and whose encoder, if it has one, is an ``IsolatedEncoder``."""
+def isolate_encoder(stem: Stem, previous: Stem | None = None) -> Stem:
+    """Return a stem that computes the same features, and whose encoder, if it has one, is an ``IsolatedEncoder``.
+
+    It shares the process of ``previous``, an earlier result, if that has the same encoder.
+    """
     if (encoder := stem.encoder) is None:
         return stem
+    known = None if previous is None else previous.encoder
+    if known is not None and (known.frame_size, known.model.content) == (encoder.frame_size, encoder.model.content):
+        return replace(stem, encoder=encoder._replace(model=known.model))
     return replace(stem, encoder=encoder._replace(model=IsolatedEncoder(encoder.model.content, encoder.frame_size)))
 
 

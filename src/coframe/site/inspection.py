@@ -87,7 +87,7 @@ def _find_exceeded_limit(
         check_submission(terms.config, terms.quorum, None, policy)  # Before the logs are indexed.
         check_submission_rate(read_state(directory).commitment_times_ms, settings.max_submissions_per_day)
         if settings.data is not None:
-            with closing(SiteLogs(directory, settings)) as logs:
+            with closing(SiteLogs(directory, settings, round_config=terms.config)) as logs:
                 check_submission(terms.config, terms.quorum, logs.select_stem(stem).transition_count, policy)
     except (DisclosureError, LogError, EncoderError) as error:
         return str(error)

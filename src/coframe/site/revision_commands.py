@@ -59,6 +59,13 @@ class TuningResult:
     held_out_episode_count: int
 
 
+async def find_round_config(pool: PoolClient) -> PoolConfig | None:
+    """Return the pool's current configuration, or None if this release cannot use it."""
+    with suppress(CoframeError):
+        return (await PoolCache().get_current_config(pool))[0]
+    return None
+
+
 async def evaluate_revisions(
     pool: PoolClient, directory: Path, settings: SiteSettings, numbers: Sequence[int], uses_held_out: bool = True
 ) -> list[RevisionScore]:
@@ -73,7 +80,8 @@ async def evaluate_revisions(
     def sample_logs(config: PoolConfig, assets: PoolAssets) -> tuple[Episodes, bool]:
         with ExitStack() as stack:
             if uses_held_out:
-                source = stack.enter_context(closing(SiteLogs(directory, settings))).select_stem(assets.stem, config)
+                site_logs = stack.enter_context(closing(SiteLogs(directory, settings, round_config=round_config)))
+                source = site_logs.select_stem(assets.stem, config)
             else:
                 logs = keep_action_positions(directory, open_site_logs(directory, settings), assets.stem)
                 stem = isolate_encoder(assets.stem)
@@ -82,6 +90,7 @@ async def evaluate_revisions(
             return sample(EVALUATION_WINDOW_COUNT, HORIZON, EVALUATION_SEED), source.held_out_episode_count > 0
 
     scores, samples, cache = [], {}, PoolCache()
+    round_config = await find_round_config(pool)
     for number in sorted(set(numbers or (0, max(0, head.number - 1), head.number))):
         revision = head if number == head.number else (await pool.list_revisions(number, 1))[0].message
         config = await cache.get_revision_config(pool, revision)
@@ -135,7 +144,7 @@ async def write_tuned_revision(
     weights = np.frombuffer(await pool.download_blob(revision.weights), np.int32)
     with (
         _create_temporary_split(directory, settings.thread_count) if is_other_data else nullcontext() as split,
-        closing(SiteLogs(directory, settings, split=split)) as logs,
+        closing(SiteLogs(directory, settings, split=split, round_config=await find_round_config(pool))) as logs,
     ):
         source = logs.select_stem(assets.stem, config)
         layout = logs.resolve_layout(assets.stem)

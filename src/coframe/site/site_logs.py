@@ -72,12 +72,17 @@ class SiteLogs:
     """
 
     def __init__(
-        self, directory: Path, settings: SiteSettings, is_daemon: bool = False, split: HeldOutSplit | None = None
+        self,
+        directory: Path,
+        settings: SiteSettings,
+        is_daemon: bool = False,
+        split: HeldOutSplit | None = None,
+        round_config: PoolConfig | None = None,
     ) -> None:
         """Only the daemon replaces the stored input layout: a command may read other logs, with another ``split``."""
-        self._split = split or HeldOutSplit(
-            directory / HELD_OUT_FILE_NAME, settings.disclosure.min_transition_count, settings.thread_count
-        )
+        self._split = split
+        self._split_min_count = 0  # The transitions that the training side of `_source` had to keep.
+        self._round_config = round_config  # The pool's current one. A revision's can have fewer steps.
         self._directory = directory
         self._settings = settings
         self._is_daemon = is_daemon
@@ -85,6 +90,7 @@ class SiteLogs:
         self._indexed_at = time.monotonic()
         self._source: LogSource | None = None
         self._stem: Stem | None = None
+        self._isolated_stem: Stem | None = None  # Outlives each source, so that all use one encoder process.
         self._config: PoolConfig | None = None
         self._index_cache = _create_index_cache(directory, settings)
         self._feature_cache = DiskCache(directory / CACHE_DIRECTORY_NAME / "features.sqlite")
@@ -124,7 +130,7 @@ class SiteLogs:
             self._discard_index()  # Deleted recordings must leave the buffer, also if the rescan fails.
             self.load_index()
             if self._stem is not None and self._config is not None:
-                self.prepare_sample(self._stem, self._config)
+                self.prepare_sample(self._stem, self._round_config or self._config)
 
     def select_stem(self, stem: Stem, config: PoolConfig | None = None) -> LogSource:
         """Return the source for ``stem``. With ``config``, the caches get the disk space that its rounds leave."""
@@ -133,16 +139,20 @@ class SiteLogs:
             if config is not None:  # Matching the logs writes files too.
                 self._config = config
                 self._limit_caches(config)
-            isolated_stem = isolate_encoder(stem)
+            self._isolated_stem = isolated_stem = isolate_encoder(stem, self._isolated_stem)
             if isolated_stem.encoder is not None:
                 logger.info("encoder loaded", provider=isolated_stem.encoder.model.load())
             logs = keep_action_positions(self._directory, self.load_index(), stem)
+            self._split_min_count = self._compute_required_count(self._round_config or self._config)
+            split = self._split or HeldOutSplit(
+                self._directory / HELD_OUT_FILE_NAME, self._split_min_count, self._settings.thread_count
+            )
             with self._discard_index_on_error():
                 source = LogSource(
                     logs,
                     isolated_stem,
                     feature_cache=self._feature_cache,
-                    split=self._split,
+                    split=split,
                     thread_count=self._settings.thread_count,
                 )
             self._source, self._stem = source, stem
@@ -159,6 +169,10 @@ class SiteLogs:
             self._config = config
             self._limit_caches(config)
         return self._source
+
+    def _compute_required_count(self, config: PoolConfig | None) -> int:
+        example_count = 0 if config is None else config.recipe.local_steps * BATCH_SIZE
+        return get_required_transition_count(self._settings.disclosure, example_count)
 
     def _limit_caches(self, config: PoolConfig) -> None:
         """Leave room for the rounds of ``config``, both within ``max_disk_gb`` and on the file system."""
@@ -198,15 +212,15 @@ class SiteLogs:
 
     def prepare_sample(self, stem: Stem, config: PoolConfig) -> None:
         """Start loading what the next round needs. Raises ``MismatchError`` or ``EncoderError``."""
-        example_count = config.recipe.local_steps * BATCH_SIZE
-        transition_count = max(example_count, get_required_transition_count(self._settings.disclosure, example_count))
+        self._round_config, required_count = config, self._compute_required_count(config)
+        if self._source is not None and max(required_count, self._source.transition_count) < self._split_min_count:
+            self.close()  # Its held-out episodes can be provisional, and the logs may now suffice.
+        transition_count = max(config.recipe.local_steps * BATCH_SIZE, required_count)
         self.select_stem(stem, config).start_filling(transition_count, secrets.token_bytes(32))
 
     def get_loading_progress(self, config: PoolConfig) -> tuple[int, int] | None:
         """Return the loaded and the required transitions while a round of ``config`` must wait for more, else None."""
-        required_count = get_required_transition_count(
-            self._settings.disclosure, config.recipe.local_steps * BATCH_SIZE
-        )
+        required_count = self._compute_required_count(config)
         if (source := self._source) is None or source.transition_count < required_count or not source.is_loading:
             return None
         return (count, required_count) if (count := source.cached_count) < required_count else None

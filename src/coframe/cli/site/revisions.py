@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from coframe.cli.client import fetch_revision, run_with_client
 from coframe.cli.interrupts import interrupt_immediately
-from coframe.cli.output import format_number, print_json, print_table
+from coframe.cli.output import format_number, print_json, print_table, reserve_standard_output
 from coframe.cli.site.settings import load_site_settings
 from coframe.site.logs.held_out import MIN_EPISODE_COUNT
 from coframe.site.revision_commands import TuningResult, evaluate_revisions, write_tuned_revision
@@ -89,6 +89,7 @@ def fine_tune_revision(
         return await write_tuned_revision(pool, directory, settings, published, output_path, is_other_data)
 
     result = run_with_client(directory, tune_revision)
+    reserve_standard_output(output_path)
     if as_json:
         print_json(result)
         return
