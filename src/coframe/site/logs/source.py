@@ -247,7 +247,9 @@ class LogSource:
     ) -> None:
         """Add clips until `max_read_count` transitions are read, or until the buffer has `target_count`."""
         reader, buffer = self._features.reader, self._buffer
-        new_indices = (index for index in indices if index not in buffer.clips)
+        new_indices = (
+            index for index in indices if index not in buffer.clips and index not in buffer.duplicate_indices
+        )
         with closing(reader.map_clips(partial(self._features.read_features, on_frame=on_frame), new_indices)) as clips:
             for index, clip in clips:
                 with self._buffer_lock:

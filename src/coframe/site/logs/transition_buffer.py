@@ -36,6 +36,7 @@ class TransitionBuffer:
         self._max_size, self.size, self.min_count = max_size, 0, 1
         self.clips: dict[int, ClipFeatures] = {}  # By clip index, oldest first.
         self._hashes: set[int] = set()
+        self.duplicate_indices: set[int] = set()  # Of the clips whose transitions other clips in `clips` all have.
 
     def __len__(self) -> int:
         return len(self._hashes)
@@ -43,6 +44,7 @@ class TransitionBuffer:
     def add_clip(self, clip_index: int, clip: ClipFeatures) -> None:
         rows = {value: row for row, value in enumerate(_hash_transitions(clip)) if value not in self._hashes}
         if not rows:
+            self.duplicate_indices.add(clip_index)
             return
         self._hashes.update(rows)
         self.clips[clip_index] = clip = _select_transitions(clip, list(rows.values()))
@@ -52,6 +54,7 @@ class TransitionBuffer:
             if len(self) - len(oldest.windows) < self.min_count:
                 break
             del self.clips[index]
+            self.duplicate_indices.clear()
             self._hashes.difference_update(_hash_transitions(oldest))
             self.size -= _get_size(oldest)
 
