@@ -174,8 +174,8 @@ class WorldModel:
         return _apply_weight(quantize_actions(values, center, scale, f"{kind}s"), self._weights[f"stem.{kind}.weight"])
 
     def _round_values(self, values: Float32Array, limit: float) -> Float32Array:
-        values = (np.floor(values * BIAS_INPUT + 0.5) / BIAS_INPUT).astype(np.float32)
-        return values.clip(-limit, limit)
+        rounded: Float32Array = (np.floor(values * BIAS_INPUT + 0.5) / BIAS_INPUT).astype(np.float32)
+        return rounded.clip(-limit, limit)
 
     def _run_layers(self, part: Part, values: Float32Array) -> Float32Array:
         if not (layer_count := _count_layers(self.tensors, part)):

@@ -1,5 +1,6 @@
 """Endpoints that read the chain and its blobs. Headers are signed as they are served, so only after they commit."""
 
+from contextlib import AsyncExitStack
 from functools import partial
 
 import msgspec
@@ -8,6 +9,7 @@ from aiohttp import web
 from coframe.node.api import rollback_routes
 from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
+from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.http_buffers import send_buffer
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
@@ -76,7 +78,10 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         return await _send_range(call, update, MIN_UPDATE_BYTES_PER_S)
     if blob.kind != BlobKind.SUBMISSION and await blobs.prepare_download(blob, _is_in_use(view.state, blob)):
         return await _send_blocks(call, blob)
-    async with call.context.downloads.acquire_permit(member, blob.size):
+    async with AsyncExitStack() as stack:
+        # The client waits for as long as interim replies arrive, so the read, which can hang, sends none.
+        permit = call.context.downloads.acquire_permit(member, blob.size)
+        await wait_with_interim_replies(call.request, stack.enter_async_context(permit))
         return await _send_range(call, await blobs.read_blob(blob), MIN_DOWNLOAD_BYTES_PER_S)
 
 
