@@ -7,23 +7,25 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
-from coframe.admin.pool_directory import create_pool
+from coframe.admin.pool_directory import create_pool, read_target_settings
 from coframe.admin.ports import allocate_loopback_address
 from coframe.cli.pool import nodes
+from coframe.node.dashboard.durability import assess_durability
 from coframe.node.settings import read_node_set, save_node_set
 from coframe.protocol.errors import CoframeError, UnavailableError
 from coframe.protocol.nodes import NODE_STORAGE_PATH, NodeSet, NodeSetStatus, NodeStorage
-from coframe.protocol.status import STATUS_PATH, Durability
+from coframe.protocol.status import STATUS_PATH, Durability, MaintenanceStatus, NodeHealth, NodeStatus
 from coframe.site.credentials import load_credentials, save_node_urls
 from coframe.site.transport import PoolClient
+from coframe.storage.blobs.status import build_unchecked_status
 from tests.node.cluster.metadata_cluster import build_untrained_definition
 
 
 class RecodingPool:
     """Reaches each requested target at once, and then reports the step in which the blobs are recoded."""
 
-    def __init__(self, directory, monkeypatch) -> None:
-        create_pool(directory, build_untrained_definition(), 5)
+    def __init__(self, directory, monkeypatch, node_count: int = 5) -> None:
+        create_pool(directory, build_untrained_definition(), node_count)
         self.status = NodeSetStatus(read_node_set(directory / "node-0"), None)
         self.storage = NodeStorage(0, "")
         # The replies to successive status requests. The last one repeats.
@@ -124,3 +126,87 @@ def test_wait_fails_if_blobs_were_lost_during_the_change(tmp_path, monkeypatch):
     pool.pool_statuses = [SimpleNamespace(nodes=[], durability=durability) for durability in durabilities]
     with pytest.raises(CoframeError, match="3 blobs are lost"):
         nodes.show_nodes(directory / "admin", True, True)
+
+
+def build_checked_status(lost_count: int | None) -> SimpleNamespace:
+    """Return the status of one node, which has not checked its blobs yet if ``lost_count`` is None."""
+    check = build_unchecked_status(0)
+    if lost_count is not None:
+        check = MaintenanceStatus(0, not lost_count, 0, 0, lost_count, 0, 0, 0, 0, None)
+    statuses = [NodeStatus(0, "", "leader", NodeHealth(True, True, 0, 0, 0, 0, check))]
+    return SimpleNamespace(nodes=statuses, durability=assess_durability(statuses, 0, 0))
+
+
+@pytest.mark.parametrize(
+    ("counts", "message"),
+    [
+        ((8, None, 8), None),
+        ((0, 8, 8), "blobs were lost during the change"),
+        ((None, None, 8), "the change may have lost some"),
+    ],
+)
+def test_wait_compares_with_the_lost_count_from_before_the_request(tmp_path, monkeypatch, counts, message):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch)
+    monkeypatch.setattr(nodes, "POLL_INTERVAL_S", 0)
+    pool.pool_statuses = [build_checked_status(counts[0])]
+    nodes.remove_nodes(directory, None, None, False, True)
+    pool.status, pool.pool_statuses = replace(pool.status, pending_step=None), [*map(build_checked_status, counts[1:])]
+    with pytest.raises(CoframeError, match=message) if message else nullcontext():
+        nodes.show_nodes(directory / "admin", True, True)
+
+
+def test_wait_after_a_request_outlasts_a_restart_of_the_workers(tmp_path, monkeypatch):
+    pool, errors = RecodingPool(directory := tmp_path / "pool", monkeypatch), [UnavailableError("Cannot connect")]
+
+    async def handle_request(_client, *arguments):
+        if pool.status.node_set.generation:
+            pool.status = replace(pool.status, pending_step=None)
+            if errors:
+                raise errors.pop()
+        return await pool.handle_request(*arguments)
+
+    monkeypatch.setattr(PoolClient, "request", handle_request)
+    monkeypatch.setattr(nodes, "POLL_INTERVAL_S", 0)
+    nodes.remove_nodes(directory, None, None, True, True)
+    assert not errors
+
+
+@pytest.mark.parametrize("should_wait", [True, False])
+def test_wait_fails_if_a_single_node_has_abandoned_its_growth(tmp_path, monkeypatch, should_wait):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch, node_count=1)
+    abandoned = NodeSetStatus(replace(pool.status.node_set, generation=3, worker_generation=3), None)
+
+    async def handle_request(_client, method, *arguments):
+        reply = await pool.handle_request(method, *arguments)
+        if method == "PUT":
+            pool.status = abandoned
+        return reply
+
+    monkeypatch.setattr(PoolClient, "request", handle_request)
+    with pytest.raises(CoframeError, match=r"the node count is 1, but 3 was requested.*growth_abandoned"):
+        nodes.add_nodes(directory, (), None, None, should_wait, True)
+        nodes.show_nodes(directory / "admin", True, True)
+    if not should_wait:
+        with pytest.raises(CoframeError, match="only one node"):
+            nodes.remove_nodes(directory, None, None, False, True)
+    assert len(read_target_settings(directory)) == 1
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_larger_count_corrects_a_pending_removal(tmp_path, monkeypatch, node_count):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch)
+    addresses = pool.status.node_set.nodes
+    pool.status = NodeSetStatus(pool.status.node_set.request_target(addresses[:1]), "1 nodes serve when the round ends")
+    nodes.remove_nodes(directory, node_count, None, False, True)
+    assert pool.status.node_set.target == addresses[:node_count]
+
+
+def test_command_that_is_killed_just_before_its_exit_removes_no_further_nodes(tmp_path, monkeypatch):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch)
+    nodes.remove_nodes(directory, None, None, False, True)
+    pool.status = replace(pool.status, pending_step=None)
+    with pytest.raises(CoframeError, match="nothing was changed; give --nodes for a further change"):
+        nodes.remove_nodes(directory, None, None, False, True)
+    assert len(pool.status.node_set.target) == 3
+    nodes.remove_nodes(directory, 1, None, False, True)
+    assert len(pool.status.node_set.target) == 1

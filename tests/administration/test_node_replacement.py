@@ -113,3 +113,11 @@ async def test_removed_node_does_not_answer_for_a_node_that_moves_to_its_address
     settings = read_settings_file((removed := NodeDirectory(tmp_path / "pool/node-2")).path)
     async with serve_supervisor_api(removed, settings, Mock(), lambda: status, Mock(), {}):
         assert await fetch_statuses(caller, [settings.address] * 3) == [None, None, status]
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_replacement_names_an_archive_that_no_node_has_confirmed(tmp_path, monkeypatch, capsys, is_running):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch)
+    pool.storage = pool.storage if is_running else None
+    nodes.replace_node(directory, 1, tmp_path / "new", None, None)
+    assert ("archive_url = '', which no running node has confirmed" in capsys.readouterr().err) != is_running

@@ -261,7 +261,7 @@ async def test_archive_and_backup_of_the_first_release_open_whole(pool):
     async with await pool.restore_cluster():
         assert (await pool.site.run_round()).verdict.refusal is None
         assert await report_head(pool.site.pool, pool.directory / "site")
-        await attempt_reconciliation(pool.administrator)
+        await attempt_reconciliation(pool.administrator, keep_members=True)
         await pool.upgrade()
         assert (await pool.publish_round(3)).version == 4
         assert tuple(await pool.run_replay("-c", admin_directory))[:3] == REVISION_HASHES["v1"]
@@ -345,7 +345,7 @@ async def test_backup_of_the_previous_release_is_restored_and_upgraded(tmp_path)
             await run_release("0.2.0", "-m", "coframe", "pool", "backup", tmp_path / "backup", "-c", admin_directory)
         async with await pool.restore_cluster():
             assert await report_head(pool.site.pool, tmp_path / "site")
-            await attempt_reconciliation(client)
+            await attempt_reconciliation(client, keep_members=True)
             await pool.upgrade()
             old_head = pool.site.get_head()
             assert (await pool.publish_round(3)).version == 4
@@ -426,3 +426,26 @@ async def test_restore_repeats_the_lost_upgrade_and_keeps_the_later_settings(tmp
             assert head.get_age() == (3 if lost_version == 4 else 4)
             for directory in (admin_directory, tmp_path / "site"):
                 assert len(await pool.run_replay("-c", directory, "--allow-lost-rounds")) == 5
+
+
+@pytest.mark.parametrize("has_later_round", [False, True])
+async def test_restore_of_a_release_without_checkpoints_asks_for_the_later_changes(tmp_path, has_later_round):
+    extract_archive("v2", tmp_path)
+    move_to_free_ports(tmp_path)
+    admin_directory = tmp_path / "pool" / "admin"
+    async with PoolClient(load_credentials(admin_directory)) as client, AsyncExitStack() as stack:
+        pool = StoredPool(tmp_path, client, stack)
+        await pool.upgrade_site()
+        async with LocalCluster(tmp_path / "pool", await asyncio.to_thread(build_release, "0.2.0")):
+            await pool.site.run_round()
+            await client.put_settings(replace(await client.get_settings(), last_round=3 if has_later_round else 2))
+            await run_release("0.2.0", "-m", "coframe", "pool", "backup", tmp_path / "backup", "-c", admin_directory)
+            if has_later_round:
+                await pool.publish_round(3)
+                await pool.open_round(4)
+        async with await pool.restore_cluster():
+            assert await report_head(pool.site.pool, tmp_path / "site")
+            with pytest.raises(CoframeError, match="repeat each `pool revoke`"):
+                await pool.run_command("reconcile")
+            assert "The pool is paused, because" in await pool.run_command("reconcile", "--keep-members")
+            assert (await client.get_settings()).last_round == (4 if has_later_round else 2)

@@ -60,7 +60,9 @@ def rotate_certificates(pool_directory: Path, step: AuthorityStep | None = None)
         settings = read_settings(directory.path)
         if node_set.generation and settings.node_index < len(node_set.target):
             settings = replace(settings, nodes=node_set.target)
-        issue_node_certificates(directory, settings, authorities)
+        # Until a move is complete, the same keys must also fit the node at the old address.
+        old_addresses = node_set.nodes[settings.node_index :][:1] if node_set.generation else ()
+        issue_node_certificates(directory, settings, authorities, [address.host for address in old_addresses])
     if step is AuthorityStep.RETIRE:
         next_path.unlink()
         fsync_directory(next_path.parent)

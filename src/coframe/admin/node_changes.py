@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from coframe.admin.node_storage import choose_storage_options, fetch_node_storage
 from coframe.admin.pool_directory import (
+    INCOMPLETE_MARKER_NAME,
     check_empty_directory,
     issue_node_certificates,
     list_node_directories,
@@ -43,7 +44,6 @@ from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, cre
 
 NODE_COUNT_STEP = 2
 RELEASE_TIMEOUT_S = 3.0
-INCOMPLETE_MARKER_NAME = ".coframe-incomplete"  # Lets a repeated `replace-node` write its output directory again.
 
 
 async def fetch_node_status(client: PoolClient) -> NodeSetStatus:
@@ -146,7 +146,10 @@ async def add_nodes(
     current = (await fetch_node_status(client)).node_set
     first_index = current.serving_count
     if len(current.target) < first_index or current.draining_nodes:
-        raise CoframeError(f"the change to {len(current.target)} nodes must finish first; see `coframe pool nodes`")
+        advice = "see `coframe pool nodes`"
+        if first_index == len(current.nodes):
+            advice = f"`coframe pool remove-node --nodes {first_index}` cancels it"
+        raise CoframeError(f"the change to {len(current.target)} nodes must finish first; {advice}")
     node_count = node_count or first_index + (len(addresses) or NODE_COUNT_STEP)
     if node_count not in NODE_COUNTS or node_count <= first_index:
         raise CoframeError(f"the new node count is {node_count}, expected one of {NODE_COUNTS} above {first_index}")
@@ -167,16 +170,25 @@ async def add_nodes(
     return node_set
 
 
-async def remove_nodes(client: PoolClient, pool_directory: Path, node_count: int | None = None) -> NodeSet:
-    """Request that the nodes with the highest indices leave: by default two, or those of an unfinished change."""
-    current = (await fetch_node_status(client)).node_set
+async def remove_nodes(
+    client: PoolClient, pool_directory: Path, node_count: int | None = None, current: NodeSet | None = None
+) -> NodeSet:
+    """Request that the nodes with the highest indices leave: by default two, or those of an unfinished change.
+
+    A ``node_count`` above that of a pending removal keeps more of the nodes, if they still serve.
+    """
+    current = current or (await fetch_node_status(client)).node_set
     counts = (current.serving_count, len(current.nodes), len(current.target))
     node_count = node_count or min(counts) - (NODE_COUNT_STEP if len(set(counts)) == 1 else 0)
     if max(counts) == 1:
+        check_pool_directory(client, pool_directory)
+        update_node_sets(pool_directory, current)  # It may still have the target of a growth that the node abandoned.
         raise CoframeError("the pool has only one node")
-    if node_count not in NODE_COUNTS or node_count >= max(counts):
+    is_cancellation = len(current.target) < node_count == current.serving_count
+    if node_count not in NODE_COUNTS or (node_count >= max(counts) and not is_cancellation):
         raise CoframeError(f"the new node count is {node_count}, expected one of {NODE_COUNTS} below {max(counts)}")
-    return await _request_target(client, pool_directory, current, current.target[:node_count])
+    addresses = (*current.target, *current.nodes[len(current.target) :])
+    return await _request_target(client, pool_directory, current, addresses[:node_count])
 
 
 def _check_replacement(pool_directory: Path, node_set: NodeSet, node_index: int, output_directory: Path) -> None:

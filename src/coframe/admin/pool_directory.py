@@ -37,6 +37,7 @@ from coframe.storage.metadata.sqlite import create_database
 ADMINISTRATOR_NAME = "admin"
 ADMIN_DIRECTORY_NAME = "admin"
 AUTHORITY_DIRECTORY_NAME = "authority"
+INCOMPLETE_MARKER_NAME = ".coframe-incomplete"  # Lets a repeated command write its output directory again.
 SIGNED_BACKUPS_FILE_NAME = ".coframe-signed-backups"  # In a credentials directory: the pool signs its backups.
 
 
@@ -79,11 +80,13 @@ def read_target_settings(pool_directory: Path) -> list[NodeSettings]:
     return [msgspec.structs.replace(read_settings_file(path), nodes=target) for path in paths]
 
 
-def issue_node_certificates(directory: NodeDirectory, settings: NodeSettings, authorities: Authorities) -> None:
-    """Write new API and node key pairs."""
-    name, host = f"node-{settings.node_index}", settings.address.host
-    api_key_pair = issue_certificate(authorities.api, name, [host, *(settings.api_aliases or ())], is_client=False)
-    node_key_pair = issue_certificate(authorities.node, name, [host], is_client=True)
+def issue_node_certificates(
+    directory: NodeDirectory, settings: NodeSettings, authorities: Authorities, other_hosts: Sequence[str] = ()
+) -> None:
+    """Write new API and node key pairs, which are also valid for ``other_hosts``."""
+    name, hosts = f"node-{settings.node_index}", list(dict.fromkeys([settings.address.host, *other_hosts]))
+    api_key_pair = issue_certificate(authorities.api, name, [*hosts, *(settings.api_aliases or ())], is_client=False)
+    node_key_pair = issue_certificate(authorities.node, name, hosts, is_client=True)
     write_file_atomically(directory.api_key_pair_path, api_key_pair.encode_pem(), PRIVATE_FILE_MODE)
     write_file_atomically(directory.node_key_pair_path, node_key_pair.encode_pem(), PRIVATE_FILE_MODE)
 

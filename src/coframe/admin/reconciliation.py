@@ -1,6 +1,6 @@
 """The administrator's side of a reconciliation."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -28,19 +28,27 @@ async def _adopt_roster(client: PoolClient, roster: Roster) -> list[str]:
     return [member.name for member in members if member.is_active_site and member.name not in roster.public_keys]
 
 
-async def attempt_reconciliation(client: PoolClient, keep_members: bool = False) -> RestoreProgress:
-    """Finish the restore if no site is pending, and return the progress that decided it."""
+async def fetch_progress(client: PoolClient) -> RestoreProgress | None:
     progress: RestoreProgress | None = await client.request("GET", "/v1/admin/restore", _PROGRESS_TYPE)
-    if progress is None:
+    return progress
+
+
+async def attempt_reconciliation(
+    client: PoolClient, keep_members: bool = False, before_finish: Callable[[RestoreProgress], None] | None = None
+) -> RestoreProgress:
+    """Finish the restore if no site is pending, and return the progress that decided it."""
+    if (progress := await fetch_progress(client)) is None:
         raise CoframeError("the pool is not read-only: it was not restored, or it is already reconciled")
     absent_sites = [] if keep_members or progress.roster is None else await _adopt_roster(client, progress.roster)
     if progress.pending_sites:
         return progress
     if progress.is_roster_outdated and not keep_members:
+        absence = f". Sites {format_names(absent_sites)} were not on the roster of round {progress.roster_round}"
         raise CoframeError(
-            f"no site has supplied the members of round {progress.round_number}, so a revoked or suspended site could "
-            f"take part again; repeat each `pool revoke` and `pool enroll` since round {progress.members_round}, "
-            "revoke each site that was suspended, then pass --keep-members"
+            f"no site has supplied the members of round {progress.round_number} in a checkpoint, which needs release "
+            "0.3.0 or later, so a revoked or suspended site could take part again; repeat each `pool revoke` and "
+            f"`pool enroll` since round {progress.settings_round}, revoke each site that was suspended, then pass "
+            f"--keep-members{absence if absent_sites else ''}"
         )
     if absent_sites:
         raise CoframeError(
@@ -53,7 +61,14 @@ async def attempt_reconciliation(client: PoolClient, keep_members: bool = False)
             f"after the last checkpoint, in round {progress.members_round}; ask them, repeat any `pool revoke` or "
             "`pool enroll --reissue` that `pool members` does not show, then pass --keep-members"
         )
+    if before_finish is not None:
+        before_finish(progress)
     while await client.request("POST", f"/v1/admin/restore/finish?wait_ms={FINISH_WAIT_MS}", object) is False:
         pass
+    return await complete_progress(client, progress)
+
+
+async def complete_progress(client: PoolClient, progress: RestoreProgress) -> RestoreProgress:
+    """Return ``progress`` with the revision whose weights the reconciled pool starts from."""
     revert_to = (await client.get_settings()).revert_to
     return replace(progress, weights_revision=progress.head_revision if revert_to is None else revert_to)

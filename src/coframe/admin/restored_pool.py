@@ -1,7 +1,9 @@
 """Builds the node directories of a restored pool. It opens no round until it is reconciled with its sites."""
 
 import secrets
+import shutil
 from collections.abc import Collection
+from contextlib import ExitStack
 from pathlib import Path
 
 from msgspec import UNSET
@@ -10,6 +12,8 @@ from msgspec.structs import replace
 from coframe.admin.backup import Backup
 from coframe.admin.pool_directory import (
     ADMIN_DIRECTORY_NAME,
+    AUTHORITY_DIRECTORY_NAME,
+    INCOMPLETE_MARKER_NAME,
     SIGNED_BACKUPS_FILE_NAME,
     check_empty_directory,
     create_node_authority,
@@ -22,21 +26,30 @@ from coframe.admin.pool_directory import (
 from coframe.admin.restored_blobs import BlobPlacement
 from coframe.node.node_directory import NodeDirectory, get_node_directory
 from coframe.node.ownership import claim_data_directory
+from coframe.node.settings import SETTINGS_FILE_NAME
 from coframe.node.state import ledger
 from coframe.node.state.initial_records import InitialRecords
 from coframe.node.state.reconciliation import BACKUP_RETENTION_KEY, RestoreState
 from coframe.node.state.retention import EXPIRED_ROUND_KEY
+from coframe.node.workers.supervisor import lock_node_directory
 from coframe.protocol.checkpoints import Checkpoint, decrypt_checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import KeyChange, Member, Role
+from coframe.protocol.nodes import NODE_COUNTS
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.signatures import SigningKey
 from coframe.replay.pool_history import ProgressCallback
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint
 from coframe.site.credentials import Credentials, load_credentials, save_credentials
 from coframe.storage.clock import get_unix_time_ms
-from coframe.storage.files import PRIVATE_FILE_MODE, create_directory, write_file_atomically
+from coframe.storage.files import (
+    PRIVATE_FILE_MODE,
+    create_directory,
+    fsync_directory,
+    write_file_atomically,
+    write_files,
+)
 
 READ_ONLY_REASON = "it was restored from a backup; run `coframe pool reconcile`"
 FIRST_SIGNING_FORMAT_VERSION = 4  # It needs release 0.4.0, the first that signs backups.
@@ -113,6 +126,36 @@ def build_initial_records(
     return InitialRecords(records | {ledger.READ_ONLY_KEY: READ_ONLY_REASON}, final_key=ledger.STATE_KEY)
 
 
+def _list_incomplete_output(output_directory: Path, pool_directory: Path, pool: str) -> list[Path]:
+    """Return the directories that an interrupted restore of ``pool`` has written. Raises for any other content."""
+    marker_path = output_directory / INCOMPLETE_MARKER_NAME
+    nodes = [NodeDirectory(get_node_directory(output_directory, index)) for index in range(max(NODE_COUNTS))]
+    paths = [output_directory / ADMIN_DIRECTORY_NAME, output_directory / AUTHORITY_DIRECTORY_NAME]
+    paths = [path for path in (*paths, *(node.path for node in nodes)) if path.exists()]
+    if (
+        not marker_path.exists()
+        or marker_path.read_text() not in ((pool,) if paths else (pool, ""))
+        or output_directory.samefile(pool_directory)
+        or any((node.path / SETTINGS_FILE_NAME).exists() and not node.is_first_start for node in nodes)
+    ):
+        check_empty_directory(output_directory)
+    return paths
+
+
+def _start_output(output_directory: Path, incomplete_paths: Collection[Path], pool: str) -> None:
+    with ExitStack() as stack:
+        for path in incomplete_paths:
+            stack.enter_context(lock_node_directory(NodeDirectory(path)))
+        for path in incomplete_paths:
+            (path / SETTINGS_FILE_NAME).unlink(missing_ok=True)  # First, so that no partly deleted node can start.
+            shutil.rmtree(path)
+    for path in output_directory.glob(".api-ca.pem.*.tmp"):
+        path.unlink()
+    create_directory(output_directory)
+    if not incomplete_paths:  # Not atomically: a temporary file alone would look like foreign content.
+        write_files(output_directory, {INCOMPLETE_MARKER_NAME: pool.encode()}, PRIVATE_FILE_MODE)
+
+
 def restore_pool(
     backup: Backup,
     pool_directory: Path,
@@ -121,7 +164,7 @@ def restore_pool(
     allows_unsigned: bool = False,
 ) -> BlobPlacement:
     """Write a new pool directory from ``backup`` and from the keys and settings in ``pool_directory``."""
-    check_empty_directory(output_directory)
+    incomplete_paths = _list_incomplete_output(output_directory, pool_directory, backup.manifest.history.pool)
     first_node = NodeDirectory(get_node_directory(pool_directory, 0))
     record, pool = first_node.load_pool_record(), backup.manifest.history.pool
     if record.identity.public_key != pool:
@@ -148,7 +191,7 @@ def restore_pool(
     authorities = load_authorities(pool_directory)._replace(node=create_node_authority())
     node_secrets = replace(first_node.load_secrets(), peer_token=secrets.token_hex(32))
 
-    create_directory(output_directory)
+    _start_output(output_directory, incomplete_paths, pool)
     directories = [NodeDirectory(get_node_directory(output_directory, item.node_index)) for item in all_settings]
     for directory in directories:
         initialize_data_directory(directory, len(directories))
@@ -165,4 +208,6 @@ def restore_pool(
     for directory, settings in zip(directories, all_settings, strict=True):
         write_node_directory(directory, settings, record, node_secrets, authorities)
         claim_data_directory(directory, settings.node_index)
+    (output_directory / INCOMPLETE_MARKER_NAME).unlink()
+    fsync_directory(output_directory)
     return placement

@@ -41,7 +41,7 @@ class RestoreProgress(Message, frozen=True):
     pending_sites: tuple[MemberName, ...]
     roster: Roster | None  # The newest that a site has supplied, if it is newer than the backup and the checkpoint.
     roster_round: Count = 0
-    is_roster_outdated: bool = False  # Neither a roster nor a checkpoint gives the members of the newest round.
+    is_roster_outdated: bool = False  # A revocation or a setting may be in neither the backup nor a checkpoint.
     checkpoint_round: Count = 0  # The newest round that had opened at the newest checkpoint.
     other_administrators: tuple[MemberName, ...] = ()  # They may have made revocations that no checkpoint has.
     lost_version: Count | None = None  # The format version of a ``pool upgrade`` that must be repeated.
@@ -51,4 +51,9 @@ class RestoreProgress(Message, frozen=True):
     @property
     def members_round(self) -> int:
         """The newest round whose members are known."""
-        return max(self.backup_round, self.roster_round, self.checkpoint_round)
+        return max(self.settings_round, self.roster_round)
+
+    @property
+    def settings_round(self) -> int:
+        """The newest round whose settings are known."""
+        return max(self.backup_round, self.checkpoint_round)

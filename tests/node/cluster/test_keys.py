@@ -99,3 +99,14 @@ def test_an_encrypted_authority_key_is_named(pool_path):
     (pool_path / "authority" / "node.pem").write_bytes(authority.encode_certificate() + key)
     with pytest.raises(CoframeError, match=r"node\.pem.*unencrypted"):
         rotate_certificates(pool_path)
+
+
+def test_rotation_during_a_move_covers_both_hosts(pool_path):
+    create_pool(pool_path, build_untrained_definition(), 3)
+    first, second, third = (node_set := read_node_set(pool_path / "node-0")).nodes
+    save_node_set(pool_path / "node-0", node_set.request_target((first, replace(second, host="moved.example"), third)))
+    rotate_certificates(pool_path)
+    directory = NodeDirectory(pool_path / "node-1")
+    for path in (directory.api_key_pair_path, directory.node_key_pair_path):
+        names = KeyPair.read_file(path).certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+        assert {second.host, "moved.example"} <= {str(name.value) for name in names.value}

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.node.runtime import open_metadata
-from coframe.node.state.ledger import READ_ONLY_KEY
+from coframe.node.state.ledger import READ_ONLY_KEY, SETTINGS_KEY, STATE_KEY
 from coframe.node.state.start_check import START_CHECK_PREFIX, begin_start_check
+from coframe.node.state.trusted_disks import require_reconciliation
 from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
 from coframe.site import follower
-from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint, update_checkpoint
+from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint, send_checkpoint, update_checkpoint
 from coframe.site.evidence import load_evidence
 from coframe.site.node_addresses import follow_node_urls
 from coframe.site.transport import ClientOptions, PoolClient
@@ -186,3 +187,24 @@ async def test_a_majority_serves_after_an_orderly_restart_while_the_third_node_i
         await cluster.stop_node(B)
         cluster.start_node(B)
         await cluster.wait_until_ready([B], timeout_s=15)
+
+
+@pytest.mark.parametrize("is_revoked_again", [False, True])
+async def test_the_override_applies_only_a_revocation_after_the_reinstatement(pool_path, tmp_path, is_revoked_again):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a", "b")
+        await pool.run_round(1)
+        await run_command(pool_path, "revoke", "b")
+        await update_checkpoint(pool.administrator, tmp_path)
+        await run_command(pool_path, "reinstate", "b")
+        if is_revoked_again:  # The trusted disks lack this revocation.
+            members = await pool.administrator.list_members()
+            await run_command(pool_path, "revoke", "b")
+            await update_checkpoint(pool.administrator, tmp_path)
+            await pool.administrator.put_members(members)
+        async with open_metadata(directory := cluster.get_node_directory(0)) as store:
+            records = {key: await store.get(key) for key in (STATE_KEY, SETTINGS_KEY)}
+            await store.transact({}, require_reconciliation(records, directory.load_pool_record()))
+        await send_checkpoint(pool.sites["a"].pool, tmp_path)
+        revoked_names = [member.name for member in await pool.administrator.list_members() if member.is_revoked]
+        assert revoked_names == ["b"] * is_revoked_again

@@ -1,15 +1,19 @@
 """Backup, the loss of every node, restore, and reconciliation with the sites' heads."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from coframe.admin import restored_pool
 from coframe.admin.backup import MANIFEST_NAME, Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.pool_directory import create_pool
 from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.workers.supervisor import NodeRunningError, lock_node_directory
 from coframe.protocol.checkpoints import EncryptedCheckpoint
 from coframe.protocol.encoding import hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, Reason
@@ -467,3 +471,44 @@ async def test_a_pool_that_lost_its_weights_leaves_the_previous_backup_restorabl
                 await write_backup(pool.administrator, backup_directory)
         assert Backup(backup_directory).manifest == previous
         restore_cluster(pool)
+
+
+async def test_interrupted_restore_can_be_repeated(pool_path, monkeypatch):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(restored_pool, "claim_data_directory", Mock(side_effect=InterruptedError))
+            restore_cluster(pool)
+        node = NodeDirectory(pool_path.parent / "restored" / "node-0")
+        with lock_node_directory(node), pytest.raises(NodeRunningError):
+            restore_cluster(pool)
+        node.first_start_path.unlink()  # As if the node had served.
+        with pytest.raises(CoframeError, match="is not empty"):
+            restore_cluster(pool)
+        node.first_start_path.touch()
+        cluster = restore_cluster(pool)
+        with pytest.raises(CoframeError, match="is not empty"):
+            restore_cluster(pool)
+        async with cluster:
+            await attempt_reconciliation(pool.administrator)
+
+
+async def test_interrupted_reconciliation_can_be_repeated(pool_path, monkeypatch):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+        async with restore_cluster(pool) as cluster:
+            with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+                patch.setattr(PoolClient, "get_settings", Mock(side_effect=InterruptedError))
+                await run_command(cluster.directory, "reconcile")
+            assert "The pool is paused" in await run_command(cluster.directory, "reconcile")
+            assert (cluster.directory / "admin" / CHECKPOINT_FILE_NAME).exists()
+            with pytest.raises(CoframeError, match="already reconciled"):
+                await run_command(cluster.directory, "reconcile")
+
+
+async def test_repeated_upgrade_stores_the_checkpoint(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1), LocalCluster(pool_path):
+        assert "already has format version" in await run_command(pool_path, "upgrade")
+        assert (pool_path / "admin" / CHECKPOINT_FILE_NAME).exists()

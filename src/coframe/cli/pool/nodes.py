@@ -2,9 +2,11 @@
 
 import asyncio
 import shlex
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import click
 from msgspec.structs import replace
@@ -18,6 +20,7 @@ from coframe.admin.ports import is_local
 from coframe.cli.addresses import parse_hosts
 from coframe.cli.client import run_with_client
 from coframe.cli.output import print_json, print_table
+from coframe.cli.pool.started_commands import StartedNodeChange
 from coframe.node.node_directory import get_node_directory
 from coframe.node.settings import SETTINGS_FILE_NAME, read_settings_file
 from coframe.protocol.errors import CoframeError, UnavailableError
@@ -28,6 +31,8 @@ from coframe.site.transport import PoolClient
 from coframe.storage.blobs.layout import get_fault_tolerance
 
 POLL_INTERVAL_S = 1.0
+
+T = TypeVar("T")
 
 
 def _describe_role(node_set: NodeSet, address: NodeAddress) -> str:
@@ -63,32 +68,75 @@ async def _fetch_progress(client: PoolClient) -> tuple[NodeSetStatus, Durability
     return status, durability
 
 
-async def _wait_for_change(client: PoolClient) -> tuple[NodeSetStatus, Durability | None]:
-    (status, durability), reported_step = await _fetch_progress(client), None
+async def _repeat_until_available(fetch: Callable[[], Awaitable[T]]) -> T:
+    while True:
+        try:
+            return await fetch()
+        except UnavailableError as error:
+            click.echo(f"Still waiting: {error}", err=True)
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def _fetch_baseline(client: PoolClient) -> StartedNodeChange:
+    status = await client.request("GET", STATUS_PATH, PoolStatus)
+    checks = [node.health.maintenance for node in status.nodes if node.health and _is_node_repaired(node)]
+    counts = [check.lost_count for check in checks if check is not None]
+    return StartedNodeChange(max([status.durability.lost_blob_count, *counts]), bool(counts))
+
+
+async def _record_baseline(client: PoolClient, credentials: Path, status: NodeSetStatus) -> StartedNodeChange:
+    """Call it before a request. A command that continues or corrects a pending change keeps that one's baseline."""
+    started = None if status.pending_step is None else StartedNodeChange.load_record(credentials)
+    if started is None:
+        (started := await _fetch_baseline(client)).save_record(credentials)
+    return started
+
+
+def _record_request(credentials: Path, started: StartedNodeChange, node_set: NodeSet) -> StartedNodeChange:
+    (started := replace(started, node_count=len(node_set.target))).save_record(credentials)
+    return started
+
+
+def _check_result(started: StartedNodeChange, node_set: NodeSet, durability: Durability | None) -> None:
+    if durability is not None and durability.lost_blob_count > started.lost_blob_count:
+        problem = "blobs were lost during the change or after it"
+        if not started.is_count_complete:
+            problem = "no node had finished counting its lost blobs before, so the change may have lost some"
+        raise CoframeError(f"{problem}; erase no old disk. {durability.description}")
+    if started.node_count not in (None, node_count := len(node_set.target)):
+        cause = "another command has changed the request"
+        if node_count == 1:
+            cause = (
+                "unless another command has changed the request, the log of node 0 has `growth_abandoned` and its "
+                "cause. Repeat `coframe pool add-node`, or withdraw the request with `coframe pool remove-node`"
+            )
+        raise CoframeError(f"the node count is {node_count}, but {started.node_count} was requested; {cause}")
+    if durability is not None and durability.lost_blob_count:
+        click.echo(f"warning: {durability.description}", err=True)
+
+
+async def _wait_for_change(
+    client: PoolClient, credentials: Path, started: StartedNodeChange | None, pool_directory: Path | None
+) -> tuple[NodeSetStatus, Durability | None]:
+    """Raises ``CoframeError`` if blobs were lost, or if the pool ends with another node count than the requested."""
+    is_requested = started is not None  # Otherwise the pool has not answered yet, and may not be running.
+    started = started or StartedNodeChange.load_record(credentials) or await _fetch_baseline(client)
+    fetch_progress, reported_step = partial(_fetch_progress, client), None
+    status, durability = await (_repeat_until_available(fetch_progress) if is_requested else fetch_progress())
+    started = replace(started, node_count=started.node_count or len(status.node_set.target))
     while status.pending_step is not None:
         if status.pending_step != reported_step:
             click.echo(f"Pending: {status.pending_step}.", err=True)
         reported_step = status.pending_step
         await asyncio.sleep(POLL_INTERVAL_S)
-        try:
-            status, durability = await _fetch_progress(client)
-        except UnavailableError as error:
-            click.echo(f"Still waiting: {error}", err=True)
+        status, durability = await _repeat_until_available(fetch_progress)
+    if pool_directory is not None and started.node_count != len(status.node_set.target):
+        node_changes.update_node_sets(pool_directory, status.node_set)
+    try:
+        _check_result(started, status.node_set, durability)
+    finally:
+        StartedNodeChange.delete_record(credentials)
     return status, durability
-
-
-async def _fetch_durability(client: PoolClient) -> Durability | None:
-    return (await client.request("GET", STATUS_PATH, PoolStatus)).durability
-
-
-async def _wait_without_loss(client: PoolClient) -> tuple[NodeSetStatus, Durability | None]:
-    before = await _fetch_durability(client)
-    status, after = await _wait_for_change(client)
-    if after is not None and after.lost_blob_count:
-        if before is not None and after.lost_blob_count > before.lost_blob_count:
-            raise CoframeError(f"blobs were lost during the change; erase no old disk. {after.description}")
-        click.echo(f"warning: {after.description}", err=True)
-    return status, after
 
 
 def _update_node_urls(credentials: Path, node_set: NodeSet) -> None:
@@ -100,8 +148,16 @@ def _update_node_urls(credentials: Path, node_set: NodeSet) -> None:
             save_node_urls(credentials, node_set.list_api_urls(tls))
 
 
-def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
-    status, durability = run_with_client(credentials, _wait_without_loss if should_wait else _fetch_progress)
+def show_nodes(
+    credentials: Path,
+    should_wait: bool,
+    as_json: bool,
+    started: StartedNodeChange | None = None,
+    pool_directory: Path | None = None,
+) -> None:
+    """``started`` and ``pool_directory`` are those of the request that this command has made."""
+    wait = partial(_wait_for_change, credentials=credentials, started=started, pool_directory=pool_directory)
+    status, durability = run_with_client(credentials, wait if should_wait else _fetch_progress)
     node_set = status.node_set
     _update_node_urls(credentials, node_set)
     if as_json:
@@ -119,12 +175,15 @@ def show_nodes(credentials: Path, should_wait: bool, as_json: bool) -> None:
         click.echo(f"Pending: {status.pending_step}. Follow it with: {command}")
 
 
-async def _find_interrupted_change(
-    client: PoolClient, pool_directory: Path, is_growth: bool, node_count: int | None, is_relative: bool
+async def _fetch_checked_status(client: PoolClient, pool_directory: Path) -> NodeSetStatus:
+    node_changes.check_pool_directory(client, pool_directory)
+    return await node_changes.fetch_node_status(client)
+
+
+def _find_interrupted_change(
+    status: NodeSetStatus, pool_directory: Path, is_growth: bool, node_count: int | None, is_relative: bool
 ) -> NodeSet | None:
     """Return the node set if an interrupted run of this command has requested it."""
-    node_changes.check_pool_directory(client, pool_directory)
-    status = await node_changes.fetch_node_status(client)
     is_repeated = start_change(pool_directory, status, is_growth, is_relative)
     if not is_repeated or node_count not in (None, len(status.node_set.target)):
         return None
@@ -159,11 +218,15 @@ def add_nodes(
 ) -> None:
     credentials, addresses = credentials or pool_directory / ADMIN_DIRECTORY_NAME, parse_hosts(hosts)
     retention_counts: list[int] = []
+    is_relative = node_count is None and not addresses
 
-    async def request_growth(client: PoolClient) -> NodeSet:
-        is_relative = node_count is None and not addresses
-        requested = await _find_interrupted_change(client, pool_directory, True, node_count, is_relative)
+    async def request_growth(client: PoolClient) -> tuple[StartedNodeChange, NodeSet]:
+        status = await _fetch_checked_status(client, pool_directory)
+        requested = _find_interrupted_change(status, pool_directory, True, node_count, is_relative)
         retention_counts.extend(_list_retention_counts(pool_directory, 0, await fetch_node_storage(client)))
+        return await _record_baseline(client, credentials, status), await request_nodes(client, requested)
+
+    async def request_nodes(client: PoolClient, requested: NodeSet | None) -> NodeSet:
         if requested is None:
             return await node_changes.add_nodes(client, pool_directory, addresses, node_count)
         if requested.serving_count == len(requested.target) and set(addresses) <= set(requested.target):
@@ -172,7 +235,8 @@ def add_nodes(
             client, pool_directory, addresses, node_count if addresses else len(requested.target)
         )
 
-    node_set = run_with_client(credentials, request_growth)
+    started, node_set = run_with_client(credentials, request_growth)
+    started = _record_request(credentials, started, node_set)
     for index in range(node_set.serving_count, len(node_set.target)):
         path = get_node_directory(pool_directory, index)
         _report_retention(path, *retention_counts)
@@ -183,8 +247,8 @@ def add_nodes(
             )
         else:
             click.echo(f"Copy {path} to {node_set.target[index].host}, and run: coframe node run {path.name}", err=True)
-    show_nodes(credentials, should_wait, as_json)
-    finish_change(pool_directory)
+    show_nodes(credentials, should_wait, as_json, started, pool_directory)
+    finish_change(pool_directory, started.node_count if is_relative else None)
 
 
 def remove_nodes(
@@ -192,17 +256,20 @@ def remove_nodes(
 ) -> None:
     credentials = credentials or pool_directory / ADMIN_DIRECTORY_NAME
 
-    async def request_removal(client: PoolClient) -> None:
-        requested = await _find_interrupted_change(client, pool_directory, False, node_count, node_count is None)
+    async def request_removal(client: PoolClient) -> StartedNodeChange:
+        status = await _fetch_checked_status(client, pool_directory)
+        requested = _find_interrupted_change(status, pool_directory, False, node_count, node_count is None)
+        started = await _record_baseline(client, credentials, status)
         if requested is None:
-            await node_changes.remove_nodes(client, pool_directory, node_count)
+            requested = await node_changes.remove_nodes(client, pool_directory, node_count, status.node_set)
         else:
             node_changes.update_node_sets(pool_directory, requested)
+        return _record_request(credentials, started, requested)
 
-    run_with_client(credentials, request_removal)
+    started = run_with_client(credentials, request_removal)
     click.echo("Keep all nodes running until no change is pending.", err=True)
-    show_nodes(credentials, should_wait, as_json)
-    finish_change(pool_directory)
+    show_nodes(credentials, should_wait, as_json, started, pool_directory)
+    finish_change(pool_directory, started.node_count if node_count is None else None)
 
 
 def replace_node(
@@ -216,6 +283,12 @@ def replace_node(
         node_changes.check_pool_directory(client, pool_directory)
         return await fetch_node_storage(client)
 
+    async def request_move(client: PoolClient, address: NodeAddress) -> NodeSet:
+        started = await _record_baseline(client, credentials, await _fetch_checked_status(client, pool_directory))
+        node_set = await node_changes.move_node(client, pool_directory, node_index, address, output_directory)
+        _record_request(credentials, started, node_set)
+        return node_set
+
     running = None
     with suppress(CoframeError, OSError):  # Without ``host``, the command needs neither credentials nor a running pool.
         running = run_with_client(credentials, fetch_storage)
@@ -223,13 +296,17 @@ def replace_node(
     if address is None:
         node_changes.write_replacement_node(pool_directory, node_index, output_directory, running)
     else:
-        node_set = run_with_client(
-            credentials,
-            lambda client: node_changes.move_node(client, pool_directory, node_index, address, output_directory),
-        )
+        node_set = run_with_client(credentials, partial(request_move, address=address))
         if node_set.serving_count == len(node_set.nodes) == len(node_set.target):
             finish_change(pool_directory)  # The next `add-node` or `remove-node` repeats no earlier one.
     _report_retention(output_directory, *retention_counts)
+    if running is None:
+        click.echo(
+            f"warning: {output_directory / SETTINGS_FILE_NAME} has archive_url = "
+            f"{read_settings_file(output_directory).storage.archive_url!r}, which no running node has confirmed. "
+            "Before you start the node, copy the other nodes' archive_url and archive_options into that file.",
+            err=True,
+        )
     command = f"coframe node run {shlex.quote(str(output_directory))}"
     click.echo(f"Start it at {host or f'the address of node {node_index}'}: {command}")
 

@@ -7,9 +7,10 @@ from pathlib import Path
 import click
 from msgspec import UNSET
 
-from coframe.admin.reconciliation import attempt_reconciliation, format_names
+from coframe.admin.reconciliation import attempt_reconciliation, complete_progress, fetch_progress, format_names
 from coframe.cli.client import run_with_checkpoint
 from coframe.cli.output import print_json
+from coframe.cli.pool.started_commands import StartedReconciliation
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.restore import RestoreProgress
 from coframe.site.checkpoint_file import send_checkpoint
@@ -19,12 +20,18 @@ POLL_INTERVAL_S = 1.0
 
 
 def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json: bool) -> None:
-    async def wait_for_reports(client: PoolClient) -> tuple[RestoreProgress, list[str], bool]:
-        deadline = time.monotonic() + wait_s
+    def record_progress(progress: RestoreProgress) -> None:
+        StartedReconciliation(progress).save_record(credentials)
+
+    async def wait_for_reports(client: PoolClient) -> RestoreProgress:
+        deadline, started = time.monotonic() + wait_s, StartedReconciliation.load_record(credentials)
+        if started is not None and await fetch_progress(client) is None:
+            click.echo("An interrupted command has already finished the reconciliation.", err=True)
+            return await complete_progress(client, started.progress)
         if await client.request("GET", "/v1/restore", object) is not None:
             await send_checkpoint(client, credentials)
         click.echo(f"Waiting up to {wait_s:g} s for every site's report.", err=True)
-        while (progress := await attempt_reconciliation(client, keep_members)).pending_sites:
+        while (progress := await attempt_reconciliation(client, keep_members, record_progress)).pending_sites:
             if time.monotonic() >= deadline:
                 raise CoframeError(
                     f"sites {format_names(progress.pending_sites)} have not reported, and may hold a revision after "
@@ -33,23 +40,28 @@ def reconcile_pool(credentials: Path, wait_s: float, keep_members: bool, as_json
                     "that after the reconciliation"
                 )
             await asyncio.sleep(POLL_INTERVAL_S)
+        return progress
+
+    async def finish_restore(client: PoolClient) -> tuple[RestoreProgress, list[str], bool]:
+        progress = await wait_for_reports(client)
         last_round = (await client.get_settings()).last_round
         is_paused = last_round is not None and last_round <= progress.round_number
         return progress, [member.name for member in await client.list_members() if member.is_revoked], is_paused
 
-    progress, revoked_names, is_paused = run_with_checkpoint(credentials, wait_for_reports)
+    progress, revoked_names, is_paused = run_with_checkpoint(credentials, finish_restore)
     if as_json:
         print_json(progress)
     else:
         _print_summary(progress, revoked_names)
-    if progress.is_roster_outdated or progress.other_administrators:
+    if is_paused and (progress.is_roster_outdated or progress.other_administrators):
         click.echo(
-            "The pool is paused, because a `pool revert`, `pause` or `configure` may be missing from the checkpoint of "
-            f"round {progress.members_round}. Repeat any that is missing, then run `coframe pool resume`.",
+            "The pool is paused, because a `pool revert`, `pause` or `configure` since round "
+            f"{progress.settings_round} may be missing. Repeat any that is missing, then run `coframe pool resume`.",
             err=as_json,
         )
     elif is_paused:
         click.echo("The pool is paused. `coframe pool resume` opens rounds again.", err=as_json)
+    StartedReconciliation.delete_record(credentials)
 
 
 def _print_revoked_names(names: list[str]) -> None:

@@ -1,4 +1,4 @@
-"""Recognizes a repeated ``pool abort`` or ``revert``, whose effect depends on the round that is open."""
+"""What a ``pool`` command keeps in the credentials directory for its repetition, or for ``pool nodes --wait``."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -6,13 +6,14 @@ from typing import ClassVar, Literal, Self
 
 from coframe.protocol.encoding import Count, Digest, Message, encode_message
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.restore import RestoreProgress
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
 
 class StartedCommand(Message, frozen=True, kw_only=True):
     """The credentials directory has this record from before a command's request until its outcome is known.
 
-    Both commands are remedies for an emergency, so they also run if the record cannot be read or written.
+    The commands are remedies for an emergency, so they also run if the record cannot be read or written.
     """
 
     FILE_NAME: ClassVar[str]
@@ -44,3 +45,17 @@ class StartedRevert(StartedCommand, frozen=True):
     revision: Count
     head_revision: Count  # This and the next field are from before the request.
     settings_hash: Digest
+
+
+class StartedReconciliation(StartedCommand, frozen=True):
+    FILE_NAME: ClassVar[str] = ".coframe-reconcile.json"
+    progress: RestoreProgress  # The pool deletes it when the reconciliation finishes.
+
+
+class StartedNodeChange(StartedCommand, frozen=True):
+    """What ``--wait`` compares the result with. After the request, restarted nodes count their lost blobs from 0."""
+
+    FILE_NAME: ClassVar[str] = ".coframe-node-wait.json"
+    lost_blob_count: Count
+    is_count_complete: bool  # Otherwise no node had finished its check, and more blobs may have been lost already.
+    node_count: Count | None = None  # Of the accepted request.

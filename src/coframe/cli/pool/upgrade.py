@@ -8,7 +8,7 @@ import click
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from coframe.cli.client import fetch_revision, run_with_client
+from coframe.cli.client import fetch_revision, run_with_checkpoint, run_with_client
 from coframe.cli.output import print_json
 from coframe.cli.pool.settings import update_settings
 from coframe.cli.pool.upgrade_check import OutdatedPrograms, find_outdated_programs
@@ -36,6 +36,8 @@ def upgrade_pool(credentials: Path, is_dry_run: bool, is_forced: bool, as_json: 
     is_refused = outdated.has_running_nodes or (outdated.is_blocking and not is_forced)
     is_changed = previous.version < version and not (is_refused or is_dry_run)
     config = _store_upgrade(credentials, version) if is_changed else previous
+    if previous.version >= version and not is_dry_run:  # An interrupted run may have stored no checkpoint.
+        run_with_checkpoint(credentials, PoolClient.get_settings)
     if as_json:
         summary = {"version": config.version, "is_changed": is_changed}
         print_json(summary | {f"outdated_{name}": value for name, value in asdict(outdated).items()})

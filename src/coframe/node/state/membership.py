@@ -218,7 +218,8 @@ class Membership:
 
         def list_updates(current: dict[str, Member]) -> list[Member]:
             readers = {name for name, item in current.items() if item.role != Role.SITE and not item.is_revoked}
-            merged = merge_members(current, members)
+            known = members if is_restored else [_omit_lifted_revocation(current, item) for item in members]
+            merged = merge_members(current, known)
             if not is_restored:
                 return list(merged.values())
             return [revoke_reader(member) for name, member in merged.items() if name not in readers]
@@ -288,6 +289,13 @@ def build_caller_condition(caller: Member, admits_revoked: bool = False) -> Writ
             raise RefusalError(Reason.FORBIDDEN, f"the role of {caller.name!r} changed from {caller.role} to {role}")
 
     return WriteCondition(MEMBER_PREFIX + caller.name, encode_message(caller), check_record)
+
+
+def _omit_lifted_revocation(current: dict[str, Member], member: Member) -> Member:
+    """``reinstated_round`` never decreases, so a checkpoint with a lower one predates the newest reinstatement."""
+    known = current.get(member.name, member)
+    is_earlier = member.reinstated_round < known.reinstated_round and member.key_change == known.key_change
+    return replace(member, is_revoked=False) if is_earlier else member
 
 
 def _require_key(member: Member | None, public_key: str | None, admits_revoked: bool) -> Member:

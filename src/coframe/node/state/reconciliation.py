@@ -52,6 +52,7 @@ DISMISSED_PREFIX = RESTORE_PREFIX + "dismissed/"  # The members that the adminis
 WEIGHTS_PREFIX = RESTORE_PREFIX + "weights/"  # A revision's number to the weights that a site has supplied.
 BACKUP_RETENTION_KEY = RESTORE_PREFIX + "retention"  # In decimal: the pool's ``retention_round_count`` at the backup.
 LOST_ROUND_CONCURRENCY = 8
+FIRST_CHECKPOINT_FORMAT_VERSION = 3  # It needs release 0.3.0, the first that gives checkpoints.
 OLD_DISKS_REASON = "it was recovered from old disks; run `coframe pool reconcile`"
 
 
@@ -84,13 +85,6 @@ class RestoreState(Message, frozen=True):
     def members_round(self) -> int:
         """The newest round that had opened when the restored members were read."""
         return max(self.backup_opened_round, self.checkpoint_round or 0)
-
-    @property
-    def is_checkpoint_outdated(self) -> bool:
-        """Neither the backup nor a checkpoint is of the newest round. Up to format version 2, a roster suffices."""
-        if self.record is None or self.record.round_number <= self.members_round:
-            return False
-        return self.record.version >= 3 or self.record.roster != self.roster
 
 
 async def list_supplied_weights(metadata: MetadataStore) -> list[BlobRef]:
@@ -177,6 +171,20 @@ class Reconciliation:
             or state.round_number > round_state.round_number
             or (checkpoint is not None and checkpoint.ended_round > round_state.ended_round_number)
         )
+
+    async def _is_checkpoint_outdated(self, state: RestoreState) -> bool:
+        """Return whether a revocation or a setting may be in neither the backup nor a checkpoint.
+
+        A roster does not replace a checkpoint: it has no settings, and no revocation after its round's opening.
+        """
+        if state.record is not None and state.record.round_number > state.members_round:
+            return True
+        has_disks = await self._ledger.get_read_only_reason() in (TRUSTED_DISKS_REASON, OLD_DISKS_REASON)
+        if state.checkpoint is not UNSET or has_disks:
+            return False
+        # The lost nodes may have had a release that gives no checkpoints, even for a change in the backup's round.
+        settings = state.backup_settings or await self._ledger.get_settings()
+        return (await self._records.get_config(settings.config)).version < FIRST_CHECKPOINT_FORMAT_VERSION
 
     async def _list_suffixes(self, prefix: str) -> set[str]:
         return {key.removeprefix(prefix) for key in await self._metadata.list_keys(prefix)}
@@ -356,7 +364,7 @@ class Reconciliation:
             pending_sites=tuple(sorted(pending_sites)),
             roster=roster,
             roster_round=state.get_roster_round(),
-            is_roster_outdated=state.is_checkpoint_outdated,
+            is_roster_outdated=await self._is_checkpoint_outdated(state),
             checkpoint_round=state.checkpoint_round or 0,
             other_administrators=state.other_administrators or (),
             are_disks_current=are_disks_current,
@@ -447,8 +455,8 @@ class Reconciliation:
         last_round = settings.last_round  # No pause is lifted.
         if last_round is None and checkpoint is not None and _has_current_settings(state, checkpoint):
             last_round = checkpoint.last_round
-        if state.is_checkpoint_outdated or state.other_administrators:  # A revert or a pause may be in no checkpoint.
-            last_round = state.round_number
+        if await self._is_checkpoint_outdated(state) or state.other_administrators:
+            last_round = state.round_number  # A revert or a pause may be in no checkpoint.
         config = await self._recover_config(state, settings, checkpoint)
         updated_settings = replace(settings, config=config, last_round=last_round, revert_to=revert_to)
         if checkpoint is not None:  # The checkpoints of this pool must outrank those from before the restore.
