@@ -149,7 +149,17 @@ def list_video_messages(codec, packets, times_ms, deliveries, has_stamps=True):
     return sorted(messages, key=lambda message: message[0])
 
 
-def read_frame_ids(path, expected_frames=None, **options):
+def compute_step_frame_counts(reader, clip):
+    """Return 2 for each window whose second successor is nearer in time to one period than its first, and else 1."""
+    episode_index, start = reader.locate_clip(clip.clip_index)
+    episode = reader.logs.episodes[episode_index]
+    times = np.append(reader.logs.read_vectors(episode, range(start, start + len(clip.actions))).times_s, np.inf)
+    starts = clip.windows[:, 0]
+    first, second = (np.abs(times[starts + count] - times[starts] - episode.frame_period_s) for count in (1, 2))
+    return 1 + (second < first)
+
+
+def read_frame_ids(path, expected_frames=None, has_rate_change=False, **options):
     """Return the ids of the frames that a site can train on. Asserts that each has its own action and its successor."""
     try:
         reader = ClipReader(open_logs(path, LogOptions(**options)), FRAME_SIZE, Step(1), 1)
@@ -159,8 +169,9 @@ def read_frame_ids(path, expected_frames=None, **options):
     for _, clip in reader.map_clips(reader.read_clip, range(reader.clip_count)):
         frame_ids = decode_frame_ids(clip.frames[0])
         starts, ends = frame_ids[clip.windows.T]
-        np.testing.assert_array_equal(ends, starts + 1)
-        np.testing.assert_allclose(clip.actions[clip.windows[:, 0], 0], starts, atol=0.49)
+        frame_counts = compute_step_frame_counts(reader, clip) if has_rate_change else 1
+        np.testing.assert_array_equal(ends, starts + frame_counts)
+        np.testing.assert_allclose(clip.actions[clip.windows[:, 0], 0], starts + (frame_counts - 1) / 2, atol=0.49)
         if expected_frames is not None:
             np.testing.assert_array_equal(clip.frames[0], expected_frames[frame_ids])
         read_ids.update(starts.tolist(), ends.tolist())

@@ -24,7 +24,7 @@ from tests.logs.indexed_writers import (
 from tests.logs.test_damaged_logs import CODECS
 from tests.logs.test_hdf5_links import write_merged_file
 
-SEEDS = (*range(13), 24, 95, 308, 1232, 1291, 880204)
+SEEDS = (*range(13), 24, 95, 308, 1232, 1291, 880204, 990021)
 
 
 def choose_video_options(generator):
@@ -158,4 +158,5 @@ def test_only_true_frames_of_a_video_topic_are_read(tmp_path, codec, seed):
     write_unsorted_bag(tmp_path, messages, generator.choice(list(BAG_WRITERS)))
     is_intact = ~is_lost & (periods_ms == periods_ms.min())
     is_intact[max(0, change_index - 9) : change_index + 9] &= periods_ms[0] == periods_ms[-1]
-    assert read_frame_ids(tmp_path, frames) >= set(np.flatnonzero(is_intact.reshape(-1, 20).all(axis=1).repeat(20)))
+    read_ids = read_frame_ids(tmp_path, frames, has_rate_change=periods_ms[0] != periods_ms[-1])
+    assert read_ids >= set(np.flatnonzero(is_intact.reshape(-1, 20).all(axis=1).repeat(20)))
