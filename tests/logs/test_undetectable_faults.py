@@ -193,3 +193,11 @@ def test_unwritten_rows_in_allocated_hdf5_storage_are_found(tmp_path, key, writt
     if len({path.read_bytes() for path in tmp_path.iterdir()}) > 1:
         pytest.fail("the interrupted file differs from the complete one, so a reader can distinguish them")
     assert [episode.name for episode in open_logs(tmp_path).episodes] == ["complete"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keyframes equal those of a GOP size of 55")
+def test_episode_before_a_shortened_clip_of_equal_length_is_read(tmp_path):
+    write_v3_file(tmp_path, 0, {0: range(55), 1: range(100, 158), 2: range(200, 237), 3: range(300, 331)})
+    clips = range(55), range(100, 155), range(200, 237), range(300, 331)
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, gop_size=250)
+    assert read_frame_ids(tmp_path) == set(range(55))
