@@ -12,4 +12,4 @@
 
 **Cost.** Of 100,000 simulated steps, none more is skipped with a jitter of 0.2 periods, and up to 0.3% more with 0.3 or 0.45. Times cannot show a loss within two frames of a change to a lower rate.
 
-**Seed 990021 was the test's error.** No frame was lost there. After a change from 60 to 40 ms, the second successor was nearer to the step of 59 ms than the first, and the reader took it, because steps are cut by time. For a topic that changes its rate, the test now computes which of the two is nearer, and requires exactly that frame and the mean action. It still fails for seed 880204 without the fix.
+**Seed 990021 was the test's error.** No frame was lost there. After a change from 60 to 40 ms, the second successor was nearer to the step of 59 ms than the first, and the reader took it, because steps are cut by time. For a topic that changes its rate, the test now computes which of the two is nearer, and requires exactly that frame and the mean action. It still fails for seed 880204 without the fix. A second reader found it as strict: the successor and the action are still exact.

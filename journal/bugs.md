@@ -74,7 +74,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | configurations 8 | fixed | [deep-export-exceeds-tolerance](bug-deep-export-exceeds-tolerance.md) | `model/test_export.py` |
 | configurations 9 | fixed | [huge-timeout](bug-huge-timeout.md) | `administration/test_pool_config_file.py` |
 | connectors-d 1 | fixed | [other-camera-in-other-format](bug-other-camera-in-other-format.md) | `logs/test_recording_selection.py` |
-| connectors-d 2 | fixed | [hdf5-unwritten-frames](bug-hdf5-unwritten-frames.md) | `logs/test_recording_selection.py` |
+| connectors-d 2 | open in part | [hdf5-unwritten-frames](bug-hdf5-unwritten-frames.md) | `logs/test_undetectable_faults.py`, `logs/test_recording_selection.py` |
 | connectors-d 3 | fixed | [held-out-below-minimum](bug-held-out-below-minimum.md) | `logs/test_site_logs.py` |
 | connectors-d 4 | fixed | [column-spelling-between-recordings](bug-column-spelling-between-recordings.md) | `logs/test_recording_selection.py` |
 | connectors-d 5 | fixed | [hdf5-empty-first-demo](bug-hdf5-empty-first-demo.md) | `logs/test_recording_selection.py` |
@@ -178,6 +178,8 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | logs 11 | fixed | [lerobot-invalid-metadata-file](bug-lerobot-invalid-metadata-file.md) | `logs/test_lerobot_alignment.py` |
 | logs 12 | fixed | [unselected-joint-array](bug-unselected-joint-array.md) | `logs/test_bag_faults.py` |
 | logs 13 | fixed | [slow-download-advice](bug-slow-download-advice.md) | `site/test_local_faults.py` |
+| logs review 1 | fixed | [copy-of-provisional-episode](bug-copy-of-provisional-episode.md) | `logs/test_site_logs.py` |
+| logs review 2 | fixed | [hdf5-checks-refuse-ordinary-files](bug-hdf5-checks-refuse-ordinary-files.md) | `logs/test_recording_selection.py` |
 | memory error in a stripe's encoding | open in part | [stripe-encoding-error](bug-stripe-encoding-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_version3_rounds.py` |
 | model 1, 4, 14 | open | [audit-sampling](bug-audit-sampling.md) | `known_issues/test_audit_sampling.py`, `audit/test_bounds.py` |
 | model 2 | open | [floor-plan-disclosure](bug-floor-plan-disclosure.md) | `known_issues/test_privacy.py` |
@@ -248,6 +250,8 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | pilot 12 | fixed | [explain-names-honest-site](bug-explain-names-honest-site.md) | `administration/test_explanation_causes.py` |
 | pilot 14 | fixed | [printed-commands-unquoted](bug-printed-commands-unquoted.md) | `site/test_enrollment.py` |
 | property test, seed 880004 | fixed | [drift-hides-lost-frame](bug-drift-hides-lost-frame.md) | `logs/test_fault_properties.py` |
+| property test, seed 880204 | fixed | [mean-period-hides-lost-frame](bug-mean-period-hides-lost-frame.md) | `logs/test_fault_properties.py` |
+| property test, seeds 990842 and 990940 | open | [equal-clips-pass-for-gops](bug-equal-clips-pass-for-gops.md) | `logs/test_undetectable_faults.py` |
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
 | repeated commands: enroll | fixed | [overlapping-enrollments](bug-overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
@@ -338,6 +342,8 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | storage 16 | fixed | [cached-check-serves-wrong-bytes](bug-cached-check-serves-wrong-bytes.md) | `storage/blobs/test_damage.py` |
 | storage 17 | fixed | [damaged-owner-file](bug-damaged-owner-file.md) | `node/cluster/test_start_state.py`, `node/cluster/test_foreign_disks.py` |
 | storage 18 | fixed | [recoding-stalls](bug-recoding-stalls.md) | `storage/blobs/test_archive_faults.py` |
+| storage review 1 | fixed | [full-node-beside-hung-volume](bug-full-node-beside-hung-volume.md) | `deterministic/test_stripe_faults.py` |
+| storage review 2 | fixed | [early-eviction-counts-as-missing](bug-early-eviction-counts-as-missing.md) | `storage/blobs/test_early_eviction.py` |
 | subsampled v3 video, last episode deleted | open in part | [subsampled-shared-video-refused](bug-subsampled-shared-video-refused.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
 | surplus or missing frames inside a v3 video | open in part | [displaced-episodes-in-shared-video](bug-displaced-episodes-in-shared-video.md) | `logs/test_lerobot_alignment.py`, `logs/test_undetectable_faults.py` |
 | third-pass logs 1 | fixed | [held-out-bag-parts-trained-on](bug-held-out-bag-parts-trained-on.md) | `logs/test_changed_logs.py` |
