@@ -67,3 +67,44 @@ async def test_site_waits_for_the_outcome_of_the_newest_ended_round(pool, nodes,
         await wait_until(lambda: sum("/1/outcome" in target for node in nodes for target in node.targets) > 5)
         evicted_rounds.clear()
         assert (await running).verdict is not None
+
+
+def refuse_weights(nodes, digest: str) -> None:
+    async def refuse_download(point, request):
+        if point == "request" and request.match_info.get("digest") == digest:
+            raise UnavailableError("the archive does not answer")
+
+    for node in nodes:
+        node.on_point = refuse_download
+
+
+def count_downloads(nodes, digest: str) -> int:
+    return sum(digest in target for node in nodes for target in node.targets)
+
+
+async def test_site_leaves_a_round_whose_base_weights_are_unavailable(pool, nodes, create_site, evicted_rounds):
+    digest = pool.open_round().base_weights.digest
+    refuse_weights(nodes, digest)
+    async with create_site() as site:
+        waiting = asyncio.create_task(site.wait_for_round())
+        await wait_until(lambda: count_downloads(nodes, digest) > 5)
+        assert not waiting.done()
+        pool.end_round()
+        record = pool.open_round()
+        assert (await asyncio.wait_for(waiting, 30)).record == record
+        assert site.weights.digest == record.base_weights.digest
+
+
+async def test_site_stops_restoring_old_weights_that_are_unavailable(pool, nodes, create_site, evicted_rounds):
+    pool.publish_revisions(1)
+    pool.open_round()
+    async with create_site() as site:
+        await site.wait_for_round()
+        refuse_weights(nodes, (weights := pool.revisions[0].weights).digest)
+        restoring = asyncio.create_task(site.restore_weights(weights))
+        await wait_until(lambda: count_downloads(nodes, weights.digest) > 5)
+        assert not restoring.done()
+        pool.end_round()
+        pool.open_round()
+        with pytest.raises(UnavailableError, match=weights.digest):
+            await asyncio.wait_for(restoring, 30)

@@ -4,7 +4,6 @@ import asyncio
 import dataclasses
 import secrets
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +17,7 @@ from coframe.formats import get_round_format
 from coframe.protocol.api import Challenge, RoundOutcome, SubmissionStatus
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.encoding import MAX_INTEGER, Bytes, hash_bytes, hash_message
-from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, derive_trace_context
 from coframe.protocol.signatures import Signed
 from coframe.site.advice import classify_failure
@@ -27,7 +26,7 @@ from coframe.site.contributor import AuditResponder, Contributor, TrainingJob
 from coframe.site.credentials import Credentials
 from coframe.site.disclosure_policy import check_submission, check_submission_rate
 from coframe.site.evidence import save_evidence
-from coframe.site.follower import MIN_WAIT_MS, PoolFollower, Round
+from coframe.site.follower import PoolFollower, Round
 from coframe.site.options import SiteOptions
 from coframe.site.payload_file import load_payload, write_payload
 from coframe.site.reports import check_outcome
@@ -85,28 +84,15 @@ class SiteClient(PoolFollower):
             round_number = current.record.round_number
         if self.store.state.unchecked and (self._outcome_check is None or self._outcome_check.done()):
             self._outcome_check = asyncio.create_task(self._check_deferred_outcomes())
-        entry = await run_until_first(self._complete_round(current, round_number), self._wait_for_outage(round_number))
+        entry = await run_until_first(
+            self._complete_round(current, round_number), self._wait_for_outage(round_number + 1)
+        )
         return entry or await self._defer_outcome(round_number)
 
     async def close(self) -> None:
         if self._outcome_check is not None and self._outcome_check.cancel():
             await asyncio.wait([self._outcome_check])
         await super().close()
-
-    async def _wait_for_outage(self, round_number: int) -> HistoryEntry | None:
-        """Return None once requests keep failing although the pool answers, and has ended the next round too.
-
-        The nodes may have evicted the report and the weights of such a round to an archive that is unreachable.
-        """
-        is_overtaken = False
-        while True:
-            self.pool.connection.lasting_failure.clear()
-            await self.pool.connection.lasting_failure.wait()
-            if is_overtaken:
-                return None
-            with suppress(CoframeError):
-                record = (await self.pool.get_round(0, MIN_WAIT_MS)).record
-                is_overtaken = record is not None and record.message.round_number > round_number + 1
 
     async def _defer_outcome(self, round_number: int) -> HistoryEntry:
         """Keep the record and the receipt, so that a pool cannot escape their check by withholding the outcome."""
@@ -181,9 +167,16 @@ class SiteClient(PoolFollower):
                 await asyncio.sleep(LAGGING_NODE_DELAY_S)
 
     async def restore_weights(self, weights: BlobRef) -> None:
-        """Like ``synchronize_weights``, and also download them again if the file was damaged since."""
+        """Like ``synchronize_weights``, and also download them again if the file was damaged since.
+
+        Raises ``UnavailableError`` if the download keeps failing after the pool has opened a later round.
+        """
         await asyncio.to_thread(self.weights.verify_content)
-        await self.synchronize_weights(weights)
+        record = self.store.state.record
+        round_number = record.message.round_number if record else self.get_head().round_number
+        await run_until_first(self.synchronize_weights(weights), self._wait_for_outage(round_number))
+        if self.weights.digest != weights.digest:
+            raise UnavailableError(f"no node serves the weights {weights.digest}, and round {round_number} has ended")
 
     async def _contribute_delta(self, current: Round | None) -> None:
         if current is not None:

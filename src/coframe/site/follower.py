@@ -5,11 +5,12 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.concurrency.tasks import run_until_first
 from coframe.formats import get_round_format
 from coframe.protocol.api import MAX_WAIT_MS, RosterEntry, RoundOutcome
 from coframe.protocol.blobs import BlobRef
@@ -103,16 +104,38 @@ class PoolFollower:
         while True:
             status = await self.pool.get_round(self._last_round, MAX_WAIT_MS)
             await self._report_rollback(status.record)
-            if status.record is not None and self._is_new_record(status.record):
-                break
+            if (signed := status.record) is not None and self._is_new_record(signed):
+                await self._adopt_record(signed, status.phase)
+                loading = self._load_round(signed, status.phase)
+                if current := await run_until_first(loading, self._wait_for_outage(signed.message.round_number)):
+                    return current
             await asyncio.sleep(LAGGING_NODE_DELAY_S)
-        record = status.record.message
+
+    async def _wait_for_outage(self, max_round_number: int) -> Any:
+        """Return None once requests keep failing although the pool has opened a round after ``max_round_number``.
+
+        The nodes may have evicted an older round's report and weights to an archive that is unreachable.
+        """
+        is_overtaken = False
+        while True:
+            self.pool.connection.lasting_failure.clear()
+            await self.pool.connection.lasting_failure.wait()
+            if is_overtaken:
+                return None
+            with suppress(CoframeError):
+                record = (await self.pool.get_round(0, MIN_WAIT_MS)).record
+                is_overtaken = record is not None and record.message.round_number > max_round_number
+
+    async def _adopt_record(self, signed: Signed[RoundRecord], phase: str) -> None:
         async with self._report_fork():
-            await self.chain.follow_record(status.record)
-        await self.chain.save_head(record=status.record)
+            await self.chain.follow_record(signed)
+        await self.chain.save_head(record=signed)
         # An ended round's addresses may be older than those that the site has learned since.
-        if status.phase != "ended" and self.pool.connection.adopt_node_urls(record.node_urls or ()):
+        if phase != "ended" and self.pool.connection.adopt_node_urls(signed.message.node_urls or ()):
             await asyncio.to_thread(save_node_urls, self.store.directory, self.pool.connection.node_urls)
+
+    async def _load_round(self, signed: Signed[RoundRecord], phase: str) -> Round:
+        record = signed.message
         entry = await self._load_roster_entry(record)
         await self._cancel_checkpoint_update()
         if is_roster_replica(entry):  # It needs a metadata quorum, which the training must not wait for.
@@ -122,11 +145,11 @@ class PoolFollower:
         self.pool.connection.select_node(entry.index if self.options.rank is None else self.options.rank)
         config = await self._cache.get_config(self.pool, record.config)
         assets = await self._cache.get_assets(self.pool, config.assets)
-        is_open = status.phase == "open" and record.parent_revision == self.get_head().number
+        is_open = phase == "open" and record.parent_revision == self.get_head().number
         if is_open:
             await self.synchronize_weights(record.base_weights)
         self._last_round = record.round_number
-        return Round(status.record, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
+        return Round(signed, config, assets, is_open, entry.public_key == self.pool.credentials.key.public_key)
 
     async def _report_rollback(self, current: Signed[RoundRecord] | None) -> None:
         """Show the site's newest messages to a node that is behind them. The node decides whether it only lags."""
