@@ -202,6 +202,14 @@ class S3Archive(Archive):
             raise CoframeError(
                 f"invalid archive_url or archive_options for {url}: {_summarize_error(error)}"
             ) from error
+        except BaseException as error:
+            # obstore panics on a key of its HTTP client, such as allow_http. That exception has no importable class.
+            if type(error).__name__ != "PanicException":
+                raise
+            raise CoframeError(
+                f"invalid archive_options for {url}: the keys are {sorted(options)}, expected only keys of obstore's "
+                "S3Config, and no option of the HTTP client such as allow_http or timeout"
+            ) from error
 
     async def write_blob(self, blob: BlobRef, data: memoryview) -> None:
         with self._convert_errors():
