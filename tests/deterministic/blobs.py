@@ -108,7 +108,7 @@ class SimulatedBlobStore:
     async def release(self, blob: BlobRef) -> None:
         pass
 
-    async def has_capacity(self, byte_count: int) -> bool:
+    async def has_capacity(self, byte_count: int, local_bytes: int = 0) -> bool:
         return await self._ping_majority()
 
     async def _receive_body(self, blob: BlobRef, data: bytearray, read_body: BodyReader, permit) -> None:

@@ -31,7 +31,7 @@ from coframe.node.dashboard.status import (
     read_site_errors,
     read_status,
 )
-from coframe.node.rounds.opener import get_site_bytes
+from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_routing
 from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
@@ -45,6 +45,7 @@ from coframe.replay.round_facts import RecordSource, fetch_round_facts
 INDEX_INTERVAL_S = 10.0
 INDEX_PAUSE_S = 0.02  # Between two reports, so that rebuilding the index leaves the worker time for round traffic.
 ROUNDS_INDEXED_PER_PAGE = 10
+OLDER_REPORT_TIMEOUT_S = 3.0  # For a page. Such a report may be in an archive that does not answer.
 CAPACITY_CACHE_S = 5.0
 METADATA_TIMEOUT_S = 3.0
 CLIENT_CLOSED_STATUS = 499
@@ -182,7 +183,9 @@ class Dashboard:
         context = self._context
         config = await context.records.get_config((await context.ledger.get_settings()).config)
         site_count = sum(count for state, count in status.site_counts.items() if state in ENROLLED_STATES)
-        return await context.runtime.blobs.has_room_for_share(site_count * get_site_bytes(config))
+        return await context.runtime.blobs.has_room_for_share(
+            site_count * get_site_bytes(config), get_local_bytes(config)
+        )
 
     async def _serve_metrics(self, _: web.Request) -> web.Response:
         health, status = await fetch_health(self._control, self._context.runtime.settings.node_index), None
@@ -280,10 +283,14 @@ class Dashboard:
         for round_number in await asyncio.to_thread(self._index.list_missing_rounds, ended_round):
             if newest_count is not None and round_number <= ended_round - newest_count:
                 return
+            has_timeout = newest_count is not None and round_number < ended_round
             try:
-                report = await self._read_report(round_number)
+                async with asyncio.timeout(OLDER_REPORT_TIMEOUT_S if has_timeout else None):
+                    report = await self._read_report(round_number)
             except (CoframeError, OSError) as error:
                 logger.debug("round_not_indexed", round=round_number, error=str(error))
+                if has_timeout and isinstance(error, TimeoutError):
+                    return
             else:
                 if report is not None:
                     await asyncio.to_thread(self._index.add_report, report)

@@ -19,7 +19,7 @@ from coframe.node.dashboard.durability import assess_durability, fetch_failure_l
 from coframe.node.dashboard.health import fetch_health_and_release
 from coframe.node.dashboard.links import fetch_broken_links
 from coframe.node.dashboard.restarts import has_node_started_recently, is_pool_switching
-from coframe.node.rounds.opener import get_site_bytes
+from coframe.node.rounds.opener import get_local_bytes, get_site_bytes
 from coframe.node.rounds.progress import fetch_round_times, fetch_routing
 from coframe.node.state.ledger import RoundState
 from coframe.node.state.site_releases import read_site_releases
@@ -172,7 +172,8 @@ async def read_status(
         failure_limit = min(failure_limit, count_announced_nodes(context) - 1)
     round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
     blobs = context.runtime.blobs
-    spare_count = await blobs.count_spare_nodes(round_bytes, [node.index for node in nodes if node.is_available])
+    available_nodes = [node.index for node in nodes if node.is_available]
+    spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, get_local_bytes(config))
     broken_links = await fetch_broken_links(control, nodes) if failure_limit > 0 else []
     live_round = None
     if state.record is not None:

@@ -13,6 +13,7 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.concurrency.timing import HEARTBEAT_INTERVAL_S, REPORT_LIFETIME_S
 from coframe.formats import get_round_format
 from coframe.formats.budget import compute_round_budget, describe_shortening
+from coframe.model.layout import get_parameter_count
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.timer import compute_opening_delay_s
 from coframe.node.runtime import NodeRuntime
@@ -77,10 +78,9 @@ class Opener:
         while True:
             try:
                 if self._settings is not None:
-                    byte_count = len(self._site_names) * get_site_bytes(
-                        await self._records.get_config(self._settings.config)
-                    )
-                    self._peers.record_capacity(await self._runtime.blobs.has_capacity(byte_count))
+                    config = await self._records.get_config(self._settings.config)
+                    byte_count, local_bytes = len(self._site_names) * get_site_bytes(config), get_local_bytes(config)
+                    self._peers.record_capacity(await self._runtime.blobs.has_capacity(byte_count, local_bytes))
             except (CoframeError, OSError) as error:
                 logger.warning("capacity_check_failed", error=str(error))
             await asyncio.sleep(REPORT_LIFETIME_S if self._peers.has_capacity else HEARTBEAT_INTERVAL_S)
@@ -194,6 +194,16 @@ class Opener:
 
 def _is_enrolled_site(member: Member) -> bool:
     return member.role == Role.SITE and member.public_key is not None and not member.is_revoked
+
+
+def get_local_bytes(config: PoolConfig) -> int:
+    """Return what a node needs beside its share of the submissions: one upload's working copy, and then the revision.
+
+    A node deletes complete working copies when it needs their space.
+    """
+    round_format, weight_count = get_round_format(config.version), get_parameter_count(config.model)
+    update_bytes = round_format.combining.update_codec.estimate_size(weight_count, config.gates.update_bits)
+    return max(round_format.get_payload_size(config), 4 * weight_count + update_bytes)
 
 
 def get_site_bytes(config: PoolConfig) -> int:

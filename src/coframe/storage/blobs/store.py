@@ -160,11 +160,14 @@ class BlobStore:
         with suppress(RefusalError):
             await run_compute_task(self.working_copies.release, blob)
 
-    async def has_capacity(self, byte_count: int) -> bool:
-        """Return whether the reachable nodes can store ``byte_count`` bytes of submissions outside their reserves."""
+    async def has_capacity(self, byte_count: int, local_bytes: int = 0) -> bool:
+        """Return whether the reachable nodes can store ``byte_count`` bytes of submissions outside their reserves.
+
+        Each node that stores a share of them also needs ``local_bytes``.
+        """
 
         def is_sufficient(replies: dict[int, Reply]) -> bool:
-            return self._can_store(byte_count, _list_available_bytes(replies))
+            return self._can_store(byte_count, local_bytes, _list_available_bytes(replies))
 
         replies = await self.peers.query_nodes(GetStatus(), None, is_sufficient, CAPACITY_TIMEOUT_S)
         if is_sufficient(replies):
@@ -174,24 +177,24 @@ class BlobStore:
                 await run_compute_task(self.directory.space.request_space)
         return False
 
-    async def count_spare_nodes(self, byte_count: int, node_indices: Iterable[int]) -> int:
+    async def count_spare_nodes(self, byte_count: int, node_indices: Iterable[int], local_bytes: int = 0) -> int:
         """Return how many of the nodes may fail, whichever they are, with ``has_capacity`` still true."""
         replies = await self.peers.query_nodes(GetStatus(), node_indices, timeout_s=CAPACITY_TIMEOUT_S)
         available = _list_available_bytes(replies)
-        return sum(self._can_store(byte_count, available[count:]) for count in range(1, len(available)))
+        return sum(self._can_store(byte_count, local_bytes, available[count:]) for count in range(1, len(available)))
 
-    async def has_room_for_share(self, byte_count: int) -> bool:
+    async def has_room_for_share(self, byte_count: int, local_bytes: int = 0) -> bool:
         """Return whether ``has_capacity`` would hold if every node had only this node's room."""
         replies = await self.peers.query_nodes(GetStatus(), [self.peers.node_index])
-        return self._can_store(byte_count, _list_available_bytes(replies) * self.peers.node_count)
+        return self._can_store(byte_count, local_bytes, _list_available_bytes(replies) * self.peers.node_count)
 
-    def _can_store(self, byte_count: int, available: list[int]) -> bool:
+    def _can_store(self, byte_count: int, local_bytes: int, available: list[int]) -> bool:
         """``available`` has the nodes' available bytes, in descending order."""
         fault_tolerance = self.peers.fault_tolerance
         for node_count in range(len(available), fault_tolerance, -1):
             data_shard_count = node_count - fault_tolerance if self.options.redundancy is Redundancy.CODED else 1
             stored_bytes = byte_count * (data_shard_count + fault_tolerance) // data_shard_count
-            if available[node_count - 1] * node_count >= stored_bytes:
+            if (available[node_count - 1] - local_bytes) * node_count >= stored_bytes:
                 return True
         return False
 

@@ -1,0 +1,30 @@
+"""A round opens only if its revision, and one upload's working copy, fit beside the submissions."""
+
+import asyncio
+from types import SimpleNamespace
+from typing import get_args
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.concurrency.tasks import run_until_first
+from coframe.model.layout import get_parameter_count
+from coframe.node.rounds.opener import Opener, get_site_bytes
+from coframe.protocol.model_config import DeltaEncoding
+from tests.administration.live_pool import create_definition
+
+
+@pytest.mark.parametrize("encoding", get_args(DeltaEncoding))
+@pytest.mark.parametrize(("weight_copy_count", "expected"), [(0.9, False), (1.5, True)])
+async def test_capacity_includes_the_revision_and_a_working_copy(start_cluster, encoding, weight_copy_count, expected):
+    config = create_definition(local_steps=20, quorum=2).config
+    config = replace(config, recipe=replace(config.recipe, delta_encoding=encoding))
+    extra_bytes = int(weight_copy_count * 4 * get_parameter_count(config.model))
+    cluster = await start_cluster(3, capacity_bytes=get_site_bytes(config) // 2 + extra_bytes, reserved_bytes=0)
+    results: asyncio.Queue[bool] = asyncio.Queue()
+    peers = SimpleNamespace(record_capacity=results.put_nowait, has_capacity=True)
+    records = SimpleNamespace(get_config=AsyncMock(return_value=config))
+    opener = Opener(Mock(blobs=cluster.stores[0]), Mock(), Mock(), records, peers, Mock())
+    opener._settings, opener._site_names = Mock(), {"north"}
+    assert await run_until_first(opener._follow_capacity(), results.get()) is expected
