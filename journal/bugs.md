@@ -35,6 +35,15 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | clients-c 9 | fixed | [quoted-site-limit](bug-quoted-site-limit.md) | `site/test_settings.py` |
 | clients-c 10 | fixed | [rotation-ends-following-replay](bug-rotation-ends-following-replay.md) | `administration/test_delta_access.py` |
 | clients-c 11 | fixed | [bundle-without-model](bug-bundle-without-model.md) | `administration/test_delta_access.py`, `model/test_export_command.py` |
+| clients-e 1 | fixed | [encoder-processes-accumulate](bug-encoder-processes-accumulate.md) | `logs/test_encoder.py`, `site/test_agent.py` |
+| clients-e 2 | fixed | [missed-round-permits-error-report](bug-missed-round-permits-error-report.md) | `site/test_limits.py` |
+| clients-e 3 | fixed | [site-replay-exceeds-request-limit](bug-site-replay-exceeds-request-limit.md) | `site/test_replay_sources.py`, `site/test_transport.py` |
+| clients-e 4 | fixed | [held-out-ignores-step-count](bug-held-out-ignores-step-count.md) | `site/test_agent.py` |
+| clients-e 5 | fixed | [queued-download-times-out](bug-queued-download-times-out.md) | `site/test_transport.py`, `node/test_interim_replies.py` |
+| clients-e 6 | fixed | [whitened-export-exceeds-tolerance](bug-whitened-export-exceeds-tolerance.md) | `model/test_export.py` |
+| clients-e 7 | fixed | [encode-frames-does-not-broadcast](bug-encode-frames-does-not-broadcast.md) | `model/test_export.py` |
+| clients-e 8 | fixed | [message-follows-piped-export](bug-message-follows-piped-export.md) | `model/test_export_command.py` |
+| clients-e lead: duplicates | fixed | [duplicate-logs-never-fill-buffer](bug-duplicate-logs-never-fill-buffer.md) | `logs/test_duplicate_logs.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -241,6 +250,15 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | operator-d 2 | fixed | [upgrade-after-restore-excludes-sites](bug-upgrade-after-restore-excludes-sites.md) | `node/cluster/test_upgrade_after_restore.py` |
 | operator-d 3 | fixed | [rolling-upgrade-reports-expired-blobs](bug-rolling-upgrade-reports-expired-blobs.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
 | operator-d 4 | fixed | [explain-prints-uncapped-weights](bug-explain-prints-uncapped-weights.md) | `administration/test_weight_cap.py` |
+| operator-e 1 | fixed | [restore-without-checkpoints](bug-restore-without-checkpoints.md) | `release/test_upgrade.py` |
+| operator-e 2 | fixed | [abandoned-growth-exits-zero](bug-abandoned-growth-exits-zero.md) | `administration/test_interrupted_changes.py` |
+| operator-e 3 | fixed | [wait-reports-earlier-loss](bug-wait-reports-earlier-loss.md) | `administration/test_interrupted_changes.py` |
+| operator-e 4 | fixed | [corrected-removal-ignored](bug-corrected-removal-ignored.md) | `administration/test_interrupted_changes.py` |
+| operator-e 5 | fixed | [interrupted-restore](bug-interrupted-restore.md) | `node/cluster/test_restore.py` |
+| operator-e 6 | fixed | [removal-repeated-after-last-write](bug-removal-repeated-after-last-write.md) | `administration/test_interrupted_changes.py` |
+| operator-e lead: archive | fixed | [replacement-without-archive](bug-replacement-without-archive.md) | `administration/test_node_replacement.py`, `node/cluster/test_mixed_archives.py` |
+| operator-e lead: certificates | fixed | [rotation-during-move](bug-rotation-during-move.md) | `node/cluster/test_keys.py` |
+| operator-e lead: reinstatement | fixed | [trusted-disks-repeat-revocation](bug-trusted-disks-repeat-revocation.md) | `node/cluster/test_old_disks.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
