@@ -147,3 +147,9 @@ async def test_refusal_four_rounds_late_stays_in_the_round_that_it_missed(tmp_pa
     for report in (*reports[:-1], replace(build_report(5, HONEST), refused_attempts=(attempt,))):
         index.add_report(report)
     assert {number: item.reason for number, item in index.get_site_history("site 0").items()} == {1: "late", 5: None}
+
+
+@pytest.mark.xfail(strict=True, reason="the median delta is harmful too, so none is an outlier", raises=AssertionError)
+async def test_harmful_majority_of_old_sites_is_named() -> None:
+    explanation = await explain_last_round([build_report(1, HONEST), build_report(2, POISONED, 0.1)], [HONEST, HONEST])
+    assert any("site 9" in cause.description for cause in explanation.causes)

@@ -1,3 +1,4 @@
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -346,3 +347,12 @@ def test_no_verdict_results_from_an_input_that_changed_in_memory(context, submis
     arrays[name].flat[0] ^= 1
     with pytest.raises(IntegrityError, match="changed in memory"):
         damaged.evaluate_submission(*submissions[0], None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checksum covers the sample of the result's check")
+def test_no_result_depends_on_a_sample_that_changed_in_memory(context, submissions, accepted):
+    partial_sum, damaged = sum_submissions(context, submissions), replace_gates(context)
+    expected = combine_sums(damaged, [partial_sum], accepted)[1].metrics
+    damaged._result_check._sample[0].flat[0] ^= 1 << 10
+    with suppress(IntegrityError):
+        assert combine_sums(damaged, [partial_sum], accepted)[1].metrics == expected

@@ -15,7 +15,9 @@ ROUND_COUNT = 3
 TOLERANCE_S = 1.5  # The stagger of two ranks, and the error of a measured rate.
 
 
-def measure_second_round(node_count: int, clock_rates: dict[int, float]) -> dict[str, float]:
+def measure_second_round(
+    node_count: int, clock_rates: dict[int, float], stopped_node_index: int | None = None
+) -> dict[str, float]:
     """Return the seconds from the second opening to the audit's timeout, to the close and to the third opening."""
     world = World(0, node_count)
     world.latency_s = 0.003
@@ -30,6 +32,10 @@ def measure_second_round(node_count: int, clock_rates: dict[int, float]) -> dict
     async def wait_for_openings(pool: SimulatedPool, scenario: Scenario) -> None:
         await start_pool(pool, scenario, ROUND_COUNT)
         await enroll_absent_site(pool)
+        if stopped_node_index is not None:
+            world.nodes[stopped_node_index].is_running = False
+            for name in pool.worker_names:
+                pool.kill_worker(stopped_node_index, name)
         await poll_until(lambda: len(list_times("state_open")) == ROUND_COUNT, ROUND_COUNT * INTERVAL_S)
 
     assert run_scenario(world, scenario, wait_for_openings).violation is None
@@ -49,3 +55,9 @@ def test_clock_rate_of_a_minority_moves_no_transition(node_count, node_indices, 
     assert expected["state_open"] == pytest.approx(INTERVAL_S, abs=TOLERANCE_S)
     actual = measure_second_round(node_count, dict.fromkeys(node_indices, rate))
     assert actual == pytest.approx(expected, abs=TOLERANCE_S)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two nodes cannot tell which of their clocks is wrong")
+def test_fast_clock_shortens_no_round_while_the_third_node_is_down():
+    expected = measure_second_round(3, {}, stopped_node_index=2)
+    assert measure_second_round(3, {0: 2}, stopped_node_index=2) == pytest.approx(expected, abs=TOLERANCE_S)

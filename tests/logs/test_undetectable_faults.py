@@ -17,7 +17,9 @@ from coframe.site.logs import (
     open_logs,
     read_public_data,
 )
+from coframe.site.logs.ros.camera import convert_raw_image
 from tests.logs import writers
+from tests.logs.bag_writers import encode_video
 from tests.logs.indexed_writers import (
     CAMERA,
     FPS,
@@ -32,8 +34,10 @@ from tests.logs.indexed_writers import (
     write_v3_file,
     write_video,
 )
+from tests.logs.test_bag_images import H264_OPTIONS
+from tests.logs.test_bag_images import write_video as write_video_topic
 from tests.logs.test_damaged_logs import CODECS, X265_PARAMETERS, create_moving_frames
-from tests.logs.two_arms import create_episode
+from tests.logs.two_arms import JOINTS, SWAPPED_ORDER, create_episode
 
 
 def count_silent_changes(path, encoder_name, options):
@@ -201,3 +205,43 @@ def test_episode_before_a_shortened_clip_of_equal_length_is_read(tmp_path):
     clips = range(55), range(100, 155), range(200, 237), range(300, 331)
     write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", clips, gop_size=250)
     assert read_frame_ids(tmp_path) == set(range(55))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both arms have equal statistics")
+def test_swapped_arms_that_move_alike_are_refused(tmp_path):
+    def open_ordered_logs(name, order):
+        episode = create_episode(0)
+        actions = (episode["action"] - episode["action"].mean(axis=0))[:, order]
+        path = writers.write_lerobot_episodes(
+            tmp_path / name, [{"top": episode["top"], "action": actions}], {"action": JOINTS}
+        )
+        return open_logs(path, LogOptions(frame_stride=1))
+
+    stem = read_public_data(open_ordered_logs("public", range(6)), MODEL_PRESETS["small"])[1]
+    with pytest.raises(MismatchError):
+        match_logs(open_ordered_logs("site", SWAPPED_ORDER), stem)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of an earlier change of the rate")
+def test_lost_frame_at_a_change_to_a_lower_rate_is_found(tmp_path):
+    frame_ids, times_ms = np.delete(np.arange(80), 18), np.cumsum(np.repeat([40, 60], [20, 60]))
+    write_unsorted_bag(tmp_path, list_image_messages(frame_ids, times_ms[frame_ids].tolist()))
+    read_frame_ids(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="frame_num counts modulo 16")
+def test_loss_of_16_h264_messages_without_stamps_or_a_pause_is_found(tmp_path):
+    frames = writers.create_frames(0, 30)
+    packets = encode_video(frames, **H264_OPTIONS)
+    write_video_topic(tmp_path, packets[:5] + packets[21:])
+    assert open_logs(tmp_path).episodes[0].frame_count == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a message of this size can have several layouts")
+def test_nv12_planes_with_nonzero_padding_are_located():
+    def convert_planes(planes):
+        return convert_raw_image({"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"})
+
+    luma, chroma = np.split(np.random.default_rng(0).integers(16, 236, (1080, 8), np.uint8), [720])
+    padded_chroma = np.pad(chroma, ((0, 24), (0, 0)), constant_values=128)
+    np.testing.assert_array_equal(convert_planes([luma, padded_chroma]), convert_planes([luma, chroma]))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from coframe.audit import commitment
 from coframe.audit.trace_directory import DisclosureError
+from coframe.audit.transcript import AuditError
 from coframe.protocol.errors import IntegrityError
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.credentials import load_credentials
@@ -106,3 +107,34 @@ def test_file_that_the_parity_cannot_restore_is_named(tmp_path, contents, other_
         flip_bit(tmp_path / name)
     with pytest.raises(IntegrityError, match=r"current\.bin is missing or does not match"):
         restore_trace(tmp_path, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=IntegrityError, reason="the parity restores only one file")
+async def test_restarted_site_passes_the_audit_with_two_files_damaged(pool, site_directory):
+    await interrupt_audit(pool, site_directory)
+    for name in ("current.bin", "delta.bin"):
+        flip_bit(get_work_directory(site_directory) / "round-1" / name)
+    async with open_site(site_directory) as site:
+        submission = await site.load_submission()
+        await site.answer_audit(submission, await site.submit(submission))
+    pool.verify_audit(1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(AuditError, IntegrityError), reason="a process checks the files only before its first answer"
+)
+async def test_restarted_site_passes_the_audit_with_a_file_that_is_damaged_between_its_answers(pool, site_directory):
+    async def damage_step_roots(challenge):
+        if challenge.exchange_index == 1:
+            path = submission.directory / "step_roots.bin"
+            with path.open("r+b") as file:  # A truncation would invalidate the prover's memory map.
+                file.seek(len(content := path.read_bytes()) // 2)
+                file.write(bytes([content[len(content) // 2] ^ 1]))
+
+    pool.open_round()
+    async with open_site(site_directory) as site:
+        await site.prepare_submission(await site.wait_for_round())
+    async with open_site(site_directory) as site:
+        submission = await site.load_submission()
+        await site.answer_audit(submission, await site.submit(submission), damage_step_roots)
+    pool.verify_audit(1)

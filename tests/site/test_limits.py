@@ -8,13 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.audit.disclosure import DisclosureError
+from coframe.protocol.errors import IntegrityError
 from coframe.site.agent import SiteAgent
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.credentials import load_credentials
 from coframe.site.disclosure_policy import DAY_MS, PINNED_LIMITS_FILE_NAME, DisclosurePolicy
 from coframe.site.log_contributor import LogContributor
 from coframe.site.settings import load_settings
-from coframe.site.state import HistoryEntry, read_history
+from coframe.site.state import STATE_FILE_NAME, HistoryEntry, read_history
 from coframe.storage.clock import get_unix_time_ms
 from tests.site.mock_pool import wait_until
 from tests.site.test_agent import start_agent
@@ -138,3 +139,15 @@ def test_missed_round_permits_no_error_report_before_the_first_receipt(site_dire
     agent = SiteAgent(site_directory, load_settings(site_directory))
     agent._record_entry(HistoryEntry(1, 0, 1, None, None, None, error_code=code, error_message="missed"))
     assert agent._is_declining
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no checksum covers commitment_times_ms")
+async def test_changed_digit_of_a_commitment_time_permits_no_further_delta(pool, create_site):
+    async with create_site(max_submissions_per_day=1) as site:
+        await run_audited_round(pool, site)
+        path, (time_ms,) = site.store.directory / STATE_FILE_NAME, site.store.state.commitment_times_ms
+    path.write_text(path.read_text().replace(f"[{time_ms}]", f"[{time_ms - 10**11}]"))
+    pool.open_round()
+    with pytest.raises((DisclosureError, IntegrityError)):
+        async with create_site(max_submissions_per_day=1) as site:
+            await site.prepare_submission(await site.wait_for_round())
