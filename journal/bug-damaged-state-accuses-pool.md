@@ -10,4 +10,4 @@
 
 **Test.** `tests/site/test_local_faults.py::test_no_flipped_bit_changes_a_signed_message_that_the_site_loads`, `tests/site/test_local_faults.py::test_damage_to_any_file_fails_no_audit_and_accuses_no_pool`
 
-**Cost.** Up to 1,000 signature checks a round. The trace is hashed after training, and again if the answers come from disk. The commitment times and the transition count have no check.
+**Cost.** Up to 1,000 signature checks a round. The trace is hashed after training, and again if the answers come from disk. The commitment times and the transition count have no check. So a changed digit can permit a delta beyond `max_submissions_per_day`: `tests/site/test_limits.py::test_changed_digit_of_a_commitment_time_permits_no_further_delta` is expected to fail.

@@ -28,4 +28,4 @@ The text now says what the code does. X4 also needed [a fix](bug-revoked-key-rea
 | X10 | access.md | A backup holds no error reports or private keys. |
 | X11 | site.md | A site uses HTTP in a pool without TLS. |
 
-X1 is [an open bug](bug-running-majority-stays-down.md). For X12, api.md names the limits of a restore.
+X1 is [an open bug](bug-running-majority-stays-down.md), and so is one exception to X2, [a second slow link](bug-slow-minorities.md). For X12, api.md names the limits of a restore.

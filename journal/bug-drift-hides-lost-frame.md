@@ -14,4 +14,4 @@
 
 **The other failing seed.** With 880204, a video topic changes from 40 to 60 ms within an episode and loses the message before a keyframe. The step from frame 38 to 40
 lasts 80 ms, which is within half a period of the episode's mean period, so it is used, with the right frames and the mean action of both intervals. The test expects
-consecutive frames. The reader is unchanged: steps are cut by time, and ending the episode at such a loss would fragment streams in which every frame is a keyframe.
+consecutive frames. Ending the episode at such a loss would fragment streams in which every frame is a keyframe, so [the reader skips that step](bug-mean-period-hides-lost-frame.md).

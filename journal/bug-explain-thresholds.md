@@ -19,7 +19,7 @@ All four were one delta with an increase of 0.0142, in a round that regressed.
 "no known cause". [Evidence over eight rounds](detection-attempts.md#evidence-over-several-rounds) fails too: a site that negates a quarter of its actions averaged 0.0103, and an honest one
 with a faster robot 0.0102.
 
-**Tests.** `test_weakest_honest_delta_is_no_cause`, and the expected failure `test_weakly_harmful_delta_is_named`, in `tests/administration/test_explanation_causes.py`.
+**Tests.** `test_weakest_honest_delta_is_no_cause`, and the expected failures `test_weakly_harmful_delta_is_named` and `test_harmful_majority_of_old_sites_is_named`, in `tests/administration/test_explanation_causes.py`.
 
 **Cost.** Three more regressions of 375 name no site, and twelve more of 802 on seeds 1 and 2, which `explain.md` measured on an earlier release. Over the three seeds a harmful site
 comes first in 1,158 of 1,177, against 1,173. No seed is left that played no part in choosing the floor.

@@ -6,7 +6,7 @@
 
 **Cause.** `store_blob` wrote without a lock, and collection recycled its file.
 
-**Fix.** The writer holds a shared `flock`, and checks afterwards that the path still names its file. `remove_file` recycles only under the exclusive lock, and otherwise deletes. [The stripe checksum](bug-unchecked-working-copy.md) is the second layer. The original case waits for the recycling, which no longer happens, so a copy that accepts the deletion replaces it.
+**Fix.** The writer holds a shared `flock`, and checks afterwards that the path still names its file. `remove_file` recycles only under the exclusive lock, and otherwise deletes. [The stripe checksum](bug-unchecked-working-copy.md) is the second layer. The original case waits for the recycling, which no longer happens, so a copy that accepts the deletion replaces it. Sites now also [avoid a node whose write hangs](bug-hung-blob-volume.md), so the copy stops a second node until the write has continued.
 
 **Test.** `tests/storage/blobs/test_damage.py::test_late_write_does_not_reach_the_next_upload`.
 

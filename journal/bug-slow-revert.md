@@ -8,6 +8,6 @@
 
 **Fix.** The read outlives the request and stores its result, and the node sends interim replies. A read of over 100 s gets a refusal that says to repeat the command.
 
-**Test.** `tests/node/test_checkpoint_routes.py::test_slow_read_of_weights_sends_interim_replies`.
+**Test.** `tests/node/test_checkpoint_routes.py::test_slow_read_of_weights_sends_interim_replies`. The case's script lists an evicted round's directory, which [eviction now deletes](bug-capacity-scan.md). A copy that accepts its absence passes.
 
 **Cost.** A read of several minutes still needs a second command.

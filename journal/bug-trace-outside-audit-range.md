@@ -6,7 +6,7 @@
 
 **Cause.** The circuits prove an accumulator only within ±2²⁹, and a product of two columns of one seed tree only within 2³¹ values. Nothing measured either before the commitment.
 
-**Fix.** Training measures both in every step, and a site with an excess sends nothing and records the cause. Calibration trains once more under that measurement, and refuses a pool at three quarters of a limit. That misses `motion` on short recipes, where the latent grows only after many rounds (0.02 of the limit after 100 steps), so `pool init` also refuses `motion` without `whitening`. The first case's script stops at that refusal; a copy accepts it.
+**Fix.** Training measures both in every step, and a site with an excess sends nothing and records the cause. Calibration trains once more under that measurement, and refuses a pool at three quarters of a limit. That misses `motion` on short recipes, where the latent grows only after many rounds (0.02 of the limit after 100 steps), so `pool init` also refuses `motion` without `whitening`. The first case's script stops at that refusal; a copy follows its advice, adds `whitening`, and requires that no audit fails.
 
 **Test.** `tests/audit/test_ranges.py`
 

@@ -8,7 +8,7 @@
 
 **Fix.** `ros/video_scan.py` reads every stamp and packet header while indexing. It skips copies, judges an interval by the rate on both sides, and follows H.264's `frame_num` and AV1's `order_hint`. For VP9 without stamps, a GOP of unusual length is a loss. HEVC picture hashes are checked.
 
-**Open, for lack of any trace.** An [error-resilient](bug-vp9-loss-hidden-by-times.md) VP9 stream with a loss is a valid stream, so without stamps, a pause or regular keyframes nothing shows it. Overwritten bytes mostly give a valid stream too: of 40 files with 16 random bytes, 2 H.264, 36 HEVC, 37 VP9 and 4 AV1 files decoded to other pixels, both by default and with every `err_detect` flag of FFmpeg. With HEVC picture hashes the count fell from 13 to 0. Without stamps, a run of losses that is a multiple of a counter's period is also missed. `test_undetectable_faults.py` shows the first two.
+**Open, for lack of any trace.** An [error-resilient](bug-vp9-loss-hidden-by-times.md) VP9 stream with a loss is a valid stream, so without stamps, a pause or regular keyframes nothing shows it. Overwritten bytes mostly give a valid stream too: of 40 files with 16 random bytes, 2 H.264, 36 HEVC, 37 VP9 and 4 AV1 files decoded to other pixels, both by default and with every `err_detect` flag of FFmpeg. With HEVC picture hashes the count fell from 13 to 0. Without stamps, a run of losses that is a multiple of a counter's period is also missed. `test_undetectable_faults.py` shows all three.
 
 **Test.** `tests/logs/test_bag_faults.py::test_duplicate_video_messages_are_skipped`
 

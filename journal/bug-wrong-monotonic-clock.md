@@ -22,7 +22,7 @@ No delay can lower that bound, so a node with a correct clock counts as before.
 **Rejected.** If a node's own measurement always won, a fast clock would open rounds early. Taking a fast node out of service needs a threshold above the 8% by which a time daemon may slew a healthy clock, and smaller errors would remain.
 Adopting only a majority's round time does not help, since any node may close a round.
 
-**Test.** `tests/deterministic/test_clock_rates.py`, `tests/node/test_clock_rates.py`.
+**Test.** `tests/deterministic/test_clock_rates.py`, `tests/node/test_clock_rates.py`. `test_fast_clock_shortens_no_round_while_the_third_node_is_down` is expected to fail: with one of three nodes down and another's clock at twice the rate, an audit times out after 3.3 s of 6, and the next round opens after 30 s of 60. Two nodes cannot tell which of their clocks is wrong.
 
 **Cost.** One optional heartbeat field. A change of the rate counts in full for up to about 2 s of the fast clock. A fast clock is not corrected on a node of an earlier release, or while fewer than a majority of the nodes are slower and answer.
 If all nodes with correct clocks restart between two openings, a stopped clock delays that opening by at most one interval.
