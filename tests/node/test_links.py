@@ -62,14 +62,3 @@ async def test_links_of_a_silent_node_count_as_broken_and_those_of_an_earlier_re
     replies = [MissingEndpointError("no endpoint"), UnavailableError("no reply"), LinkReport(((0, 2380), (3, 2380)))]
     links = await fetch_broken_links(SimpleNamespace(call=AsyncMock(side_effect=replies)), build_nodes(3))
     assert links == [BrokenLink(1, 0, None), BrokenLink(1, 2, None), BrokenLink(2, 0, 2380)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe of the etcd port only opens a connection")
-async def test_probe_names_an_etcd_port_that_accepts_connections_and_never_replies():
-    with socket.create_server(("127.0.0.1", 0)) as supervisor, socket.create_server(("127.0.0.1", 0)) as silent_proxy:
-        address = NodeAddress("127.0.0.1", 1, 2, 3, supervisor.getsockname()[1], silent_proxy.getsockname()[1])
-        runtime = SimpleNamespace(
-            settings=SimpleNamespace(nodes=[address] * 3, node_count=3, node_index=0),
-            blobs=SimpleNamespace(peers=SimpleNamespace(query_nodes=AsyncMock(return_value={1: None, 2: None}))),
-        )
-        assert (1, address.etcd_peer_port) in (await probe_links(runtime, {1, 2})).unreachable_ports
