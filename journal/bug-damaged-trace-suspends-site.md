@@ -14,4 +14,4 @@
 
 **Cost.** For `full` at 500 steps: 78 MiB more on the disk, 0.5 CPU-seconds for the checksums and the parity, and 0.07 before the first answer. A repair takes 0.9.
 
-**Not covered.** Two damaged files; a seed that is damaged after a kill during its own answer, when it has no copy yet; damage between the answers of one process; and `state.json` or `credentials.json`, which stop the site.
+**Not covered.** A second tester found and fixed [more cases](bug-gaps-in-trace-repair.md). [Some remain](bug-unrestorable-files-time-out-audit.md).

@@ -1,7 +1,7 @@
 """The site's side of an audit. It accepts nothing but one seed for each exchange."""
 
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -37,9 +37,13 @@ class Prover:
         create_trainer: TrainerFactory = Trainer,
         responder_types: ResponderTypes = RESPONDER_TYPES,
         uses_step_records: bool = True,
+        on_seed_recorded: Callable[[int, bytes], None] | None = None,
     ) -> None:
-        """With `uses_step_records` of False, it trains every layer again, which gives the same answers."""
-        self._uses_step_records = uses_step_records
+        """With `uses_step_records` of False, it trains every layer again, which gives the same answers.
+
+        `on_seed_recorded` gets the exchange index and its recorded seed, before the answer is computed.
+        """
+        self._uses_step_records, self._on_seed_recorded = uses_step_records, on_seed_recorded
         self._files, self._thread_count = TraceDirectory(directory), thread_count
         self._memory_trace, self._create_trainer, self._responder_types = memory_trace, create_trainer, responder_types
         self._responder: BaseResponder[Any, Any] | None = None
@@ -51,6 +55,7 @@ class Prover:
         Raises `DisclosureError` if the exchange already has another seed, or an earlier one has none.
         """
         with self._lock:
+            self._files.check_seed_sequence()
             seeds = self._files.list_seeds()
             limit = min(len(seeds), EXCHANGE_COUNT - 1)
             if not 0 <= exchange_index <= limit:
@@ -59,6 +64,8 @@ class Prover:
             # The seed is durable before any answer exists: a second seed could open the hidden share of a column.
             if (recorded := self._files.record_seed(exchange_index, seed)) != seed:
                 raise DisclosureError(f"exchange {exchange_index} has the seed {seed.hex()}, expected {recorded.hex()}")
+            if self._on_seed_recorded is not None:
+                self._on_seed_recorded(exchange_index, seed)
             answer = responder.compute_answer([*seeds[:exchange_index], seed])
             if exchange_index == EXCHANGE_COUNT - 1:
                 self._responder = None

@@ -4,6 +4,7 @@ import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -124,6 +125,13 @@ class TraceDirectory:
     def list_seeds(self) -> list[bytes]:
         paths = (self.path / f"seed-{index}" for index in range(EXCHANGE_COUNT))
         return [path.read_bytes() for path in paths if path.exists()]
+
+    def check_seed_sequence(self) -> None:
+        """Raise `IntegrityError` if a seed is missing before a recorded one: it would permit a second seed."""
+        paths = [self.path / f"seed-{index}" for index in range(EXCHANGE_COUNT)]
+        for path, next_path in pairwise(paths):
+            if next_path.exists() and not path.exists():
+                raise IntegrityError(f"{path} is missing although {next_path.name} exists")
 
     def record_seed(self, exchange_index: int, seed: bytes) -> bytes:
         """Durably record `seed` unless the exchange already has one. Return the recorded seed."""

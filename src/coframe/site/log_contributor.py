@@ -3,11 +3,13 @@
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
@@ -19,29 +21,56 @@ from coframe.site.advice import get_advice
 from coframe.site.background import BackgroundGate
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.site.local_gates import predict_refusal
+from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import SiteModel
-from coframe.site.trace_checksums import restore_seeds, restore_trace, save_seed_copy, save_trace_checksums
+from coframe.site.trace_checksums import (
+    STEP_RECORD_FILE_NAMES,
+    restore_seeds,
+    restore_trace,
+    save_seed_copy,
+    save_trace_checksums,
+)
+
+# A prover with a memory trace opens only these files, besides the seeds.
+_MEMORY_PROVER_FILE_NAMES = ("trace.json", "start_weights.bin", "step_roots.bin", "delta.bin")
 
 logger = structlog.get_logger()
 
 
-@dataclass(frozen=True)
+@dataclass
 class _PrioritizedResponder:
-    """Answers an audit without competition from the background work, and only from intact seeds."""
+    """Answers an audit without competition from the background work, and only from intact files."""
 
-    responder: AuditResponder
     directory: Path
+    thread_count: int
+    memory_trace: MemoryTrace | None
     suspend_background: Callable[[], AbstractContextManager[None]]
+    prover: Prover | None = None
+    uses_step_records: bool = True
 
     def answer(self, exchange_index: int, seed: bytes) -> Bytes:
         with self.suspend_background():
+            # The prover maps the files, so it would also read damage that occurred since the previous answer.
+            has_step_records = restore_trace(self.directory, self.thread_count, self._is_file_needed)
+            if self.prover is None or (self.uses_step_records and not has_step_records):
+                self.uses_step_records = has_step_records
+                self.prover = Prover(
+                    self.directory,
+                    self.thread_count,
+                    self.memory_trace,
+                    uses_step_records=has_step_records,
+                    on_seed_recorded=partial(save_seed_copy, self.directory),
+                )
             restore_seeds(self.directory)
-            answer = self.responder.answer(exchange_index, seed)
-            save_seed_copy(self.directory, exchange_index, seed)
-            return answer
+            return self.prover.answer(exchange_index, seed)
+
+    def _is_file_needed(self, name: str) -> bool:
+        if self.memory_trace is not None:
+            return name in _MEMORY_PROVER_FILE_NAMES
+        return name != PAYLOAD_FILE_NAME and (self.uses_step_records or name not in STEP_RECORD_FILE_NAMES)
 
 
 class LogContributor(Contributor):
@@ -92,13 +121,11 @@ class LogContributor(Contributor):
             save_trace_checksums(directory, self.thread_count, int(self._settings.max_disk_gb * 1e9))
 
     def restore_files(self, directory: Path) -> None:
-        restore_trace(directory, self.thread_count, needs_step_records=False)
+        restore_trace(directory, self.thread_count, lambda name: name == PAYLOAD_FILE_NAME)
 
     def create_prover(self, directory: Path) -> AuditResponder:
-        memory_trace = self._memory_traces.get(directory)  # It replaces the step records, but not the other files.
-        has_step_records = restore_trace(directory, self.thread_count, needs_step_records=memory_trace is None)
-        prover = Prover(directory, self.thread_count, memory_trace, uses_step_records=has_step_records)
-        return _PrioritizedResponder(prover, directory, self._suspend_background)
+        memory_trace = self._memory_traces.get(directory)
+        return _PrioritizedResponder(directory, self.thread_count, memory_trace, self._suspend_background)
 
     @contextmanager
     def _suspend_background(self) -> Iterator[None]:

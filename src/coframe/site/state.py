@@ -7,10 +7,12 @@ import shutil
 import threading
 import time
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 import msgspec
+import structlog
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
@@ -39,6 +41,7 @@ from coframe.storage.files import (
 )
 
 STATE_FILE_NAME = "state.json"
+STATE_COPY_FILE_NAME = "state-copy.json"  # In the directory of the pending round.
 SITE_LOCK_FILE_NAME = ".coframe-site.lock"
 CORRUPT_HISTORY_FILE_NAME = f"{HISTORY_FILE_NAME}.corrupt"
 MAX_HISTORY_LENGTH = 1000
@@ -48,6 +51,8 @@ UNCHECKED_CODE = "outcome_unavailable"
 LOCK_TIMEOUT_S = 0.2
 
 T = TypeVar("T")
+
+logger = structlog.get_logger()
 
 
 class PendingSubmission(Message, frozen=True):
@@ -92,8 +97,46 @@ class History(Message, frozen=True):
 
 
 def read_state(directory: Path) -> SiteState:
-    """Raises ``IntegrityError`` with the file's path if it is damaged."""
+    """Raises ``IntegrityError`` with the file's path if it is damaged, unless the pending round has an intact copy."""
     path = directory / STATE_FILE_NAME
+    try:
+        state = _read_state_file(directory, path)
+    except IntegrityError:
+        if (copy := _read_state_copy(directory)) is None:
+            raise
+    else:
+        if state.pending is None or _is_signed_by_site(directory, state.pending):
+            return state
+        # The signature also fails after a key rotation, but then so does the copy's.
+        copy = _read_state_copy(directory)
+        if copy is None or copy.pending is None or not _is_signed_by_site(directory, copy.pending):
+            return state
+    logger.warning("using the pending round's copy of a damaged file", path=str(path))
+    return copy
+
+
+def _read_state_copy(directory: Path) -> SiteState | None:
+    """Only the newest round's copy is valid: an older ``last_committed_round`` would permit a second commitment."""
+    suffixes = (path.name.removeprefix("round-") for path in get_work_directory(directory).glob("round-*"))
+    round_number = max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
+    path = get_work_directory(directory) / format_round_directory_name(round_number) / STATE_COPY_FILE_NAME
+    with suppress(IntegrityError):
+        if (state := _read_state_file(directory, path)).pending is not None:
+            return state
+    return None
+
+
+def _is_signed_by_site(directory: Path, pending: PendingSubmission) -> bool:
+    if not (directory / CREDENTIALS_FILE_NAME).exists():
+        return True
+    try:
+        verify_message(pending.commitment, load_credentials(directory).key.public_key)
+    except RefusalError:
+        return False
+    return True
+
+
+def _read_state_file(directory: Path, path: Path) -> SiteState:
     state = _read_file(path, SiteState)
     if state == SiteState() and path.exists() and not is_message_file(path, SiteState):
         raise IntegrityError(f"{path} was not written by Coframe; move it, or use another site directory")
@@ -249,7 +292,12 @@ class SiteStore:
         # Reading ``state`` under the lock keeps a delayed thread from overwriting a newer state.
         with self._write_lock:
             if self._lock_descriptor is not None:
-                write_file_atomically(self.directory / STATE_FILE_NAME, encode_message(self.state), PRIVATE_FILE_MODE)
+                content = encode_message(state := self.state)
+                write_file_atomically(self.directory / STATE_FILE_NAME, content, PRIVATE_FILE_MODE)
+                if state.pending is not None:
+                    directory = self.get_round_directory(state.pending.record.message.round_number)
+                    with suppress(OSError):
+                        write_file_atomically(directory / STATE_COPY_FILE_NAME, content, PRIVATE_FILE_MODE)
 
     def append_history(self, entry: HistoryEntry) -> None:
         """Add ``entry`` unless its round has a final one already, and drop the oldest entries."""

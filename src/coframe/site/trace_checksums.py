@@ -5,7 +5,8 @@ An answer from a damaged trace would fail the audit, as a forgery does, and an u
 
 import errno
 import os
-from collections.abc import Iterable
+import shutil
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -18,12 +19,13 @@ from numpy.typing import NDArray
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError
-from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
+from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, read_message_file, write_file_atomically
 
 CHECKSUMS_FILE_NAMES = ("checksums.json", "checksums-copy.json")
 PARITY_FILE_NAME = "parity.bin"
 STEP_RECORD_FILE_NAMES = ("tensors.bin", "leaves.bin")  # A prover that trains again needs neither.
 _READ_SIZE = 1 << 22
+_MIN_FREE_SIZE = 1 << 20  # The parity leaves this much for `state.json` and the seeds, which the audit requires.
 
 logger = structlog.get_logger()
 
@@ -82,7 +84,8 @@ def save_trace_checksums(directory: Path, thread_count: int, max_disk_size: int)
     # The site also holds the base weights and the best weights, of which each fits in one segment.
     if sum(sizes.values()) + 3 * segment_size <= max_disk_size:
         with suppress(OSError):
-            write_file_atomically(directory / PARITY_FILE_NAME, parity.data, PRIVATE_FILE_MODE)
+            if shutil.disk_usage(directory).free >= segment_size + _MIN_FREE_SIZE:
+                write_file_atomically(directory / PARITY_FILE_NAME, parity.data, PRIVATE_FILE_MODE)
 
 
 def _load_segments(directory: Path) -> tuple[_Segment, ...]:
@@ -128,15 +131,15 @@ def _restore_segment(directory: Path, damaged: _Segment, segments: Iterable[_Seg
     return True
 
 
-def restore_trace(directory: Path, thread_count: int, needs_step_records: bool = True) -> bool:
-    """Restore a damaged file of the round. Return False if the step records are needed and remain damaged.
+def restore_trace(directory: Path, thread_count: int, is_needed: Callable[[str], bool] = lambda _: True) -> bool:
+    """Restore a damaged file whose name satisfies ``is_needed``. Return False if such a step record remains damaged.
 
-    Raises ``IntegrityError`` with the path of any other file that remains damaged.
+    Raises ``IntegrityError`` with the path of any other needed file that remains damaged.
     """
     segments, has_step_records = _load_segments(directory), True
     for segment in segments:
         is_step_record = segment.name in STEP_RECORD_FILE_NAMES
-        if is_step_record and not (needs_step_records and has_step_records):
+        if not is_needed(segment.name) or (is_step_record and not has_step_records):
             continue
         if _is_intact(directory, segment, thread_count) or _restore_segment(directory, segment, segments, thread_count):
             continue
@@ -160,6 +163,15 @@ def save_seed_copy(directory: Path, exchange_index: int, seed: bytes) -> None:
     Call it only once the prover has recorded ``seed``.
     """
     (directory / f"seed-{exchange_index}.{seed.hex()}.{hash_bytes(seed)}").touch(PRIVATE_FILE_MODE)
+    fsync_directory(directory)
+
+
+def _read_seed(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        _raise_unless_damage(error)
+        return None
 
 
 def restore_seeds(directory: Path) -> None:
@@ -171,6 +183,6 @@ def restore_seeds(directory: Path) -> None:
                 seed = bytes.fromhex(copy_path.suffixes[0][1:])
             except ValueError:
                 continue
-            if copy_path.suffix == f".{hash_bytes(seed)}" and not (path.is_file() and path.read_bytes() == seed):
+            if copy_path.suffix == f".{hash_bytes(seed)}" and _read_seed(path) != seed:
                 write_file_atomically(path, seed, PRIVATE_FILE_MODE)
                 logger.warning("a damaged seed was restored from its copy", path=str(path))
