@@ -14,4 +14,4 @@ A file that changes while one answer is being computed can still fail the audit.
 
 **Considered.** A second copy of the private key would outlive an operator's deletion of `credentials.json`. More parities would each add 82 MB and 0.6 s before the upload for `full`, and only raise the limit.
 
-**Test.** The strict expected failures in `tests/site/test_damaged_round_files.py`, for the three listed cases.
+**Test.** The strict expected failures in `tests/site/test_damaged_round_files.py` and `tests/site/test_damaged_trace.py`, for the three listed cases.

@@ -126,19 +126,9 @@ async def test_state_copy_of_an_earlier_round_is_not_used(pool, site_directory):
 
 
 @pytest.mark.xfail(strict=True, raises=CoframeError, reason="journal/bug-unrestorable-files-time-out-audit.md")
-@pytest.mark.parametrize(
-    "names",
-    [
-        ["credentials.json"],
-        [".coframe-work/round-1/current.bin", ".coframe-work/round-1/next.bin"],
-    ],
-)
-async def test_restarted_site_passes_the_audit_with_damaged_credentials_or_two_damaged_files(
-    pool, site_directory, names
-):
+async def test_restarted_site_passes_the_audit_with_damaged_credentials(pool, site_directory):
     await interrupt_audit(pool, site_directory)
-    for name in names:
-        DAMAGES["truncate"](site_directory / name)
+    DAMAGES["truncate"](site_directory / "credentials.json")
     await resume_audit(site_directory)
     pool.verify_audit(1)
 

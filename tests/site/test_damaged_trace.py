@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from coframe.audit import commitment
 from coframe.audit.trace_directory import DisclosureError
-from coframe.audit.transcript import AuditError
 from coframe.protocol.errors import IntegrityError
 from coframe.site.client import SiteClient, SiteOptions
 from coframe.site.credentials import load_credentials
@@ -120,9 +119,6 @@ async def test_restarted_site_passes_the_audit_with_two_files_damaged(pool, site
     pool.verify_audit(1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=(AuditError, IntegrityError), reason="a process checks the files only before its first answer"
-)
 async def test_restarted_site_passes_the_audit_with_a_file_that_is_damaged_between_its_answers(pool, site_directory):
     async def damage_step_roots(challenge):
         if challenge.exchange_index == 1:
