@@ -97,17 +97,20 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | core 5 | fixed | [failing-reducer](bug-failing-reducer.md) | `deterministic/test_node_faults.py` |
 | core-c 1 | fixed | [full-node-beside-slow-node](bug-full-node-beside-slow-node.md) | `deterministic/test_stripe_faults.py` |
 | core-c 2 | fixed | [recoding-deadlock](bug-recoding-deadlock.md) | `storage/blobs/test_recoding.py` |
-| core-c 3 to 6 | fixed | [transient-etcd-read-errors](bug-transient-etcd-read-errors.md), [hung-blob-volume](bug-hung-blob-volume.md), [changed-verdict-inputs](bug-changed-verdict-inputs.md) | `node/cluster/test_transient_read_errors.py`, `node/test_hung_volume.py`, `aggregation/test_context.py`, `aggregation/test_changed_loader_inputs.py`, `deterministic/test_changed_inputs.py` |
+| core-c 3 to 6 | open in part | [transient-etcd-read-errors](bug-transient-etcd-read-errors.md), [hung-blob-volume](bug-hung-blob-volume.md), [changed-verdict-inputs](bug-changed-verdict-inputs.md) | `node/cluster/test_transient_read_errors.py`, `node/test_hung_volume.py`, `aggregation/test_context.py`, `aggregation/test_changed_loader_inputs.py`, `deterministic/test_changed_inputs.py` |
 | core-d 1 | fixed | [lost-reply-repeats-command](bug-lost-reply-repeats-command.md) | `node/cluster/test_restore.py`, `administration/test_repeated_commands.py`, `node/test_ledger.py` |
 | core-d 2 | fixed | [pending-revert-resets-history](bug-pending-revert-resets-history.md) | `administration/test_pending_revert.py` |
 | core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
-| core-d 4 | fixed | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py` |
+| core-d 4 | open in part | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py` |
 | core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](bug-revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
 | core-e 1 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
 | core-e 2 | fixed | [downloads-use-the-reserve](bug-downloads-use-the-reserve.md) | `node/test_download_copies.py`, `storage/blobs/test_uploads.py` |
 | core-e 3 | fixed | [margin-ignores-cut-links](bug-margin-ignores-cut-links.md) | `node/test_links.py` |
 | core-e 4 | fixed | [outage-evicts-local-rounds](bug-outage-evicts-local-rounds.md) | `storage/blobs/test_uploads.py` |
 | core-e 5 | fixed | [enabling-archive-reports-loss](bug-enabling-archive-reports-loss.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
+| core-e lead: dashboard and archive | fixed | [dashboard-waits-for-archive](bug-dashboard-waits-for-archive.md) | `node/test_dashboard_index.py` |
+| core-e lead: evicted base weights | fixed | [site-waits-for-evicted-weights](bug-site-waits-for-evicted-weights.md) | `site/test_unavailable_outcome.py` |
+| core-e lead: room for the revision | fixed | [round-opens-without-room-for-revision](bug-round-opens-without-room-for-revision.md) | `storage/blobs/test_round_capacity.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py` |
@@ -155,6 +158,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | first-pass operator 4 | fixed | [lost-rounds-escape-retention](bug-lost-rounds-escape-retention.md) | `storage/blobs/test_archive_faults.py`, `node/test_ledger_catalog.py` |
 | first-pass operator 5 | fixed | [restored-pool-addresses](bug-restored-pool-addresses.md) | `administration/test_interrupted_changes.py`, `node/test_membership.py` |
 | found while fixing: Sites were sent away from a node that had just started | fixed | [starting-node-is-avoided](bug-starting-node-is-avoided.md) | `node/test_slow_nodes.py` |
+| found while testing: an archive option panics | fixed | [http-option-panics-in-archive](bug-http-option-panics-in-archive.md) | `storage/blobs/test_archive_options.py` |
 | guards 1 | fixed | [revoked-key-finishes-request](bug-revoked-key-finishes-request.md) | `node/test_member_writes.py`, `node/test_route_guards.py` |
 | guards 2, rounds 1, core 4 | open in part | [withheld-answer-credit](bug-withheld-answer-credit.md) | `deterministic/test_node_faults.py`, `node/test_transfer_monitor.py`, `node/test_round_timer.py` |
 | guards 3, guards 5 | fixed | [invalid-json-blocks-workers](bug-invalid-json-blocks-workers.md) | `protocol/test_tolerant_decoding.py`, `node/test_route_guards.py` |
@@ -226,7 +230,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | node-changes 3 | fixed | [administrators-revoke-each-other](bug-administrators-revoke-each-other.md) | `node/test_member_writes.py` |
 | node-changes 5 | fixed | [late-write-into-recycled-file](bug-late-write-into-recycled-file.md) | `storage/blobs/test_damage.py` |
 | node-changes 7 | fixed | [damaged-update-stripe](bug-damaged-update-stripe.md) | `deterministic/test_node_faults.py` |
-| NV12 layouts of equal size | fixed | [nv12-layouts-of-equal-size](bug-nv12-layouts-of-equal-size.md) | `logs/test_bag_faults.py` |
+| NV12 layouts of equal size | open in part | [nv12-layouts-of-equal-size](bug-nv12-layouts-of-equal-size.md) | `logs/test_undetectable_faults.py`, `logs/test_bag_faults.py` |
 | operations 1, node-changes 6 | fixed | [restore-forks-chain](bug-restore-forks-chain.md) | `node/cluster/test_reconciliation.py` |
 | operations 2 | fixed | [lost-round-roster-entry](bug-lost-round-roster-entry.md) | `node/cluster/test_reconciliation.py` |
 | operations 3, first-pass operator 1 | fixed | [restore-deletes-weights](bug-restore-deletes-weights.md) | `node/cluster/test_reconciliation.py` |
@@ -268,7 +272,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | pilot 12 | fixed | [explain-names-honest-site](bug-explain-names-honest-site.md) | `administration/test_explanation_causes.py` |
 | pilot 14 | fixed | [printed-commands-unquoted](bug-printed-commands-unquoted.md) | `site/test_enrollment.py` |
 | property test, seed 880004 | fixed | [drift-hides-lost-frame](bug-drift-hides-lost-frame.md) | `logs/test_fault_properties.py` |
-| property test, seed 880204 | fixed | [mean-period-hides-lost-frame](bug-mean-period-hides-lost-frame.md) | `logs/test_fault_properties.py` |
+| property test, seed 880204 | open in part | [mean-period-hides-lost-frame](bug-mean-period-hides-lost-frame.md) | `logs/test_fault_properties.py`, `logs/test_undetectable_faults.py` |
 | property test, seeds 990842 and 990940 | open | [equal-clips-pass-for-gops](bug-equal-clips-pass-for-gops.md) | `logs/test_undetectable_faults.py` |
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
@@ -319,7 +323,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | site 1, configurations 5, site lead (genesis configuration) | fixed | [min-quorum-pinned-too-low](bug-min-quorum-pinned-too-low.md) | `site/test_limits.py`, `site/test_enrollment.py` |
 | site 2, pilot 7 | fixed | [pending-delta-ignores-limits](bug-pending-delta-ignores-limits.md) | `site/test_limits.py` |
 | site 3, site 14, first-pass clients 13 | fixed | [failed-rescan-persists](bug-failed-rescan-persists.md) | `site/test_local_faults.py` |
-| site 4 | fixed | [damaged-state-accuses-pool](bug-damaged-state-accuses-pool.md) | `site/test_local_faults.py` |
+| site 4 | open in part | [damaged-state-accuses-pool](bug-damaged-state-accuses-pool.md) | `site/test_local_faults.py`, `site/test_limits.py` |
 | site 5 | fixed | [concurrent-rotations-lose-key](bug-concurrent-rotations-lose-key.md) | `site/test_enrollment.py` |
 | site 6, pilot 2, site lead (stale rotation) | fixed | [exports-ignore-site-inputs](bug-exports-ignore-site-inputs.md) | `site/test_exports.py` |
 | site 7, site lead (trace fills the disk) | fixed | [full-disk-abandons-audit](bug-full-disk-abandons-audit.md) | `site/test_local_faults.py` |
@@ -373,5 +377,8 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | third-pass restore 1 (X4, cluster 23) | fixed | [revoked-key-reads-blobs](bug-revoked-key-reads-blobs.md) | `node/test_revoked_reader.py` |
 | third-pass site 1 (wide view declined) | open in part | [camera-variety-thresholds](bug-camera-variety-thresholds.md) | `logs/test_camera_variety.py` |
 | third-pass site 2 (black and frozen camera) | fixed | [camera-variety-thresholds](bug-camera-variety-thresholds.md) | `logs/test_camera_variety.py` |
+| trace review 1 | fixed | [gaps-in-trace-repair](bug-gaps-in-trace-repair.md) | `site/test_damaged_round_files.py` |
+| trace review 2 | open | [unrestorable-files-time-out-audit](bug-unrestorable-files-time-out-audit.md) | `site/test_damaged_round_files.py`, `site/test_damaged_trace.py` |
 | VP9 with rate changes, jitter and loss | open in part | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
-| X2 to X11 | text corrected | [documented-limits](bug-documented-limits.md) | None |
+| X1 | open | [running-majority-stays-down](bug-running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
+| X2 to X12 | text corrected | [documented-limits](bug-documented-limits.md) | None |
