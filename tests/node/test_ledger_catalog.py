@@ -123,7 +123,8 @@ async def test_nodes_that_publish_no_retention_are_presumed_to_have_that_of_the_
         (("s3://a", "s3://b", "s3://a"), True, False, (False, True)),
         (("s3://a", "s3://a/", "s3://a"), True, False, (True, False)),
         (("/mnt/a", "/mnt/b", "/mnt/a"), True, False, (True, False)),
-        (("/mnt/a", "/mnt/a", None), True, True, (False, False)),
+        (("/mnt/a", "/mnt/a", None), True, True, (False, True)),
+        (("/mnt/a", "/mnt/a", None), True, False, (False, False)),
         (("/mnt/a", "/mnt/a", None), False, False, (False, False)),
         (("/mnt/a", "/mnt/a", None), False, True, (True, False)),
         (("", "/mnt/a", "/mnt/a"), True, False, (False, True)),
@@ -133,6 +134,17 @@ async def test_node_evicts_only_while_all_nodes_publish_its_archive(
     archive_urls, is_upgrade_complete, is_space_requested, expected
 ):
     """None is a node that publishes nothing. ``expected`` has node 0's ``may_evict``, and whether it has a conflict."""
+    progress = await fetch_first_progress(archive_urls, is_upgrade_complete, is_space_requested)
+    assert (progress.may_evict, progress.archive_conflict is not None) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node of 0.3.0 does not publish its archive_url")
+async def test_full_node_evicts_nothing_beside_an_earlier_release_without_the_archive():
+    assert not (await fetch_first_progress(("/mnt/a", "/mnt/a", None), False, True)).may_evict
+
+
+async def fetch_first_progress(archive_urls, is_upgrade_complete: bool, is_space_requested: bool):
+    """Return the progress of node 0, after each node has published its archive."""
     records = {STAGE_KEY: b"1"} if is_upgrade_complete else {}
     metadata = SimpleNamespace(
         get=AsyncMock(side_effect=records.get),
@@ -150,4 +162,4 @@ async def test_node_evicts_only_while_all_nodes_publish_its_archive(
         catalog._ledger.get_state.return_value = Mock(ended_round_number=9, record=None)
         catalog._list_config_blobs = AsyncMock(return_value=[])
         progress = await catalog.get_progress()
-    assert (progress.may_evict, progress.archive_conflict is not None) == expected
+    return progress

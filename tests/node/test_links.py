@@ -1,5 +1,6 @@
 """The failure margin of nodes that are all available, but do not all reach each other."""
 
+import asyncio
 import socket
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -12,6 +13,7 @@ from coframe.node.dashboard.links import BrokenLink, LinkReport, fetch_broken_li
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeAddress
 from coframe.protocol.status import MaintenanceStatus, NodeHealth, NodeStatus
+from tests.node.test_tls_contexts import create_node
 
 HEALTH = NodeHealth(True, True, 0, 0, 0, 0, MaintenanceStatus(0, True, 0, 0, 0, 0, 0, 0, 0, None))
 
@@ -38,27 +40,46 @@ def test_margin_leaves_a_connected_majority(node_count, pairs, expected):
     assert ("Node 1 cannot reach port 2380 of node 2." in durability.description) == bool(pairs)
 
 
-async def test_probe_names_each_unreachable_port():
-    with (
-        socket.create_server(("127.0.0.1", 0)) as supervisor,
-        socket.create_server(("127.0.0.1", 0)) as etcd,
-        socket.socket() as reservation,
+@pytest.mark.parametrize("has_tls", [True, False])
+async def test_probe_names_each_unreachable_port(tmp_path, has_tls):
+    """Nodes 4 and 5 are behind a proxy that accepts connections and forwards nothing."""
+    directory, loop = create_node(tmp_path / "pool"), asyncio.get_running_loop()
+    context = directory.create_node_server_context()
+    async with (
+        await loop.create_server(asyncio.Protocol, "127.0.0.1", 0, ssl=context) as supervisor,
+        await loop.create_server(asyncio.Protocol, "127.0.0.1", 0, ssl=context) as etcd,
     ):
-        reservation.bind(("127.0.0.1", 0))
-        supervisor_port, etcd_port, closed_port = (item.getsockname()[1] for item in (supervisor, etcd, reservation))
-        nodes = [
-            NodeAddress("127.0.0.1", 1, 2, 3, supervisor_port, closed_port if index == 1 else etcd_port)
-            for index in range(5)
-        ]
-        query_nodes = AsyncMock(side_effect=lambda _, indices, timeout_s: {} if indices == [2] else {indices[0]: None})
-        runtime = SimpleNamespace(
-            settings=SimpleNamespace(nodes=nodes, node_count=5, node_index=0),
-            blobs=SimpleNamespace(peers=SimpleNamespace(query_nodes=query_nodes)),
-        )
-        assert await probe_links(runtime, {1, 2, 4}) == LinkReport(((1, closed_port), (2, 2), (3, 3)))
+        with socket.create_server(("127.0.0.1", 0)) as proxy, socket.socket() as reservation:
+            reservation.bind(("127.0.0.1", 0))
+            supervisor_port, etcd_port, proxy_port, closed_port = (
+                item.getsockname()[1] for item in (supervisor.sockets[0], etcd.sockets[0], proxy, reservation)
+            )
+            ports = {1: (supervisor_port, closed_port), 4: (supervisor_port, proxy_port), 5: (proxy_port, etcd_port)}
+            nodes = [
+                NodeAddress("127.0.0.1", 1, 2, 3, *ports.get(index, (supervisor_port, etcd_port))) for index in range(7)
+            ]
+            query_nodes = AsyncMock(
+                side_effect=lambda _, indices, timeout_s: {} if indices == [2] else {indices[0]: None}
+            )
+            runtime = SimpleNamespace(
+                directory=directory.path,
+                peer_client_ssl_context=directory.create_node_client_context() if has_tls else None,
+                settings=SimpleNamespace(nodes=nodes, node_count=7, node_index=0),
+                blobs=SimpleNamespace(peers=SimpleNamespace(query_nodes=query_nodes)),
+            )
+            expected = ((1, closed_port), (2, 2), (3, 3), (4, proxy_port), (5, proxy_port))
+            assert await probe_links(runtime, {1, 2, 4, 5, 6}) == LinkReport(expected)
 
 
 async def test_links_of_a_silent_node_count_as_broken_and_those_of_an_earlier_release_do_not():
     replies = [MissingEndpointError("no endpoint"), UnavailableError("no reply"), LinkReport(((0, 2380), (3, 2380)))]
     links = await fetch_broken_links(SimpleNamespace(call=AsyncMock(side_effect=replies)), build_nodes(3))
     assert links == [BrokenLink(1, 0, None), BrokenLink(1, 2, None), BrokenLink(2, 0, 2380)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node of 0.3.0 or older does not probe its links")
+async def test_cut_link_between_two_nodes_of_an_earlier_release_lowers_the_margin():
+    """The etcd port between nodes 1 and 2 is cut. Node 0 reaches both."""
+    replies = [LinkReport(()), MissingEndpointError("no endpoint"), MissingEndpointError("no endpoint")]
+    links = await fetch_broken_links(SimpleNamespace(call=AsyncMock(side_effect=replies)), nodes := build_nodes(3))
+    assert assess_durability(nodes, 0, 1, None, links).tolerated_failure_count == 0

@@ -1,6 +1,8 @@
 """What real nodes report, keep and give up when a disk fails."""
 
+import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -107,3 +109,23 @@ async def test_longer_retention_reports_no_loss_and_old_status_files_do_not_surv
         await wait_until(has_checked_all_rounds)
         status = read_maintenance_status(directory.blobs_directory)
         assert (status.checked_at_ms >= since_ms, status.lost_count) == (True, 0)
+
+
+async def test_status_names_a_silent_supervisor_port_and_allows_no_failure(pool_path):
+    async with TrainingPool(pool_path, 3, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+
+        async def survives_one_failure() -> bool:
+            return (await fetch_durability(pool)).tolerated_failure_count == 1
+
+        async def names_supervisor_port() -> bool:
+            durability = await fetch_durability(pool)
+            return not durability.tolerated_failure_count and f"port {port} of node 2." in durability.description
+
+        port = load_settings(cluster.get_node_directory(2).path).address.supervisor_port
+        await wait_until(survives_one_failure)
+        os.kill(cluster.get_process_id(2), signal.SIGSTOP)  # Only the supervisor, so the node stays available.
+        try:
+            await wait_until(names_supervisor_port)
+        finally:
+            cluster.resume_node(2)
+        await wait_until(survives_one_failure)

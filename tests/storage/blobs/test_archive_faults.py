@@ -512,3 +512,81 @@ async def test_node_without_the_archive_counts_no_evicted_blob_as_lost(start_clu
     override_progress(pool, monkeypatch, may_evict=False, archive_conflict="archive_url differs")
     status = await pool.get_maintenance(2).run_pass()
     assert (status.lost_count, status.missing_blob_count, status.last_error) == (0, 1, "archive_url differs")
+    assert (await pool.get_maintenance(0).run_pass()).last_error == "archive_url differs"
+
+
+async def test_deletions_that_outlast_the_wait_for_a_transfer_are_not_repeated(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, node_count=1, retention_round_count=1)
+    path = root / archive_module.format_key(await pool.save_blob(SIZE))
+    await pool.end_round()
+    data, delete_blobs, is_released = path.read_bytes(), archiving.Archiver.delete_blobs, asyncio.Event()
+
+    async def block_deletion(archiver, round_number, blobs):
+        if blobs:
+            is_released.clear()
+            await is_released.wait()
+        await delete_blobs(archiver, round_number, blobs)
+
+    async def count_passes_until_idle() -> int:
+        for count in range(20):
+            if not (await pool.get_maintenance(0).run_pass()).pending_round_count:
+                return count
+            is_released.set()
+            await wait_until(lambda: not path.exists())
+            await asyncio.sleep(0.05)
+        return 20
+
+    monkeypatch.setattr(archiving.Archiver, "delete_blobs", block_deletion)
+    monkeypatch.setattr(maintenance, "TRANSFER_WAIT_S", 0.01)
+    monkeypatch.setattr(maintenance, "RETRY_DELAY_FACTOR", 0)
+    pool.ended_round_number += 1
+    assert await count_passes_until_idle() < 20
+    path.write_bytes(data)  # The upload of another node ends after the deletion.
+    pool.get_maintenance(0)._checks.schedule_routine_check(1)
+    assert await count_passes_until_idle() < 20
+    assert not path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check of a round waits for its reads of the archive")
+async def test_blocked_read_of_evicted_weights_delays_no_repair(start_cluster, root, monkeypatch):
+    pool, is_released = await start_pool(start_cluster, root, local_round_count=0), asyncio.Event()
+    older_blob = await pool.save_blob(SIZE, BlobKind.REVISION)
+    pool.blobs_in_use = frozenset({older_blob})
+    await pool.end_round()
+    weights = await pool.save_blob(SIZE, BlobKind.REVISION)
+    await pool.end_round()
+    read_blob, blocked_blobs = archive_module.Archive.read_blob, []
+
+    async def block_read(archive, blob):
+        blocked_blobs.append(blob)
+        await is_released.wait()
+        return await read_blob(archive, blob)
+
+    monkeypatch.setattr(archive_module.Archive, "read_blob", block_read)
+    pool.blobs_in_use |= {weights}
+    await pool.cluster.wipe_node(2)
+    task = asyncio.create_task(pool.get_maintenance(2).run())
+    try:
+        await wait_until(lambda: blocked_blobs)
+        await asyncio.sleep(3 * maintenance.TRANSFER_WAIT_S)
+        assert 2 in pool.cluster.get_holdings(older_blob)
+    finally:
+        is_released.set()
+        task.cancel()
+        await asyncio.wait([task])
+
+
+async def test_archived_blob_that_only_the_other_nodes_evict_is_not_missing(start_cluster, root, monkeypatch):
+    """During an upgrade, nodes of 0.3.0 evict while a restarted node of this release keeps its pieces."""
+    pool = await start_pool(start_cluster, root, local_round_count=1)
+    blob = await pool.save_blob(SIZE, BlobKind.REVISION)
+    await pool.end_round()
+    pool.ended_round_number += 1
+    await pool.cluster.stop_node(0)
+    await pool.cluster.start_node(0)
+    for node in (1, 2):
+        await pool.get_maintenance(node).run_pass()
+    await wait_until(lambda: pool.cluster.get_holdings(blob).keys() == {0})
+    override_progress(pool, monkeypatch, may_evict=False)
+    status = await pool.get_maintenance(0).run_pass()
+    assert (status.missing_blob_count, pool.cluster.get_holdings(blob).keys()) == (0, {0})

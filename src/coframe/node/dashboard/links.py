@@ -1,6 +1,7 @@
 """Which nodes reach each other. Two followers do not use their etcd link until the leader fails, so it is probed."""
 
 import asyncio
+import ssl
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from itertools import combinations
@@ -9,6 +10,7 @@ from typing import NamedTuple
 from coframe.concurrency.name_lookups import resolve_host
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 from coframe.node.control import ControlClient, MissingEndpointError
+from coframe.node.node_directory import NodeDirectory
 from coframe.node.runtime import NodeRuntime
 from coframe.protocol.encoding import Count, Message
 from coframe.protocol.errors import CoframeError
@@ -36,6 +38,8 @@ class BrokenLink(NamedTuple):
 
 async def probe_links(runtime: NodeRuntime, reachable_nodes: Collection[int]) -> LinkReport:
     """``reachable_nodes`` answer this node's heartbeats. Their other internal ports are probed."""
+    # The supervisor and etcd use TLS even if ``settings.tls`` is false.
+    context = runtime.peer_client_ssl_context or NodeDirectory(runtime.directory).create_node_client_context()
 
     async def list_unreachable_ports(node_index: int) -> list[tuple[int, int]]:
         address = runtime.settings.nodes[node_index]
@@ -43,8 +47,8 @@ async def probe_links(runtime: NodeRuntime, reachable_nodes: Collection[int]) ->
             return [(node_index, address.control_port)]
         probes = {
             address.peer_port: _answers_ping(runtime, node_index),
-            address.supervisor_port: _accepts_connection(address.host, address.supervisor_port),
-            address.etcd_peer_port: _accepts_connection(address.host, address.etcd_peer_port),
+            address.supervisor_port: _completes_handshake(address.host, address.supervisor_port, context),
+            address.etcd_peer_port: _completes_handshake(address.host, address.etcd_peer_port, context),
         }
         results = await asyncio.gather(*probes.values())
         return [(node_index, port) for port, is_reachable in zip(probes, results, strict=True) if not is_reachable]
@@ -58,10 +62,12 @@ async def _answers_ping(runtime: NodeRuntime, node_index: int) -> bool:
     return bool(await runtime.blobs.peers.query_nodes(Ping(), [node_index], timeout_s=PROBE_TIMEOUT_S))
 
 
-async def _accepts_connection(host: str, port: int) -> bool:
+async def _completes_handshake(host: str, port: int, context: ssl.SSLContext) -> bool:
+    """A TCP connection alone proves nothing, since a proxy accepts it before it reaches its target."""
+
     async def connect_address(address: str) -> bool:
         with suppress(OSError):
-            (await asyncio.open_connection(address, port))[1].close()
+            (await asyncio.open_connection(address, port, ssl=context, server_hostname=host))[1].transport.abort()
             return True
         return False
 

@@ -69,8 +69,14 @@ class LedgerCatalog:
         conflict = describe_archive_conflict(archives, peers.node_index)
         if conflict is None and value != NO_ARCHIVE and None in archives:
             # A node of an earlier release publishes nothing, and full disks must not stop the rounds during an upgrade.
-            is_upgrading = not await self._check_report_eviction()
-            return is_upgrading and self._blobs.directory.space.is_space_requested(), None
+            if not self._blobs.directory.space.is_space_requested():
+                return False, None
+            if not await self._check_report_eviction():
+                return True, None
+            conflict = (
+                f"node {archives.index(None)} has not run since archive_url was set, so no blob is evicted; "
+                "start it with the same value, or replace it"
+            )
         return conflict is None, conflict
 
     async def _exchange_expired_round(self, round_number: int) -> int:

@@ -128,6 +128,7 @@ class Maintenance:
         self._report_eviction_time = time.monotonic() + REPORT_EVICTION_DELAY_S
         self._has_incomplete_listing = False
         self._unevicted_rounds: set[int] = set()  # They were due for eviction while ``may_evict`` was false.
+        self._purged_rounds: set[int] = set()  # Expired rounds whose objects this process has deleted from the archive.
         self._transfer: tuple[int, asyncio.Task[None]] | None = None  # A round number, and its archiving.
         self._transfer_error: str | None = None  # Of the last transfer that has ended.
 
@@ -575,13 +576,18 @@ class Maintenance:
             and piece.blob not in progress.blobs_in_use
             and (is_report_evictable if piece.blob.kind is BlobKind.RECORD else is_evictable)
         ]
-        is_expired = round_number <= progress.expired_round_count
+        # A slow transfer is followed by another check, which must not start the same deletions again.
+        must_purge = round_number <= progress.expired_round_count and (
+            round_number not in self._purged_rounds or bool(archived_blobs - retained_blobs)
+        )
 
         async def archive_round(archiver: Archiver = archiver) -> None:
-            await archiver.delete_blobs(round_number, blobs - retained_blobs)
-            if is_expired and not submissions and (reports := await archiver.list_records(round_number) - blobs):
-                lost_submissions = await self._catalog.list_lost_submissions(round_number, reports)
-                await archiver.delete_blobs(round_number, lost_submissions)
+            if must_purge:
+                await archiver.delete_blobs(round_number, blobs - retained_blobs)
+                if not submissions and (reports := await archiver.list_records(round_number) - blobs):
+                    lost_submissions = await self._catalog.list_lost_submissions(round_number, reports)
+                    await archiver.delete_blobs(round_number, lost_submissions)
+                self._purged_rounds.add(round_number)
             uploaded_blobs = await archiver.upload_share(round_number, list(unarchived_blobs & readable_blobs))
             check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
             for piece in due_pieces:
@@ -591,7 +597,7 @@ class Maintenance:
                         self._postpone_report_eviction()
 
         check.is_work_left |= bool(unarchived_blobs)
-        if is_expired or unarchived_blobs or due_pieces:
+        if must_purge or unarchived_blobs or due_pieces:
             await self._run_transfer(round_number, archive_round, check)
         else:
             await archive_round()  # It sends no request.
