@@ -25,4 +25,5 @@ Adopting only a majority's round time does not help, since any node may close a 
 **Test.** `tests/deterministic/test_clock_rates.py`, `tests/node/test_clock_rates.py`. `test_fast_clock_shortens_no_round_while_the_third_node_is_down` is expected to fail: with one of three nodes down and another's clock at twice the rate, an audit times out after 3.3 s of 6, and the next round opens after 30 s of 60. Two nodes cannot tell which of their clocks is wrong.
 
 **Cost.** One optional heartbeat field. A change of the rate counts in full for up to about 2 s of the fast clock. A fast clock is not corrected on a node of an earlier release, or while fewer than a majority of the nodes are slower and answer.
+It then also opens rounds early, which it did not before: with one of 3 real nodes down and another's clock at rate 2, an interval of 40 s took 20 s. Two nodes cannot tell that from a stopped clock on the other one.
 If all nodes with correct clocks restart between two openings, a stopped clock delays that opening by at most one interval.

@@ -1,4 +1,4 @@
-"""A round opens only if its revision, and one upload's working copy, fit beside the submissions."""
+"""A round opens only if its revision, before and after a halving, and one working copy fit beside the submissions."""
 
 import asyncio
 from types import SimpleNamespace
@@ -16,7 +16,7 @@ from tests.administration.live_pool import create_definition
 
 
 @pytest.mark.parametrize("encoding", get_args(DeltaEncoding))
-@pytest.mark.parametrize(("weight_copy_count", "expected"), [(0.9, False), (1.5, True)])
+@pytest.mark.parametrize(("weight_copy_count", "expected"), [(0.9, False), (1.9, False), (2.5, True)])
 async def test_capacity_includes_the_revision_and_a_working_copy(start_cluster, encoding, weight_copy_count, expected):
     config = create_definition(local_steps=20, quorum=2).config
     config = replace(config, recipe=replace(config.recipe, delta_encoding=encoding))
@@ -25,6 +25,7 @@ async def test_capacity_includes_the_revision_and_a_working_copy(start_cluster, 
     results: asyncio.Queue[bool] = asyncio.Queue()
     peers = SimpleNamespace(record_capacity=results.put_nowait, has_capacity=True)
     records = SimpleNamespace(get_config=AsyncMock(return_value=config))
-    opener = Opener(Mock(blobs=cluster.stores[0]), Mock(), Mock(), records, peers, Mock())
+    runtime = Mock(blobs=cluster.stores[0], settings=Mock(storage=cluster.stores[0].options))
+    opener = Opener(runtime, Mock(), Mock(), records, peers, Mock())
     opener._settings, opener._site_names = Mock(), {"north"}
     assert await run_until_first(opener._follow_capacity(), results.get()) is expected

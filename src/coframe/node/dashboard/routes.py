@@ -184,7 +184,7 @@ class Dashboard:
         config = await context.records.get_config((await context.ledger.get_settings()).config)
         site_count = sum(count for state, count in status.site_counts.items() if state in ENROLLED_STATES)
         return await context.runtime.blobs.has_room_for_share(
-            site_count * get_site_bytes(config), get_local_bytes(config)
+            site_count * get_site_bytes(config), get_local_bytes(config, context.runtime.settings.storage)
         )
 
     async def _serve_metrics(self, _: web.Request) -> web.Response:

@@ -173,7 +173,7 @@ async def read_status(
     round_bytes = len([site for site in sites if site.state in ENROLLED_STATES]) * get_site_bytes(config)
     blobs = context.runtime.blobs
     available_nodes = [node.index for node in nodes if node.is_available]
-    spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, get_local_bytes(config))
+    spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, get_local_bytes(config, blobs.options))
     broken_links = await fetch_broken_links(control, nodes) if failure_limit > 0 else []
     live_round = None
     if state.record is not None:

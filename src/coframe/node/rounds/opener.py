@@ -30,6 +30,7 @@ from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import RoundRecord, build_pre_revert_state, hash_round_secret
 from coframe.protocol.standings import is_suspended
+from coframe.storage.blobs.options import StorageOptions
 from coframe.storage.clock import get_unix_time_ms
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -79,7 +80,8 @@ class Opener:
             try:
                 if self._settings is not None:
                     config = await self._records.get_config(self._settings.config)
-                    byte_count, local_bytes = len(self._site_names) * get_site_bytes(config), get_local_bytes(config)
+                    byte_count = len(self._site_names) * get_site_bytes(config)
+                    local_bytes = get_local_bytes(config, self._runtime.settings.storage)
                     self._peers.record_capacity(await self._runtime.blobs.has_capacity(byte_count, local_bytes))
             except (CoframeError, OSError) as error:
                 logger.warning("capacity_check_failed", error=str(error))
@@ -196,14 +198,16 @@ def _is_enrolled_site(member: Member) -> bool:
     return member.role == Role.SITE and member.public_key is not None and not member.is_revoked
 
 
-def get_local_bytes(config: PoolConfig) -> int:
+def get_local_bytes(config: PoolConfig, storage: StorageOptions) -> int:
     """Return what a node needs beside its share of the submissions: one upload's working copy, and then the revision.
 
-    A node deletes complete working copies when it needs their space.
+    A node deletes complete working copies when it needs their space. If the round halves its update, the node stores a
+    second revision, and keeps the first until the round has ended. No site can take a quarter of the reserve from them.
     """
     round_format, weight_count = get_round_format(config.version), get_parameter_count(config.model)
     update_bytes = round_format.combining.update_codec.estimate_size(weight_count, config.gates.update_bits)
-    return max(round_format.get_payload_size(config), 4 * weight_count + update_bytes)
+    revision_bytes = 2 * (4 * weight_count + update_bytes) - storage.effective_reserved_bytes // 4
+    return max(round_format.get_payload_size(config), revision_bytes)
 
 
 def get_site_bytes(config: PoolConfig) -> int:
