@@ -6,8 +6,8 @@
 
 **Cause.** Stored messages were taken as signed without a check.
 
-**Fix.** `read_state` and `read_history` verify the signatures, the presence of the keys, and the unsigned round numbers. A checksum in the file was rejected: 0.3.0 would carry a stale one along after a downgrade. A damaged trace would have failed an audit, so the trace and the seeds have checksums, and the site names the file and does not answer. It [now restores the file](bug-damaged-trace-suspends-site.md).
+**Fix.** `read_state` and `read_history` verify the signatures, the presence of the keys, and the unsigned round numbers. A checksum of the whole file was rejected: 0.3.0 would carry a stale one along after a downgrade. A damaged trace would have failed an audit, so the trace and the seeds have checksums, and the site names the file and does not answer. It [now restores the file](bug-damaged-trace-suspends-site.md).
 
 **Test.** `tests/site/test_local_faults.py::test_no_flipped_bit_changes_a_signed_message_that_the_site_loads`, `tests/site/test_local_faults.py::test_damage_to_any_file_fails_no_audit_and_accuses_no_pool`
 
-**Cost.** Up to 1,000 signature checks a round. The trace is hashed after training, and again if the answers come from disk. The commitment times and the transition count have no check. So a changed digit can permit a delta beyond `max_submissions_per_day`: `tests/site/test_limits.py::test_changed_digit_of_a_commitment_time_permits_no_further_delta` is expected to fail.
+**Cost.** Up to 1,000 signature checks a round. The trace is hashed after training, and again if the answers come from disk. The commitment times and the transition count [got checksums later](bug-changed-digit-lifts-limit.md).

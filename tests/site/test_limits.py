@@ -141,7 +141,6 @@ def test_missed_round_permits_no_error_report_before_the_first_receipt(site_dire
     assert agent._is_declining
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no checksum covers commitment_times_ms")
 async def test_changed_digit_of_a_commitment_time_permits_no_further_delta(pool, create_site):
     async with create_site(max_submissions_per_day=1) as site:
         await run_audited_round(pool, site)

@@ -1,6 +1,7 @@
 """What a site keeps on disk between runs. ``docs/formats/site-state.md`` specifies the files."""
 
 import asyncio
+import errno
 import fcntl
 import os
 import shutil
@@ -16,7 +17,7 @@ import structlog
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from coframe.protocol.encoding import Count, Message, PositiveCount, encode_message, hash_message
+from coframe.protocol.encoding import Count, Digest, Message, PositiveCount, encode_message, hash_bytes, hash_message
 from coframe.protocol.errors import CoframeError, IntegrityError, RefusalError
 from coframe.protocol.members import Roster
 from coframe.protocol.rounds import Commitment, Receipt, Refusal, Revision, RoundRecord, Verdict
@@ -65,6 +66,18 @@ class PendingSubmission(Message, frozen=True):
     transition_count: Count | UnsetType = UNSET  # The distinct transitions that the examples were drawn from.
 
 
+class StateChecksums(Message, frozen=True):
+    """Cover the unsigned fields that the disclosure limits depend on.
+
+    Release 0.3.0 rewrites the state with these unchanged. It changes the covered fields only by removing ``pending``,
+    or together with ``last_committed_round``.
+    """
+
+    round_number: Count  # The value of ``last_committed_round`` when they were computed.
+    times: Digest
+    transition_count: Digest  # Applies only while there is a pending submission.
+
+
 class SiteState(Message, frozen=True):
     head: Signed[Revision] | None = None  # The newest verified revision.
     record: Signed[RoundRecord] | None = None  # The newest verified round record.
@@ -75,6 +88,7 @@ class SiteState(Message, frozen=True):
     # A node's Unix time at the newest commitment. It counts only in place of a time that is in the future.
     node_commitment_time_ms: Count | UnsetType = UNSET
     unchecked: tuple[PendingSubmission, ...] | UnsetType = UNSET  # Of ended rounds whose outcome was unavailable.
+    checksums: StateChecksums | UnsetType = UNSET  # Set only in the file.
 
 
 class HistoryEntry(Message, frozen=True):
@@ -101,8 +115,9 @@ def read_state(directory: Path) -> SiteState:
     path = directory / STATE_FILE_NAME
     try:
         state = _read_state_file(directory, path)
-    except IntegrityError:
-        if (copy := _read_state_copy(directory)) is None:
+    except (IntegrityError, OSError) as error:
+        is_damaged = isinstance(error, IntegrityError) or error.errno == errno.EIO
+        if not is_damaged or (copy := _read_state_copy(directory)) is None:
             raise
     else:
         if state.pending is None or _is_signed_by_site(directory, state.pending):
@@ -120,7 +135,7 @@ def _read_state_copy(directory: Path) -> SiteState | None:
     suffixes = (path.name.removeprefix("round-") for path in get_work_directory(directory).glob("round-*"))
     round_number = max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
     path = get_work_directory(directory) / format_round_directory_name(round_number) / STATE_COPY_FILE_NAME
-    with suppress(IntegrityError):
+    with suppress(IntegrityError, OSError):
         if (state := _read_state_file(directory, path)).pending is not None:
             return state
     return None
@@ -145,7 +160,34 @@ def _read_state_file(directory: Path, path: Path) -> SiteState:
         messages += [submission.record, submission.receipt]
     if defect := _find_missing_key(path, state) or _find_forgery(directory, messages) or _find_contradiction(state):
         raise IntegrityError(f"{path} is damaged: {defect}; delete it once the pool's current round has ended")
-    return state
+    if field_name := _find_checksum_mismatch(state):
+        raise IntegrityError(
+            f"{path} is damaged: {field_name} does not match its checksum; delete the file once the pool's current "
+            "round has ended and the site's last delta is 24 hours old, as that resets max_submissions_per_day"
+        )
+    return replace(state, checksums=UNSET)
+
+
+def _compute_checksums(state: SiteState) -> StateChecksums:
+    def hash_values(*values: object) -> str:
+        return hash_bytes(encode_message([None if value is UNSET else value for value in values]))
+
+    return StateChecksums(
+        state.last_committed_round,
+        hash_values(state.last_committed_round, state.commitment_times_ms, state.node_commitment_time_ms),
+        hash_values(None if state.pending is None else state.pending.transition_count),
+    )
+
+
+def _find_checksum_mismatch(state: SiteState) -> str | None:
+    if (stored := state.checksums) is UNSET or stored.round_number < state.last_committed_round:
+        return None  # A release up to 0.3.0 made the newest commitment.
+    computed = _compute_checksums(state)
+    if stored.times != computed.times:
+        return "a commitment's time or round"
+    if state.pending is not None and stored.transition_count != computed.transition_count:
+        return "the pending transition_count"
+    return None
 
 
 def read_history(directory: Path) -> History:
@@ -292,7 +334,9 @@ class SiteStore:
         # Reading ``state`` under the lock keeps a delayed thread from overwriting a newer state.
         with self._write_lock:
             if self._lock_descriptor is not None:
-                content = encode_message(state := self.state)
+                state = self.state
+                checksums = _compute_checksums(state) if state.last_committed_round else UNSET
+                content = encode_message(replace(state, checksums=checksums))
                 write_file_atomically(self.directory / STATE_FILE_NAME, content, PRIVATE_FILE_MODE)
                 if state.pending is not None:
                     directory = self.get_round_directory(state.pending.record.message.round_number)
