@@ -207,6 +207,22 @@ def test_episode_before_a_shortened_clip_of_equal_length_is_read(tmp_path):
     assert read_frame_ids(tmp_path) == set(range(55))
 
 
+def test_shortened_first_episode_with_the_keyframes_of_two_equal_clips_is_not_misread(tmp_path):
+    """The keyframes equal those of the previous test. The encoder started no GOP at the second episode."""
+    write_v3_file(tmp_path, 0, {0: range(55), 1: range(100, 158), 2: range(200, 237), 3: range(300, 331)})
+    scenes = [*range(52), *range(100, 158)], range(200, 237), range(300, 331)
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", scenes, gop_size=55)
+    assert read_frame_ids(tmp_path) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keyframes equal those of a shortened second clip")
+def test_shortened_episode_whose_range_ends_at_the_only_regular_keyframe_is_not_misread(tmp_path):
+    write_v3_file(tmp_path, 0, {0: range(55), 1: range(100, 137), 2: range(200, 240)})
+    scenes = [*range(52), *range(100, 137)], range(200, 240)
+    write_concatenated_video(tmp_path / f"videos/{CAMERA}/0.mp4", scenes, gop_size=55)
+    read_frame_ids(tmp_path)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="both arms have equal statistics")
 def test_swapped_arms_that_move_alike_are_refused(tmp_path):
     def open_ordered_logs(name, order):
