@@ -103,11 +103,11 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
 | core-d 4 | open in part | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py` |
 | core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](bug-revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
-| core-e 1 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
+| core-e 1 | open in part | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
 | core-e 2 | fixed | [downloads-use-the-reserve](bug-downloads-use-the-reserve.md) | `node/test_download_copies.py`, `storage/blobs/test_uploads.py` |
-| core-e 3 | fixed | [margin-ignores-cut-links](bug-margin-ignores-cut-links.md) | `node/test_links.py` |
+| core-e 3 | open in part | [margin-ignores-cut-links](bug-margin-ignores-cut-links.md) | `node/test_links.py`, `node/cluster/test_failure_margin.py` |
 | core-e 4 | fixed | [outage-evicts-local-rounds](bug-outage-evicts-local-rounds.md) | `storage/blobs/test_uploads.py` |
-| core-e 5 | fixed | [enabling-archive-reports-loss](bug-enabling-archive-reports-loss.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
+| core-e 5 | open in part | [enabling-archive-reports-loss](bug-enabling-archive-reports-loss.md) | `node/test_ledger_catalog.py`, `storage/blobs/test_archive_faults.py` |
 | core-e lead: dashboard and archive | fixed | [dashboard-waits-for-archive](bug-dashboard-waits-for-archive.md) | `node/test_dashboard_index.py` |
 | core-e lead: evicted base weights | fixed | [site-waits-for-evicted-weights](bug-site-waits-for-evicted-weights.md) | `site/test_unavailable_outcome.py` |
 | core-e lead: room for the revision | fixed | [round-opens-without-room-for-revision](bug-round-opens-without-room-for-revision.md) | `storage/blobs/test_round_capacity.py` |
