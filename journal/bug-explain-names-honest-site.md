@@ -12,6 +12,6 @@ The spectral filter's group was a cause at any size, in any round.
 of the other sites. A group needs two sites. It is only a note if nothing was combined, or if it raises the error less than the others, as an honest
 minority does. "No known cause" now gives the median increase of both rounds, which shows a harmful majority.
 
-**Test.** `tests/administration/test_explanation_causes.py`.
+**Test.** `tests/administration/test_explanation_causes.py`. In Chromium: `tests/administration/test_dashboard_history.py`.
 
 **Cost.** One more roster is read. A site that held a new invitation during the base round still counts as new.

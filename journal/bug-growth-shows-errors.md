@@ -11,6 +11,6 @@ A node that had just restarted was "slow ... Check its disk, link and CPU".
 lost blobs never are, and the margin is 0 while a node is silent. A slow node is `starting` in its first 60 s, which its core worker reports. Progress is orange.
 
 **Tests.** `tests/administration/test_dashboard_growth.py` reloads the overview in Chromium during a growth from 3 to 5 nodes. Also `test_only_a_restart_excuses_a_slow_or_silent_node` in `test_dashboard_statements.py`, and
-`test_error_from_absent_nodes_ends_when_they_answer` in `tests/storage/blobs/test_margin.py`.
+`test_error_from_absent_nodes_ends_when_they_answer` in `tests/storage/blobs/test_margin.py`. `test_dashboard_history.py` shows a restarted node in Chromium.
 
 **Cost.** A real fault in that minute is named up to 60 s later. One new control endpoint, whose absence in earlier releases reads as "not starting".

@@ -11,6 +11,6 @@ Only a refused request was recorded.
 **Fix.** The interrupted request is itself refused, with its bytes, its start and its end, and a retry gets the same refusal. Times count from the round that was missed.
 A refusal belongs to the round that it names. The publisher lists each unsaved commitment among the report's refused attempts.
 
-**Tests.** `tests/node/test_late_uploads.py`, and `test_refusal_four_rounds_late_stays_in_the_round_that_it_missed` in `tests/administration/test_explanation_causes.py`.
+**Tests.** `tests/node/test_late_uploads.py`, and `test_refusal_four_rounds_late_stays_in_the_round_that_it_missed` in `tests/administration/test_explanation_causes.py`. In Chromium: `tests/administration/test_dashboard_history.py`.
 
 **Cost.** One metadata read for each late request. No format changes. `pool explain` reads only three following reports, so it gives a later refusal as a note in the round of its arrival.
