@@ -6,7 +6,7 @@
 
 **Cause.** The API passed its arguments to the stem's functions, which expect arrays of equal shapes.
 
-**Fix.** It converts each camera to an array, and broadcasts the cameras and the states. Anything else raises `ShapeError`.
+**Fix.** It converts each camera to an array, and broadcasts the cameras and the states. Anything else raises `ShapeError`. The first version also refused a dictionary's `values()` as the cameras, which 0.3.0 accepts; a second tester found that.
 
 **Test.** `tests/model/test_export.py::test_two_cameras_and_a_state_vector_match_the_integer_model`
 

@@ -11,3 +11,5 @@
 **Test.** `tests/site/test_transport.py::test_download_does_not_time_out_while_another_advances`, `::test_download_waits_for_as_long_as_the_node_sends_interim_replies`, `tests/node/test_interim_replies.py::test_queued_download_gets_interim_replies`
 
 **Cost.** A queued download stays on its node, even if another is idle. Without interim replies, a command still gives up if only another member's downloads fill the queue.
+
+**Still open.** That applies behind a reverse proxy, on a node of 0.3.0, and to a client of 0.2.0, which does not name the header in `Connection`. Such a client cannot tell the queue from a hung node. A refusal after a bounded wait would cost it its position in the queue, and was not tried. The expected failure is `tests/site/test_transport.py::test_download_waits_in_a_queue_that_sends_no_interim_replies`.

@@ -174,6 +174,14 @@ def test_export_is_readable_only_by_its_owner(pool: LivePool) -> None:
     assert {path.stat().st_mode & 0o077 for path in (directory, *directory.rglob("*"))} == {0}
 
 
+def test_piped_token_is_followed_by_no_summary(pool: LivePool) -> None:
+    command = sys.executable, "-m", "coframe", "pool", "token", "--credentials", str(pool.admin_directory), "--json"
+    result = subprocess.run([*command, "--output", "/dev/stdout"], capture_output=True, check=True, timeout=120)
+    assert result.stdout.startswith(b"coframe1_")
+    assert b"expires_at_s" not in result.stdout
+    assert b"expires_at_s" in result.stderr
+
+
 @pytest.mark.parametrize(
     ("arguments", "file_name"),
     [

@@ -71,6 +71,8 @@ def test_two_cameras_and_a_state_vector_match_the_integer_model(tmp_path):
         full_cameras = [np.broadcast_to(camera, (4, 7, *camera.shape[-3:])) for camera in cameras]
         expected = model.encode_frames(full_cameras, np.broadcast_to(state, states.shape))
         np.testing.assert_array_equal(model.encode_frames(cameras, state), expected)
+    camera_view = dict(enumerate(frames)).values()
+    np.testing.assert_array_equal(model.encode_frames(camera_view, states), model.encode_frames(frames, states))
     for cameras in (None, [frames[0], None], [frames[0], [[[0, 0, 0]]]], [frames[0], frames[1][:3]]):
         with pytest.raises(ShapeError):
             model.encode_frames(cameras, states)

@@ -1,7 +1,7 @@
 """The public Python API: encode frames and predict with an exported revision. Results are float32."""
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, ValuesView
 from typing import Any
 
 import numpy as np
@@ -53,7 +53,7 @@ def _broadcast_axes(subject: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
 
 
 def _broadcast_cameras(frames: CameraFrames) -> list[NDArray[np.uint8]]:
-    inputs = frames if isinstance(frames, Sequence) else [frames]
+    inputs = frames if isinstance(frames, Sequence | ValuesView) else [frames]
     cameras = [_convert_array(f"the frames of camera {index}", camera) for index, camera in enumerate(inputs)]
     shape = _broadcast_axes("the cameras", *(camera.shape[:-3] for camera in cameras))
     # `resize_frames` refuses a camera with fewer than 3 axes.

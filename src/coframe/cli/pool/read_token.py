@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from coframe.cli.client import run_with_client
-from coframe.cli.output import print_json
+from coframe.cli.output import print_json, reserve_standard_output
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Role
 from coframe.protocol.read_tokens import TOKEN_PREFIX, create_read_token
@@ -34,6 +34,7 @@ def create_token(
         token = create_read_token(client.credentials.key, identity.public_key, expires_at_s)
         if output_path is not None:
             write_output_file(output_path, token.encode(), TOKEN_SIGNATURE, PRIVATE_FILE_MODE)
+            reserve_standard_output(output_path)
         if as_json:
             print_json({"token": token if output_path is None else None, "expires_at_s": expires_at_s})
         elif output_path is None:

@@ -196,8 +196,10 @@ class HeldOutSplit:
         candidates = candidates[np.argsort(episode_ids[candidates])]
         chosen = candidates[np.cumsum(sizes[candidates]) <= missing_count]
         if transition_counts is not None:
-            surplus = transition_counts[~is_held_out].sum() - _MINIMUM_MARGIN * self._min_transition_count
-            chosen = chosen[np.cumsum(np.bincount(groups, transition_counts)[groups[chosen]]) <= surplus]
+            group_counts = np.zeros(len(first_indices), np.int64)  # The minimum counts equal transitions once.
+            np.maximum.at(group_counts, groups, transition_counts * ~is_held_out)
+            surplus = group_counts.sum() - _MINIMUM_MARGIN * self._min_transition_count
+            chosen = chosen[np.cumsum(group_counts[groups[chosen]]) <= surplus]
         is_held_out[is_new & np.isin(groups, groups[chosen])] = True
 
     def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys, EpisodeKeys, bool]:

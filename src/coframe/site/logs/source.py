@@ -1,12 +1,12 @@
 """Training transitions from logs of any size, through a bounded buffer of stem features."""
 
 import atexit
+import math
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing
 from dataclasses import replace
 from functools import partial
-from itertools import chain
 
 import msgspec
 import numpy as np
@@ -240,10 +240,17 @@ class LogSource:
         excluded = set(cached_indices)
         others = (i for i in permute_lazily(self._features.reader.clip_count, generator) if i not in excluded)
         max_read_count = _MAX_READS_PER_TRANSITION * max(transition_count, MINIMUM_TRANSITION_COUNT)
-        self._load_clips(chain(cached_indices, others), max_read_count, transition_count, on_frame)
+        # The bound excludes the cached clips: duplicates among them would use it up again after each restart.
+        self._load_clips(iter(cached_indices), math.inf, transition_count, on_frame)
+        if len(self._buffer) < transition_count and not self._gate.is_closed:
+            self._load_clips(others, max_read_count, transition_count, on_frame)
 
     def _load_clips(
-        self, indices: Iterator[int], max_read_count: int, target_count: int | None, on_frame: Callable[[], None] | None
+        self,
+        indices: Iterator[int],
+        max_read_count: float,
+        target_count: int | None,
+        on_frame: Callable[[], None] | None,
     ) -> None:
         """Add clips until `max_read_count` transitions are read, or until the buffer has `target_count`."""
         reader, buffer = self._features.reader, self._buffer
