@@ -10,4 +10,4 @@
 
 **Test.** `tests/administration/test_node_replacement.py::test_replacement_names_an_archive_that_no_node_has_confirmed`, `tests/node/cluster/test_mixed_archives.py::test_node_without_the_archive_leaves_an_absent_blob_to_the_others`.
 
-**Cost.** One metadata read for each `not_found` of a node without an archive. Until its setting is corrected, such a node cannot read evicted blobs. A node with a wrong archive still answers `not_found`.
+**Cost.** One metadata read for each `not_found` of a node without an archive. Until its setting is corrected, such a node cannot read evicted blobs. A wrong archive has [its own entry](bug-wrong-archive-answers-not-found.md).

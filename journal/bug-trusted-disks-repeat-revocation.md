@@ -10,4 +10,4 @@
 
 **Test.** `tests/node/cluster/test_old_disks.py::test_the_override_applies_only_a_revocation_after_the_reinstatement`.
 
-**Cost.** None. A reinstatement that does not raise `reinstated_round`, before round 1 has ended or as the second between two rounds' ends, proves no order. That member is revoked again, and `reconcile` names it.
+**Cost.** None. A reinstatement that does not raise `reinstated_round`, before round 1 has ended or as the second between two rounds' ends, proves no order. [A second fix](bug-trusted-disks-unordered-reinstatement.md) covers those.

@@ -24,4 +24,4 @@ The refusal of `remove-node` is deliberate. A further removal is as likely as a 
 
 **Limits.** `strace` counts each thread's calls separately, so a kill at a second thread's Nth call is hidden by the first thread's. Only `rotate-certificates` and `remove-node` ran with 3 nodes. No round opened
 between a kill and its repetition, except for `abort`; `tests/administration/test_repeated_commands.py` covers that for `revert`. `configure` did not change the recipe or the validation logs.
-A repeated `reinstate` also lifts a suspension from a round that ended in between.
+A round between a `reinstate` and its repetition has [its own entry](bug-repeated-reinstatement.md).

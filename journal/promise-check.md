@@ -69,6 +69,19 @@ transformed one. These promises have tests, but no check on a record:
 - An archive in S3, certificate rotation and `--trust-disk`.
 - The limits in api.md and the bounds on memory. No workload has a site that abuses HTTP, so findings 9 and 11 came from reading.
 
+## Release 0.4.0
+
+A reviewer who wrote none of the restore's fixes ran these once, on 5 cores of a shared machine at load averages of 90 to 150.
+
+| Run | First run, on `6adfc68` | With the corrected check |
+|---|---|---|
+| `members` | Passed | |
+| `upgrade` from 0.2.0 | **Failed**: `restore` refused the unsigned backup of 0.2.0 | Passed |
+| `rosters` | **Failed**: a checkpoint's size, and a timeout in round 9 | Passed |
+
+In all three failures the check predated a documented change. It now requires the refusal and then passes `--allow-unsigned`, and measures a checkpoint without its revision headers.
+In round 9 the last site declined a quorum of 3, because it had joined at 4; the check now follows that site's advice and lowers its `min_quorum`.
+
 ## Release 0.3.0
 
 A reviewer who wrote none of the code ran these on one 32-core machine, at load averages of 30 to 215, and then wrote the fixes below.

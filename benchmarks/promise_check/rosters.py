@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
@@ -46,9 +47,10 @@ def check_checkpoint(pool: LocalPool, name: str) -> Iterator[str]:
     if (plaintext := decrypt_checkpoint(encrypted, pool_seed)) is None:
         yield f"the pool's key does not decrypt the checkpoint of {name}"
         return
-    members = json.loads(plaintext)["members"]
-    if len(plaintext) % (512 * (len(members) + 16)):
-        yield f"a checkpoint of {len(members)} members has {len(plaintext)} bytes"
+    members, revisions = (json.loads(plaintext)[key] for key in ("members", "revisions"))
+    private_size = len(plaintext) - len(',"revisions":' + json.dumps(revisions, separators=(",", ":")))
+    if private_size % (512 * (len(members) + 16)):
+        yield f"a checkpoint of {len(members)} members has {private_size} bytes without its revisions"
     if any(decrypt_checkpoint(encrypted, seed) for seed in (site.key_seed, site.pool, encrypted["tag"], "0" * 64)):
         yield f"{name} can decrypt its checkpoint"
     contents = [base64.b64decode(encrypted["ciphertext"])]
@@ -61,6 +63,13 @@ def check_checkpoint(pool: LocalPool, name: str) -> Iterator[str]:
     for text in (member[key] for member in others for key in ("name", "public_key")):
         if any(secret in content for content in contents for secret in (text.encode(), pool_seed.encode())):
             yield f"a file of {name} holds {text} or the pool's private key"
+
+
+def accept_quorum(pool: LocalPool, name: str, quorum: int) -> None:
+    """Follow the advice of a site that joined at a higher quorum. It takes effect at the site's next start."""
+    path = pool.directory / name / "site.toml"
+    text = re.sub(r"(?m)^min_quorum = \d+", f"min_quorum = {quorum}", path.read_text())
+    path.write_text(re.sub(r"(?m)^version = \d+", "version = 3", text))
 
 
 def check_rosters(pool: LocalPool) -> Iterator[str]:
@@ -81,6 +90,7 @@ def check_rosters(pool: LocalPool) -> Iterator[str]:
     yield from stepped.run_round()
     config = stepped.get_report(stepped.count_ended_rounds())["record"]["config"]
     pool.kill_processes(FORGING_SITE)
+    accept_quorum(pool, FORGING_SITE, 3)  # Only the last site has joined at a quorum of 4.
     yield from check_command(pool, f"pool revoke {REVOKED_SITE}")
     tag = pool.create_administrator().get_json("/v1/checkpoint")["tag"]
     wait_until(lambda: read_checkpoint(pool, HONEST_SITES[0])["tag"] == tag, "the checkpoint", CHECKPOINT_TIMEOUT_S)

@@ -87,11 +87,15 @@ def reinstate_auditor(pool: LocalPool) -> Iterator[str]:
     yield from check_command(pool, "pool reinstate auditor")
 
 
-def restore_pool(pool: LocalPool, backup_name: str) -> Iterator[str]:
+def restore_pool(pool: LocalPool, backup_name: str, is_signed: bool = True) -> Iterator[str]:
     """Replace every node from the backup. The chain must continue from the head that the sites hold."""
     head = pool.create_administrator().get_json("/v1/head")
     pool.kill_nodes(ALL_NODES)
-    pool.run_command("pool", "restore", backup_name, "pool", "--output-directory", "restored")
+    command = f"pool restore {backup_name} pool --output-directory restored"
+    if not is_signed:
+        yield from check_command(pool, command, succeeds=False)
+        command += " --allow-unsigned"
+    pool.run_command(*command.split())
     pool.pool_directory = pool.directory / "restored"
     pool.start_nodes(ALL_NODES)
     pool.wait_until_ready(ALL_NODES)
@@ -190,7 +194,7 @@ def check_upgrade(pool: LocalPool, logs: Path, old_program: Program) -> Iterator
     shutil.copytree(pool.directory / "backup", pool.directory / "continued-backup")
     yield from check_command(pool, "pool backup continued-backup")
     yield from check_readers(MemberClient(pool.directory / "north"), pool.create_administrator())
-    yield from restore_pool(pool, "backup")
+    yield from restore_pool(pool, "backup", is_signed=False)
 
 
 def check_members(pool: LocalPool, logs: Path, race_count: int = 10) -> Iterator[str]:

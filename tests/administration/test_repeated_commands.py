@@ -11,7 +11,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.site.enrollment import join_pool
 from coframe.site.invitations import load_invitation
 from coframe.site.transport import PoolClient
-from tests.administration.live_pool import OPEN_GATES, LivePool, create_definition, start_pool
+from tests.administration.live_pool import OPEN_GATES, LivePool, WrongRootContributor, create_definition, start_pool
 
 SEND_REQUEST = PoolClient.request
 
@@ -96,6 +96,25 @@ def test_repeated_abort_spares_the_next_round(pool):
         pool.run_command("abort")
     interrupt_command(pool, "abort", is_sent=False)
     assert "Aborted round 2" in pool.run_command("abort")
+
+
+def test_repeated_reinstatement_keeps_a_later_suspension(pool):
+    def fetch_state() -> str:
+        return next(item["state"] for item in pool.run_json_command("members") if item["name"] == "forger")
+
+    pool.add_site("forger", WrongRootContributor(pool.create_source(1)))
+    pool.run_round()
+    interrupt_command(pool, "reinstate", "forger")
+    pool.run_round()
+    with pytest.raises(CoframeError, match="nothing was changed; run the command again"):
+        pool.run_command("reinstate", "forger")
+    assert fetch_state() == "suspended"
+    interrupt_command(pool, "reinstate", "forger", is_sent=False)
+    pool.run_command("reinstate", "forger")
+    assert fetch_state() == "active"
+    pool.run_round()
+    pool.run_command("reinstate", "forger")
+    assert fetch_state() == "active"
 
 
 def test_repeated_revert_applies_to_one_round(pool):

@@ -261,6 +261,8 @@ async def test_archive_and_backup_of_the_first_release_open_whole(pool):
     async with await pool.restore_cluster():
         assert (await pool.site.run_round()).verdict.refusal is None
         assert await report_head(pool.site.pool, pool.directory / "site")
+        with pytest.raises(CoframeError, match="repeat each `pool revoke`"):
+            await attempt_reconciliation(pool.administrator)
         await attempt_reconciliation(pool.administrator, keep_members=True)
         await pool.upgrade()
         assert (await pool.publish_round(3)).version == 4
@@ -345,6 +347,8 @@ async def test_backup_of_the_previous_release_is_restored_and_upgraded(tmp_path)
             await run_release("0.2.0", "-m", "coframe", "pool", "backup", tmp_path / "backup", "-c", admin_directory)
         async with await pool.restore_cluster():
             assert await report_head(pool.site.pool, tmp_path / "site")
+            with pytest.raises(CoframeError, match="repeat each `pool revoke`"):
+                await attempt_reconciliation(client)
             await attempt_reconciliation(client, keep_members=True)
             await pool.upgrade()
             old_head = pool.site.get_head()

@@ -51,6 +51,8 @@ class Checkpoint(Message, frozen=True):
     is_revert_started: bool | UnsetType = UNSET  # Round ``opened_round`` completes ``revert_to`` if it publishes.
     earlier_configs: tuple[PoolConfig, ...] | UnsetType = UNSET  # The head's and the newest round's, if they differ.
     revisions: tuple[Revision, ...] | UnsetType = UNSET  # The newest headers, which end with the head.
+    # For each revoked member that was reinstated before: the generation of its record at the newest reinstatement.
+    reinstatement_generations: dict[MemberName, Count] | UnsetType = UNSET
 
     @property
     def position(self) -> tuple[int, int, int]:

@@ -133,7 +133,7 @@ class LiveRound(Struct, frozen=True):
     refusals: dict[str, int]
     absent_sites: list[str]  # On the roster, and not heard from in this round.
     # Unix times. The last two are estimates, and None where they do not apply.
-    opened_at_s: float
+    opened_at_s: float  # 0 after a restore; ``age_s`` then counts from when the node first saw the round.
     closes_at_s: float | None
     next_opening_at_s: float | None
     is_skipped: bool = False  # It ended without a revision.

@@ -190,19 +190,29 @@ async def test_a_majority_serves_after_an_orderly_restart_while_the_third_node_i
 
 
 @pytest.mark.parametrize("is_revoked_again", [False, True])
-async def test_the_override_applies_only_a_revocation_after_the_reinstatement(pool_path, tmp_path, is_revoked_again):
+@pytest.mark.parametrize("case", ["after_round", "before_first_round", "second_in_round", "reissue"])
+async def test_the_override_applies_only_a_revocation_after_the_reinstatement(
+    pool_path, tmp_path, case, is_revoked_again
+):
     async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
         await pool.enroll_sites("a", "b")
-        await pool.run_round(1)
+        if case != "before_first_round":
+            await pool.run_round(1)
+        if case == "second_in_round":
+            await run_command(pool_path, "revoke", "b")
+            await run_command(pool_path, "reinstate", "b")
         await run_command(pool_path, "revoke", "b")
         await update_checkpoint(pool.administrator, tmp_path)
-        await run_command(pool_path, "reinstate", "b")
-        if is_revoked_again:  # The trusted disks lack this revocation.
-            members = await pool.administrator.list_members()
-            await run_command(pool_path, "revoke", "b")
-            await update_checkpoint(pool.administrator, tmp_path)
-            await pool.administrator.put_members(members)
+        if case == "reissue":
+            await run_command(pool_path, "enroll", "b", "--reissue", "--output-directory", tmp_path / "invitations")
+        else:
+            await run_command(pool_path, "reinstate", "b")
         async with open_metadata(directory := cluster.get_node_directory(0)) as store:
+            if is_revoked_again:  # The trusted disks lack this revocation.
+                member_records = await store.get_prefix("member")
+                await run_command(pool_path, "revoke", "b")
+                await update_checkpoint(pool.administrator, tmp_path)
+                await store.transact({}, member_records)
             records = {key: await store.get(key) for key in (STATE_KEY, SETTINGS_KEY)}
             await store.transact({}, require_reconciliation(records, directory.load_pool_record()))
         await send_checkpoint(pool.sites["a"].pool, tmp_path)

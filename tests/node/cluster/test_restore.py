@@ -1,6 +1,7 @@
 """Backup, the loss of every node, restore, and reconciliation with the sites' heads."""
 
 import asyncio
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -22,6 +23,7 @@ from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.restore import HeadReport, RestoreStatus
 from coframe.protocol.rounds import RoundRecord, RoundReport
 from coframe.protocol.signatures import SigningKey
+from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.bundle import get_blob_path
 from coframe.replay.verification import replay_pool
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
@@ -512,3 +514,15 @@ async def test_repeated_upgrade_stores_the_checkpoint(pool_path):
     async with TrainingPool(pool_path, 1, quorum=1), LocalCluster(pool_path):
         assert "already has format version" in await run_command(pool_path, "upgrade")
         assert (pool_path / "admin" / CHECKPOINT_FILE_NAME).exists()
+
+
+async def test_the_age_of_a_restored_round_counts_from_the_start_of_the_node(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+        started_at = time.monotonic()
+        async with restore_cluster(pool):
+            status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
+            assert status.round.age_s <= time.monotonic() - started_at

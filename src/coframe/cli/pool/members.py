@@ -7,10 +7,12 @@ import click
 
 from coframe.cli.client import change_members, run_with_checkpoint
 from coframe.cli.pool.roster import normalize_name
+from coframe.cli.pool.started_commands import StartedReinstatement
 from coframe.protocol.config_files import suggest_nearest
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.status import MEMBER_STATUS_PATH, MemberStatus
 from coframe.site.transport import PoolClient
 
 
@@ -32,14 +34,33 @@ def revoke_members(names: Sequence[str], credentials: Path) -> None:
     run_with_checkpoint(credentials, put_revocations)
 
 
+async def _check_later_suspensions(client: PoolClient, credentials: Path, members: Sequence[Member]) -> None:
+    """Raise ``CoframeError`` if an interrupted command has reinstated one of ``members``, and it is suspended again."""
+    if (started := StartedReinstatement.load_record(credentials)) is None:
+        return
+    names = {item.name for item in members if item.reinstated_round >= started.ended_round}.intersection(started.names)
+    statuses = await client.request("GET", MEMBER_STATUS_PATH, list[MemberStatus]) if names else []
+    if suspended_names := [item.name for item in statuses if item.name in names and item.state == "suspended"]:
+        StartedReinstatement.delete_record(credentials)
+        raise CoframeError(
+            f"an interrupted command has already reinstated {', '.join(suspended_names)}, but a round after round "
+            f"{started.ended_round} caused another suspension, so nothing was changed; run the command again to lift it"
+        )
+
+
 def reinstate_members(names: Sequence[str], credentials: Path) -> None:
 
     async def put_reinstatements(client: PoolClient) -> None:
-        reinstated = _resolve_names(await client.list_members(), names)
+        reinstated = _resolve_names(members := await client.list_members(), names)
+        await _check_later_suspensions(client, credentials, [item for item in members if item.name in reinstated])
+        status = await client.get_round()
+        ended_round = status.record.message.round_number - (status.phase != "ended") if status.record else 0
+        StartedReinstatement(tuple(reinstated), ended_round).save_record(credentials)
         await change_members(client, "POST", "/v1/admin/reinstatements", reinstated)
         click.echo(f"Reinstated from the next round: {', '.join(reinstated)}")
 
     run_with_checkpoint(credentials, put_reinstatements)
+    StartedReinstatement.delete_record(credentials)
 
 
 def _resolve_names(members: Sequence[Member], names: Sequence[str]) -> list[str]:

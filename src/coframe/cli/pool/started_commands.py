@@ -47,6 +47,12 @@ class StartedRevert(StartedCommand, frozen=True):
     settings_hash: Digest
 
 
+class StartedReinstatement(StartedCommand, frozen=True):
+    FILE_NAME: ClassVar[str] = ".coframe-reinstate.json"
+    names: tuple[str, ...]
+    ended_round: Count  # The newest before the request.
+
+
 class StartedReconciliation(StartedCommand, frozen=True):
     FILE_NAME: ClassVar[str] = ".coframe-reconcile.json"
     progress: RestoreProgress  # The pool deletes it when the reconciliation finishes.

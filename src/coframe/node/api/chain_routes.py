@@ -11,7 +11,7 @@ from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.http_buffers import send_buffer
-from coframe.node.state.archives import ARCHIVE_PREFIX, describe_archive_conflict, list_archives
+from coframe.node.state.archives import ARCHIVE_PREFIX, describe_missing_archive, encode_archive_url, list_archives
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
 from coframe.protocol.blobs import BlobKind, BlobRef
@@ -75,11 +75,11 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         return await _send_blob(call, member, blob)
     except RefusalError as error:
         runtime = call.context.runtime
-        if error.reason is Reason.NOT_FOUND and blob.round_number and runtime.blobs.archive is None:
+        if error.reason is Reason.NOT_FOUND and blob.round_number:
             # Another node may have the blob in its archive. This node's own record may be outdated.
             archives = list_archives(await runtime.metadata.get_prefix(ARCHIVE_PREFIX), runtime.settings.node_count)
-            archives[runtime.settings.node_index] = None
-            if conflict := describe_archive_conflict(archives, runtime.settings.node_index):
+            archives[runtime.settings.node_index] = encode_archive_url(runtime.blobs.options.archive_url)
+            if conflict := describe_missing_archive(archives, runtime.settings.node_index):
                 raise UnavailableError(f"{error.message}, but an archive may: {conflict}") from error
         raise
 

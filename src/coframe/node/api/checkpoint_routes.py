@@ -34,6 +34,9 @@ async def _build_checkpoint(context: ApiContext) -> Checkpoint:
         if (await context.ledger.get_state()).position == state.position:
             break
     members, report = await context.ledger.list_members(), await context.records.get_latest_report(state)
+    revoked_names = {member.name for member in members if member.is_revoked}
+    # After ``members``: a generation from before a reinstatement would make a later revocation look lifted.
+    generations = await context.ledger.get_reinstatement_generations() if revoked_names else {}
     revision_count = min(state.head.number, CHECKPOINT_REVISION_COUNT)
     revisions = await context.ledger.list_revisions(state.head.number + 1 - revision_count, revision_count)
     return Checkpoint(
@@ -51,6 +54,7 @@ async def _build_checkpoint(context: ApiContext) -> Checkpoint:
         is_revert_started=is_revert_started,
         earlier_configs=tuple(await _read_earlier_configs(context, state, settings)),
         revisions=tuple(revisions),
+        reinstatement_generations={name: generations[name] for name in revoked_names & generations.keys()},
     )
 
 

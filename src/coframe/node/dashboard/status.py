@@ -276,10 +276,13 @@ async def _read_live_round(
     closes_at_ms = next_opening_at_ms = None
     if times is not None and times.round_number == record.round_number:
         closes_at_ms, next_opening_at_ms = times.closes_at_ms, times.next_opening_at_ms
+    age_s = time.time() - state.opened_at_ms / 1000
+    if not state.opened_at_ms:  # A restore loses the time. The lower bound still shows a pool that opens no round.
+        age_s = time.monotonic() - context.view.round_seen_at
     return LiveRound(
         number=record.round_number,
         phase=state.phase,
-        age_s=max(0.0, round(time.time() - state.opened_at_ms / 1000, 1)),
+        age_s=max(0.0, round(age_s, 1)),
         deadline_s=record.deadline_ms / 1000,
         quorum=record.quorum,
         roster_size=len(roster),

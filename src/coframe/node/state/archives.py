@@ -30,3 +30,14 @@ def describe_archive_conflict(archives: list[bytes | None], node_index: int) -> 
                 f"node {index}, so no blob is evicted; give all nodes the same value"
             )
     return None
+
+
+def describe_missing_archive(archives: list[bytes | None], node_index: int) -> str | None:
+    """Name another node's archive that may hold what node ``node_index`` cannot find.
+
+    The nodes of a majority with one archive name none, so that a deleted blob is still reported as not found.
+    """
+    own_archive = archives[node_index] or NO_ARCHIVE
+    if own_archive != NO_ARCHIVE and 2 * archives.count(own_archive) > len(archives):
+        return None
+    return describe_archive_conflict([None if item == NO_ARCHIVE else item for item in archives], node_index)

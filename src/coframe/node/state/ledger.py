@@ -39,12 +39,13 @@ REVERT_ROUND_KEY = "revert_round"  # The newest round that had opened at the lat
 MEMBER_PREFIX = "members/"
 MEMBER_KEY_PREFIX = "member_keys/"  # Public key to member name. A key never passes to another member.
 MEMBER_GENERATION_PREFIX = "member_generations/"  # The number of writes to a member's record, in decimal.
+REINSTATEMENT_PREFIX = "member_reinstatements/"  # The generation of the newest write that lifted a revocation.
 SLOT_PREFIX = "slots/"
 ATTEMPT_PREFIX = "attempts/"  # By the round whose report will list them.
 ROUND_TIME_PREFIX = "elapsed/"  # A recent round time in decimal milliseconds.
 REVISION_PREFIX = "revisions/"
 RESULT_PREFIX = "results/"
-MEMBERS_PER_TRANSACTION = 500  # Three operations each.
+MEMBERS_PER_TRANSACTION = 500  # Up to four operations each.
 
 PHASES: tuple[Phase, ...] = ("open", "closed", "ended")
 MessageT = TypeVar("MessageT", bound=Message)
@@ -365,6 +366,10 @@ class Ledger:
     async def get_member_generation(self, name: str) -> int:
         return int(await self._metadata.get(MEMBER_GENERATION_PREFIX + name) or 0)
 
+    async def get_reinstatement_generations(self) -> dict[str, int]:
+        values = await self._metadata.get_prefix(REINSTATEMENT_PREFIX)
+        return {key.removeprefix(REINSTATEMENT_PREFIX): int(value) for key, value in values.items()}
+
     async def find_member(self, public_key: str) -> Member | None:
         """Return the member that holds or once held ``public_key``."""
         name = await self._metadata.get(MEMBER_KEY_PREFIX + public_key)
@@ -387,6 +392,8 @@ class Ledger:
             expected[key], puts[key] = generations.get(key), b"%d" % (int(generations.get(key, 0)) + 1)
             expected[MEMBER_PREFIX + member.name] = None if previous is None else encode_message(previous)
             puts[MEMBER_PREFIX + member.name] = encode_message(member)
+            if previous is not None and previous.is_revoked and not member.is_revoked:
+                puts[REINSTATEMENT_PREFIX + member.name] = puts[key]
             if member.public_key is not None and (previous is None or previous.public_key != member.public_key):
                 index_key = MEMBER_KEY_PREFIX + member.public_key
                 expected[index_key], puts[index_key] = None, member.name.encode()

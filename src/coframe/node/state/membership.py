@@ -2,13 +2,14 @@
 
 from collections.abc import Callable, Sequence
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.aggregation.partial_sum import MAX_CONTRIBUTION_COUNT
 from coframe.concurrency.tasks import Notifier
 from coframe.node.rate_limits import TokenBucket
 from coframe.node.state.ledger import MEMBER_PREFIX, MEMBERS_PER_TRANSACTION, Ledger
-from coframe.protocol.checkpoints import merge_members, revoke_reader
+from coframe.protocol.checkpoints import Checkpoint, merge_members, revoke_reader
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import (
@@ -213,8 +214,13 @@ class Membership:
             ]
         )
 
-    async def adopt_members(self, members: Sequence[Member], is_restored: bool = True) -> None:
+    async def adopt_members(self, checkpoint: Checkpoint, is_restored: bool = True) -> None:
         """Merge a checkpoint's members. In a restored pool, only the administrator changes the readers."""
+        members = checkpoint.members
+        if not is_restored and (known_generations := checkpoint.reinstatement_generations) is not UNSET:
+            generations = await self._ledger.get_reinstatement_generations()
+            lifted_names = {name for name, value in generations.items() if value > known_generations.get(name, 0)}
+            members = tuple(replace(item, is_revoked=False) if item.name in lifted_names else item for item in members)
 
         def list_updates(current: dict[str, Member]) -> list[Member]:
             readers = {name for name, item in current.items() if item.role != Role.SITE and not item.is_revoked}
@@ -292,7 +298,10 @@ def build_caller_condition(caller: Member, admits_revoked: bool = False) -> Writ
 
 
 def _omit_lifted_revocation(current: dict[str, Member], member: Member) -> Member:
-    """``reinstated_round`` never decreases, so a checkpoint with a lower one predates the newest reinstatement."""
+    """``reinstated_round`` never decreases, so a checkpoint with a lower one predates the newest reinstatement.
+
+    Release 0.3.0 stores no reinstatement generations, so nothing else orders its checkpoints and reinstatements.
+    """
     known = current.get(member.name, member)
     is_earlier = member.reinstated_round < known.reinstated_round and member.key_change == known.key_change
     return replace(member, is_revoked=False) if is_earlier else member

@@ -116,7 +116,8 @@ def _merge_checkpoints(known: Checkpoint | None, checkpoint: Checkpoint) -> Chec
     if known is not None and known.position == checkpoint.position:
         names.update(member.name for member in known.members)
         checkpoint = checkpoint if known.head_revision is UNSET else known
-    return replace(checkpoint, members=tuple(map(Member, sorted(names))), earlier_configs=UNSET)
+    members = tuple(map(Member, sorted(names)))
+    return replace(checkpoint, members=members, earlier_configs=UNSET, reinstatement_generations=UNSET)
 
 
 def _list_later_revisions(checkpoint: Checkpoint | None, head: Revision) -> list[Revision]:
@@ -267,7 +268,7 @@ class Reconciliation:
                 return
             # A newer roster supersedes the members, but not the standings or the configuration.
             if checkpoint.opened_round >= state.get_roster_round():
-                await membership.adopt_members(checkpoint.members, is_restored=not await self._has_trusted_disks())
+                await membership.adopt_members(checkpoint, is_restored=not await self._has_trusted_disks())
             readers = {member.name for member in await self._ledger.list_members() if not member.is_revoked}
             names = {member.name for member in checkpoint.members if member.is_active_administrator} - readers
             updated = replace(state, other_administrators=tuple(sorted(names.union(state.other_administrators or ()))))
