@@ -113,13 +113,13 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | core-e lead: room for the revision | fixed | [round-opens-without-room-for-revision](bug-round-opens-without-room-for-revision.md) | `storage/blobs/test_round_capacity.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
-| dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py` |
-| dashboard 3 | fixed | [explain-names-honest-site](bug-explain-names-honest-site.md) | `administration/test_explanation_causes.py` |
-| dashboard 4 | fixed | [skip-reasons-change](bug-skip-reasons-change.md) | `administration/test_explanation_causes.py` |
+| dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
+| dashboard 3 | fixed | [explain-names-honest-site](bug-explain-names-honest-site.md) | `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
+| dashboard 4 | fixed | [skip-reasons-change](bug-skip-reasons-change.md) | `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
 | dashboard 5 | fixed | [dashboard-statements](bug-dashboard-statements.md) | `administration/test_dashboard_statements.py` |
 | dashboard 6 | fixed | [error-reports-miss-sites](bug-error-reports-miss-sites.md) | `administration/test_dashboard_statements.py`, `administration/test_explanation_causes.py` |
-| dashboard 7 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py` |
-| dashboard 8 | fixed | [late-refusal](bug-late-refusal.md), [growth-shows-errors](bug-growth-shows-errors.md), [dashboard-statements](bug-dashboard-statements.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
+| dashboard 7 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
+| dashboard 8 | fixed | [late-refusal](bug-late-refusal.md), [growth-shows-errors](bug-growth-shows-errors.md), [dashboard-statements](bug-dashboard-statements.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py`, `administration/test_dashboard_growth.py`, `storage/blobs/test_margin.py`, `administration/test_dashboard_statements.py` |
 | dependencies 1 (etcd log), `previous/` lead | fixed | [unreadable-etcd-log](bug-unreadable-etcd-log.md) | `node/cluster/test_damaged_metadata.py` |
 | dependencies 2 | fixed | [silent-name-server](bug-silent-name-server.md) | `concurrency/test_name_lookups.py` |
 | dependencies 5 | fixed | [etcd-versions](bug-etcd-versions.md) | `node/cluster/test_etcd_version.py`, `node/cluster/test_etcd_quota.py` |
@@ -323,7 +323,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | site 1, configurations 5, site lead (genesis configuration) | fixed | [min-quorum-pinned-too-low](bug-min-quorum-pinned-too-low.md) | `site/test_limits.py`, `site/test_enrollment.py` |
 | site 2, pilot 7 | fixed | [pending-delta-ignores-limits](bug-pending-delta-ignores-limits.md) | `site/test_limits.py` |
 | site 3, site 14, first-pass clients 13 | fixed | [failed-rescan-persists](bug-failed-rescan-persists.md) | `site/test_local_faults.py` |
-| site 4 | open in part | [damaged-state-accuses-pool](bug-damaged-state-accuses-pool.md) | `site/test_local_faults.py`, `site/test_limits.py` |
+| site 4 | fixed | [damaged-state-accuses-pool](bug-damaged-state-accuses-pool.md), [changed-digit-lifts-limit](bug-changed-digit-lifts-limit.md) | `site/test_local_faults.py`, `site/test_state_checksum.py`, `site/test_limits.py` |
 | site 5 | fixed | [concurrent-rotations-lose-key](bug-concurrent-rotations-lose-key.md) | `site/test_enrollment.py` |
 | site 6, pilot 2, site lead (stale rotation) | fixed | [exports-ignore-site-inputs](bug-exports-ignore-site-inputs.md) | `site/test_exports.py` |
 | site 7, site lead (trace fills the disk) | fixed | [full-disk-abandons-audit](bug-full-disk-abandons-audit.md) | `site/test_local_faults.py` |
