@@ -24,6 +24,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | a fix broke `coframe demo` | fixed | [simulated-attackers-decline](bug-simulated-attackers-decline.md) | `system/test_rounds.py`, `administration/test_demo.py` |
 | a lead of the core report | fixed | [evicted-handshake](bug-evicted-handshake.md) | `node/test_connection_guard.py` |
 | alert lead | fixed | [upload-errors-raise-no-alert](bug-upload-errors-raise-no-alert.md) | `administration/test_dashboard_statements.py` |
+| clients review 1 | open in part | [copies-count-toward-held-out-minimum](bug-copies-count-toward-held-out-minimum.md) | `logs/test_duplicate_logs.py` |
 | clients-c 1 | fixed | [moved-logs-permute-export](bug-moved-logs-permute-export.md) | `site/test_exports.py` |
 | clients-c 2 | fixed | [stale-action-rotation](bug-stale-action-rotation.md) | `site/test_exports.py` |
 | clients-c 3 | fixed | [extra-column-drops-recordings](bug-extra-column-drops-recordings.md) | `logs/test_mixed_logs.py` |
@@ -39,7 +40,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | clients-e 2 | fixed | [missed-round-permits-error-report](bug-missed-round-permits-error-report.md) | `site/test_limits.py` |
 | clients-e 3 | fixed | [site-replay-exceeds-request-limit](bug-site-replay-exceeds-request-limit.md) | `site/test_replay_sources.py`, `site/test_transport.py` |
 | clients-e 4 | fixed | [held-out-ignores-step-count](bug-held-out-ignores-step-count.md) | `site/test_agent.py` |
-| clients-e 5 | fixed | [queued-download-times-out](bug-queued-download-times-out.md) | `site/test_transport.py`, `node/test_interim_replies.py` |
+| clients-e 5 | open in part | [queued-download-times-out](bug-queued-download-times-out.md) | `site/test_transport.py`, `node/test_interim_replies.py` |
 | clients-e 6 | fixed | [whitened-export-exceeds-tolerance](bug-whitened-export-exceeds-tolerance.md) | `model/test_export.py` |
 | clients-e 7 | fixed | [encode-frames-does-not-broadcast](bug-encode-frames-does-not-broadcast.md) | `model/test_export.py` |
 | clients-e 8 | fixed | [message-follows-piped-export](bug-message-follows-piped-export.md) | `model/test_export_command.py` |
