@@ -50,3 +50,6 @@ reports its release, so `pool upgrade` rightly accepted. The unchanged assertion
 
 A second reader checked two later changes, and found both as strict. `test_upgrade_continues_the_chain_through_an_abort_and_a_revert` raced with the site's report of its release, so its unchanged assertion
 now precedes the site's upgrade. `test_backup_with_altered_members_is_refused` keeps its checks on a pool of format 3, and a further test runs them on format 4.
+
+`c64a671` adapts the promise check to three documented changes, and a second reader found it as strict. The restore of an unsigned backup must now fail without `--allow-unsigned`. The padding is checked exactly,
+without the revisions that sites know. The forging site accepts the quorum of 3, so that it still takes part. The reinstatement test of that commit only gains cases.

@@ -244,6 +244,10 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | operations 11, node-changes 4 and 8, and the leads on the order of reads and on the manifest size | fixed | [incomplete-backup](bug-incomplete-backup.md) | `node/cluster/test_backup.py` |
 | operations 12, configurations 4 | fixed | [configure-discards-quorum-percent](bug-configure-discards-quorum-percent.md) | `administration/test_pool_config_file.py` |
 | operations 15, and the lead on `--via` addresses | fixed | [repeated-node-change](bug-repeated-node-change.md) | `administration/test_interrupted_changes.py` |
+| operator review 1 | fixed | [trusted-disks-unordered-reinstatement](bug-trusted-disks-unordered-reinstatement.md) | `node/cluster/test_old_disks.py` |
+| operator review 2 | fixed | [repeated-reinstatement](bug-repeated-reinstatement.md) | `administration/test_repeated_commands.py` |
+| operator review 3 | fixed | [round-age-after-restore](bug-round-age-after-restore.md) | `node/cluster/test_restore.py` |
+| operator review 4 | open in part | [wrong-archive-answers-not-found](bug-wrong-archive-answers-not-found.md) | `node/cluster/test_mixed_archives.py` |
 | operator-c 1 | fixed | [margin-after-replace-node](bug-margin-after-replace-node.md) | `administration/test_node_replacement.py` |
 | operator-c 2 | fixed | [new-node-has-stale-storage-settings](bug-new-node-has-stale-storage-settings.md) | `administration/test_node_replacement.py`, `node/cluster/test_backup.py` |
 | operator-c 3 | fixed | [repeated-configure-restores-gates](bug-repeated-configure-restores-gates.md) | `administration/test_recipe_change.py` |
