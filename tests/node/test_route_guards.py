@@ -1,28 +1,55 @@
 """Limits that hold for every route of the table, including any that is added later."""
 
 import asyncio
+import dataclasses
 import time
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from aiohttp.test_utils import TestServer
+from msgspec.structs import replace
 
+from coframe.admin.backup import Backup, write_backup
+from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.restored_pool import restore_pool
+from coframe.node import rate_limits
+from coframe.node.api import application
 from coframe.node.api.application import ROUTES
 from coframe.node.api.bodies import BODY_IDLE_TIMEOUT_S
+from coframe.node.api.calls import ANY_ROLE
 from coframe.node.api.member_routes import UNENROLLED_KEY_HANDLERS
 from coframe.node.api.refusal_pauses import REFUSAL_PAUSE_S
-from coframe.node.rate_limits import CONCURRENT_REQUESTS
-from coframe.protocol.members import Role
+from coframe.node.rate_limits import BURST_S, CONCURRENT_REQUESTS, REQUESTS_PER_S, MemberLimits
+from coframe.node.runtime import open_metadata
+from coframe.node.state.ledger import ATTEMPT_PREFIX, REVISION_PREFIX, SLOT_PREFIX
+from coframe.node.state.reconciliation import DISMISSED_PREFIX, RESTORE_PREFIX
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import encode_message, hash_message
+from coframe.protocol.members import Member, Role
 from coframe.protocol.read_tokens import create_read_token
-from tests.node.api_pool import start_api_pool
+from coframe.protocol.restore import HeadReport
+from coframe.protocol.signatures import SigningKey
+from tests.node.api_pool import PAYLOAD_SIZE, build_commitment, start_api_pool
 from tests.node.test_api_limits import build_header
 
-WRITE_ROUTES = [route for route in ROUTES if route.method != "GET"]
 BODY = b" " * 1000 + b"{}"
+PAYLOAD = bytes(PAYLOAD_SIZE)
+PAYLOAD_PATH, ANSWER_PATH = "/v1/rounds/{round_number}/payload", "/v1/rounds/{round_number}/answers/{exchange_index}"
+CHECKPOINT_PATH = "/v1/restore/checkpoint"
+# These never read a body, and reply at once.
+BODILESS_PATHS = {"/v1/admin/rounds/{round_number}/abort", "/v1/admin/restore/roster", "/v1/admin/restore/finish"}
+WRITE_ROUTES = [route for route in ROUTES if route.method != "GET"]
+RESTORE_ROUTES = [route for route in WRITE_ROUTES if route.admits_revoked]
+in_each_state = pytest.mark.parametrize("is_restored", [False, True], ids=["open_round", "restore"])
 
 
-def format_target(route):
-    """No round 9 exists, so no request changes the pool."""
-    return route.path.format(round_number=9, number=0, exchange_index=0, kind="record", digest="0" * 64, size=1)
+def format_target(route, round_number=9):
+    """No round 9 exists, so by default no request changes the pool."""
+    return route.path.format(
+        round_number=round_number, number=1, exchange_index=0, kind="record", digest="0" * 64, size=1
+    )
 
 
 async def send_head(pool, method, target, authorization, size=0, connection=None):
@@ -44,60 +71,220 @@ async def read_status(reader):
     return int(head.split()[1])
 
 
-async def start_write_requests(pool, size):
-    """Open each write with a member of its own. Return the clients and the connections, by route."""
-    requests = {}
-    for index, route in enumerate(WRITE_ROUTES):
-        (client,) = await pool.enroll_members(f"member-{index}", role=min(route.roles))
-        connection = await start_request(pool, client, route.method, format_target(route), size)
-        requests[route.method, route.path] = client, connection
-    return requests
+@dataclasses.dataclass
+class Write:
+    """A request of a member of its own, whose body the pool is in the state to read."""
+
+    client: object
+    method: str
+    target: str
+    body: bytes = BODY
+
+    async def send_head(self, pool, size=None):
+        header = build_header(self.client, self.method, self.target, self.body)
+        reader, self.writer = await send_head(pool, self.method, self.target, header, size or len(self.body))
+        self.reply = asyncio.create_task(read_status(reader))
 
 
-async def start_unenrolled_requests(pool, size):
+async def enroll_writers(pool, routes):
+    writes = {}
+    for index, route in enumerate(routes):
+        role = Role.SITE if Role.SITE in route.roles else min(route.roles)  # A restore revokes the other roles.
+        (client,) = await pool.enroll_members(f"member-{index}", role=role)
+        round_number = 1 if route.path in (PAYLOAD_PATH, ANSWER_PATH) else 9
+        writes[route.path] = Write(client, route.method, format_target(route, round_number))
+    assert len(writes) == len(routes)
+    return writes
+
+
+async def prepare_open_round(pool):
+    writes = await enroll_writers(pool, [route for route in WRITE_ROUTES if route not in RESTORE_ROUTES])
+    record, uploader, prover = await pool.open_round(), writes[PAYLOAD_PATH].client, writes[ANSWER_PATH].client
+    await prover.submit_payload(build_commitment(prover, record, PAYLOAD), PAYLOAD)
+    await uploader.send_commitment(build_commitment(uploader, record, PAYLOAD))
+    writes[PAYLOAD_PATH].body = PAYLOAD
+    return writes
+
+
+async def prepare_restore(pool, directory):
+    """The restored pool has the header of revision 1, and lacks its weights. Every body is valid."""
+    writes = await enroll_writers(pool, RESTORE_ROUTES)
+    key = SigningKey(bytes.fromhex(pool.cluster.get_node_directory(0).load_secrets().signing_key))
+    checkpoint = await pool.administrator.request("GET", "/v1/checkpoint", object)
+    genesis = (await pool.administrator.get_head()).message
+    await write_backup(pool.administrator, directory / "backup")
+    await pool.cluster.stop()
+    restore_pool(Backup(directory / "backup"), directory / "pool", directory / "restored")
+    pool.cluster = await pool.stack.enter_async_context(LocalCluster(directory / "restored"))
+    weights = describe_blob(BlobKind.REVISION, 1, BODY)
+    first = replace(genesis, number=1, round_number=1, parent_hash=hash_message(genesis), weights=weights)
+    second = replace(first, number=2, round_number=2, parent_hash=hash_message(first))
+    site = writes["/v1/restore/revisions"].client
+    await site.request("POST", "/v1/restore/revisions", object, [key.sign_message(first)])
+    restore_id = (await site.request("GET", "/v1/restore", dict))["restore_id"]
+    writes["/v1/restore/revisions"].body = encode_message([key.sign_message(second)])
+    writes["/v1/restore/report"].body = encode_message(HeadReport(restore_id, None, None, None))
+    writes[CHECKPOINT_PATH].body = encode_message(checkpoint)
+    return writes
+
+
+@asynccontextmanager
+async def start_pool_for_writes(directory, is_restored, **policy):
+    """Yield the pool and its ``Write`` objects by path. The two states together cover ``WRITE_ROUTES``."""
+    async with start_api_pool(directory, tls=False, **policy) as pool:
+        yield pool, await (prepare_restore(pool, directory) if is_restored else prepare_open_round(pool))
+
+
+async def add_unenrolled_writes(pool, writes):
     client = await pool.create_client("unknown")
-    return {path: (client, await start_request(pool, client, "POST", path, size)) for path in UNENROLLED_KEY_HANDLERS}
+    return writes | {path: Write(client, "POST", path) for path in UNENROLLED_KEY_HANDLERS}
 
 
-async def test_no_route_waits_for_an_oversized_body(tmp_path):
-    async with start_api_pool(tmp_path, tls=False) as pool:
-        requests = await start_write_requests(pool, 1 << 40) | await start_unenrolled_requests(pool, 16 << 10)
+async def start_writes(pool, writes, size=None):
+    """Send each head. Return the writes that have a body."""
+    for path, write in writes.items():
+        await write.send_head(pool, 16 << 10 if size and path in UNENROLLED_KEY_HANDLERS else size)
+    for path in BODILESS_PATHS & writes.keys():
+        assert await asyncio.wait_for(writes[path].reply, BODY_IDLE_TIMEOUT_S - 5) < 500
+    return {path: write for path, write in writes.items() if path not in BODILESS_PATHS}
+
+
+async def read_member_status(pool, client):
+    return await read_status((await start_request(pool, client, "GET", "/v1/member", 0))[0])
+
+
+async def read_upload_records(pool):
+    """Return the metadata that the submissions and the uploads of a restore write."""
+    records = {}
+    async with open_metadata(pool.cluster.get_node_directory(0)) as store:
+        for prefix in (SLOT_PREFIX, ATTEMPT_PREFIX, REVISION_PREFIX, RESTORE_PREFIX):
+            records |= await store.get_prefix(prefix)
+    return {key: value for key, value in records.items() if not key.startswith(DISMISSED_PREFIX)}
+
+
+@in_each_state
+async def test_no_route_waits_for_an_oversized_body(tmp_path, is_restored):
+    async with start_pool_for_writes(tmp_path, is_restored) as (pool, writes):
+        writes = await start_writes(pool, await add_unenrolled_writes(pool, writes), 1 << 40)
         async with asyncio.timeout(BODY_IDLE_TIMEOUT_S - 5):
-            statuses = {route: await read_status(reader) for route, (_, (reader, _)) in requests.items()}
-        assert {statuses[path] for path in UNENROLLED_KEY_HANDLERS} == {413}
-        assert all(status < 500 for status in statuses.values()), statuses
+            assert {path: await write.reply for path, write in writes.items()} == dict.fromkeys(writes, 413)
 
 
-async def test_every_route_ends_a_trickling_body(tmp_path):
-    async def trickle_body(reader, writer):
-        reply = asyncio.create_task(read_status(reader))
-        while not (await asyncio.wait([reply], timeout=2))[0]:
-            writer.write(b" ")
+@in_each_state
+async def test_every_route_ends_a_trickling_body(tmp_path, is_restored):
+    """A payload ends with its round's deadline, and an answer once the ended round's uploads are deleted."""
+
+    async def trickle_body(write):
+        sent_size = 0
+        while not (await asyncio.wait([write.reply], timeout=2))[0]:
+            write.writer.write(write.body[sent_size : sent_size + 1])
+            sent_size += 1
+        assert 0 < sent_size < len(write.body), write.target
         with suppress(asyncio.IncompleteReadError, ConnectionResetError):  # A connection without a member is closed.
-            return reply.result()
+            return write.reply.result()
 
-    async with start_api_pool(tmp_path, tls=False) as pool:
-        requests = await start_write_requests(pool, len(BODY)) | await start_unenrolled_requests(pool, len(BODY))
-        async with asyncio.timeout(4 * BODY_IDLE_TIMEOUT_S):
-            statuses = await asyncio.gather(*(trickle_body(*connection) for _, connection in requests.values()))
-        assert dict(zip(requests, statuses, strict=True))["PUT", "/v1/admin/members"] == 503
+    policy = {"deadline_ms": 30_000, "challenge_timeout_ms": 20_000}
+    async with start_pool_for_writes(tmp_path, is_restored, **policy) as (pool, writes):
+        expected = {
+            path: 409 if path in (PAYLOAD_PATH, ANSWER_PATH) else 503 for path in writes.keys() - BODILESS_PATHS
+        }
+        writes = await start_writes(pool, await add_unenrolled_writes(pool, writes))
+        tasks = {path: asyncio.create_task(trickle_body(write)) for path, write in writes.items()}
+        await asyncio.wait(tasks.values(), timeout=4 * BODY_IDLE_TIMEOUT_S)
+        assert [path for path, task in tasks.items() if not task.done()] == []
+        statuses = {path: task.result() for path, task in tasks.items()}
+        assert {path: statuses[path] for path in expected} == expected
+
+
+async def finish_writes_after(pool, writes, change_members):
+    """Call ``change_members`` during the bodies. Return the statuses, and whether the upload records changed."""
+    writes = await start_writes(pool, writes)
+    for write in writes.values():  # The node has one API worker, which has then authenticated the earlier request.
+        assert await read_member_status(pool, write.client) == 200
+    if change_members is not None:
+        await change_members(pool, [write.client for write in writes.values()])
+        for write in writes.values():
+            while await read_member_status(pool, write.client) != 401:
+                await asyncio.sleep(0.05)
+    records = await read_upload_records(pool)
+    assert [path for path, write in writes.items() if write.reply.done()] == []
+    for write in writes.values():
+        write.writer.write(write.body)
+    return {path: await write.reply for path, write in writes.items()}, await read_upload_records(pool) != records
+
+
+async def revoke_members(pool, clients):
+    names = [client.credentials.name for client in clients]
+    await pool.administrator.request("POST", "/v1/admin/revocations", object, names)
+
+
+async def replace_keys(pool, clients):
+    names = {client.credentials.name for client in clients}
+    members = [member for member in await pool.administrator.list_members() if member.name in names]
+    await pool.administrator.put_members(
+        [replace(member, public_key=SigningKey.generate().public_key) for member in members]
+    )
 
 
 async def test_every_write_refuses_a_key_that_is_revoked_during_its_body(tmp_path):
-    async with start_api_pool(tmp_path, tls=False) as pool:
-        requests = await start_write_requests(pool, len(BODY))
-        replies = {route: asyncio.create_task(read_status(reader)) for route, (_, (reader, _)) in requests.items()}
-        # A route that needs no body, or refuses the request for the pool's state, replies at once.
-        await asyncio.wait(replies.values(), timeout=10)
-        waiting = {route: request for route, request in requests.items() if not replies[route].done()}
-        assert {("POST", "/v1/admin/reinstatements"), ("PUT", "/v1/admin/assets")} <= waiting.keys()
-        names = [client.credentials.name for client, _ in waiting.values()]
-        await pool.administrator.request("POST", "/v1/admin/revocations", object, names)
-        for client, (_, writer) in waiting.values():
-            while await read_status((await start_request(pool, client, "GET", "/v1/member", 0))[0]) != 401:
-                await asyncio.sleep(0.05)
-            writer.write(BODY)
-        assert {route: await replies[route] for route in waiting} == dict.fromkeys(waiting, 401)
+    """The uploads of a restore have the next two tests."""
+    async with start_pool_for_writes(tmp_path, is_restored=False) as (pool, writes):
+        statuses, has_changed = await finish_writes_after(pool, writes, revoke_members)
+        assert (statuses, has_changed) == (dict.fromkeys(statuses, 401), False)
+
+
+async def test_restore_refuses_every_key_but_a_sites_last_one_after_its_revocation(tmp_path):
+    """A revoked site may hold the newest revision."""
+    async with start_pool_for_writes(tmp_path, is_restored=True) as (pool, writes):
+        (auditor,) = await pool.enroll_members("auditor", role=Role.AUDITOR)
+        writes["auditor"] = dataclasses.replace(writes[CHECKPOINT_PATH], client=auditor)
+        statuses, has_changed = await finish_writes_after(pool, writes, revoke_members)
+        assert (statuses, has_changed) == (dict.fromkeys(writes, 200) | {"auditor": 401}, True)
+
+
+@in_each_state
+async def test_every_write_refuses_a_key_that_is_replaced_during_its_body(tmp_path, is_restored):
+    async with start_pool_for_writes(tmp_path, is_restored) as (pool, writes):
+        statuses, has_changed = await finish_writes_after(pool, writes, replace_keys)
+        assert (statuses, has_changed) == (dict.fromkeys(statuses, 401), False)
+
+
+@in_each_state
+async def test_uploads_of_these_tests_succeed_with_an_unchanged_key(tmp_path, is_restored):
+    async with start_pool_for_writes(tmp_path, is_restored) as (pool, writes):
+        uploads = writes if is_restored else {path: writes[path] for path in (PAYLOAD_PATH, ANSWER_PATH)}
+        assert await finish_writes_after(pool, uploads, None) == (dict.fromkeys(uploads, 200), True)
+
+
+@pytest.mark.parametrize("role", list(Role))
+async def test_every_route_applies_the_members_rate_limit(monkeypatch, role):
+    """The real application and limits, with a manual clock and handlers that do nothing."""
+    key, clock, context = SigningKey.generate(), SimpleNamespace(now=0.0), Mock(limits=MemberLimits())
+    identity = SimpleNamespace(public_key=SigningKey.generate().public_key)
+    client = SimpleNamespace(credentials=SimpleNamespace(identity=identity, key=key))
+    context.runtime.identity, context.start_check.check_id = identity, None
+    context.membership.authenticate_key = AsyncMock(return_value=Member("member", role, key.public_key))
+    routes = [dataclasses.replace(route, roles=ANY_ROLE, handler=AsyncMock(return_value=True)) for route in ROUTES]
+    monkeypatch.setattr(application, "ROUTES", routes)
+    monkeypatch.setattr(rate_limits, "time", SimpleNamespace(monotonic=lambda: clock.now))
+
+    async def send_request(route):
+        reader, writer = connection = await asyncio.open_connection(server.host, server.port)
+        header = build_header(client, route.method, format_target(route), b"")
+        await send_head(Mock(), route.method, format_target(route), header, connection=connection)
+        try:
+            return await read_status(reader)
+        finally:
+            writer.close()
+
+    async with TestServer(application.create_application(context, Mock(), ())) as server:
+        for _ in range(BURST_S * REQUESTS_PER_S[role]):
+            with context.limits.admit_request(Member("member", role)):
+                pass
+        for route in routes:
+            clock.now += 1.001 / REQUESTS_PER_S[role]
+            statuses = [await send_request(route) for _ in range(2)]
+            assert (statuses, route.handler.await_count) == ([200, 429], 1), route.path
 
 
 @pytest.mark.parametrize("role", list(Role))
