@@ -10,9 +10,9 @@ Such a verdict can refuse an honest delta, or differ from that of a replay.
 **Fix.** A context takes an XXH3 checksum of the gates' arrays, and compares it after each evaluation. On a difference the core worker exits without a verdict, and its restart reads the inputs again.
 The loader verifies the base weights' hash after it has built the context, and decodes the assets or the withheld episodes again if their checksum has changed since the previous round.
 
-**Still open.** An error in an evaluation's own buffers, and a change during a round in the references that only the check of the result uses. No fix of the second was tried;
-`tests/aggregation/test_context.py::test_no_result_depends_on_a_sample_that_changed_in_memory` shows it, and is expected to fail.
+That first fix missed the references that only the check of the result uses: a changed bit in its sample gave other metrics and no error. A second checksum now covers them.
+Both are compared after each validation of a result, also of a halved one, and a difference ends the core worker too. An error in an evaluation's own buffers has [its own entry](bug-evaluation-memory-error.md).
 
-**Test.** `tests/aggregation/test_context.py::test_no_verdict_results_from_an_input_that_changed_in_memory`, `tests/aggregation/test_changed_loader_inputs.py`, `tests/deterministic/test_changed_inputs.py`.
+**Test.** `tests/aggregation/test_context.py::test_no_verdict_results_from_an_input_that_changed_in_memory` and `::test_no_result_depends_on_a_sample_that_changed_in_memory`, `tests/aggregation/test_changed_loader_inputs.py`, `tests/deterministic/test_changed_inputs.py`.
 
-**Cost.** The checksum of the `full` model's 82 MB of weights took 7.7 ms, once for each delta. Each context hashes the base weights once more.
+**Cost.** The checksum of the `full` model's 82 MB of weights took 7.7 ms, once for each delta and each validation of a result. Each context hashes the base weights once more.

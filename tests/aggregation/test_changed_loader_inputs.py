@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.admin.pool_directory import build_genesis
+from coframe.aggregation import gates
 from coframe.formats.loading import ContextLoader
 from coframe.protocol.errors import IntegrityError
 
@@ -33,3 +34,22 @@ async def test_no_context_results_from_base_weights_that_changed_after_their_rea
     weights[0] ^= 1
     with pytest.raises(IntegrityError, match=record.base_weights.digest):
         await loader.load_context(record, context.secret)
+
+
+@pytest.mark.parametrize("field_name", ["latent_norm", "errors"])
+async def test_no_context_results_from_an_error_in_computing_its_references(
+    stored_round, context, monkeypatch, field_name
+):
+    record, _, loader = stored_round
+    measure_network = gates.measure_network
+
+    def measure_with_bit_flip(*arguments):
+        monkeypatch.undo()
+        scores = measure_network(*arguments)
+        flipped = {"latent_norm": scores.latent_norm ^ 1, "errors": (scores.errors[0] ^ 1, scores.errors[1])}
+        return scores._replace(**{field_name: flipped[field_name]})
+
+    monkeypatch.setattr(gates, "measure_network", measure_with_bit_flip)
+    with pytest.raises(IntegrityError, match="two computations"):
+        await loader.load_context(record, context.secret)
+    await loader.load_context(record, context.secret)

@@ -1,4 +1,3 @@
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -349,10 +348,9 @@ def test_no_verdict_results_from_an_input_that_changed_in_memory(context, submis
         damaged.evaluate_submission(*submissions[0], None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checksum covers the sample of the result's check")
 def test_no_result_depends_on_a_sample_that_changed_in_memory(context, submissions, accepted):
     partial_sum, damaged = sum_submissions(context, submissions), replace_gates(context)
-    expected = combine_sums(damaged, [partial_sum], accepted)[1].metrics
+    combine_sums(damaged, [partial_sum], accepted)
     damaged._result_check._sample[0].flat[0] ^= 1 << 10
-    with suppress(IntegrityError):
-        assert combine_sums(damaged, [partial_sum], accepted)[1].metrics == expected
+    with pytest.raises(IntegrityError, match="changed in memory"):
+        combine_sums(damaged, [partial_sum], accepted)

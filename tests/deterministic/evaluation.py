@@ -62,7 +62,7 @@ class SimulatedContext:
         commitment: Commitment,
         payload: bytes,
         answers: Sequence[bytes],
-        partial_sum: SimulatedSum,
+        partial_sum: SimulatedSum | None,
         _thread_count: int,
         gate_verdict: Verdict | None,
     ) -> Verdict:
@@ -74,7 +74,9 @@ class SimulatedContext:
                 return Verdict(Refusal(Reason.AUDIT_FAILED, f"answer {index} is wrong"))
         return gate_verdict or self._run_gates(commitment, payload, partial_sum)
 
-    def evaluate_gates(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum, _: int) -> Verdict:
+    def evaluate_gates(
+        self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum | None, _: int
+    ) -> Verdict:
         self._inject_error(payload)
         return self._run_gates(commitment, payload, partial_sum)
 
@@ -83,11 +85,12 @@ class SimulatedContext:
         if payload[0] == UNREADABLE_TAG or self._world.random.random() < probability:
             raise ZeroDivisionError("an injected error")
 
-    def _run_gates(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum) -> Verdict:
+    def _run_gates(self, commitment: Commitment, payload: bytes, partial_sum: SimulatedSum | None) -> Verdict:
         if payload[0] == MISALIGNED_TAG:
             return Verdict(Refusal(Reason.RESIDUAL_LIMIT, "the residual exceeds the limit"))
         measurements = Measurements(0, 0, 0, 0, weight=1, checksum=int(decode_delta(payload).sum()))
-        self.add_delta(commitment, payload, measurements, partial_sum)
+        if partial_sum is not None:
+            self.add_delta(commitment, payload, measurements, partial_sum)
         return Verdict(None, measurements)
 
     def add_delta(self, commitment: Commitment, payload: bytes, _: Measurements, partial_sum: SimulatedSum, sign=1):

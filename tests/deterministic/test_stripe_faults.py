@@ -1,6 +1,7 @@
 """Memory errors during the encoding of a stripe, and stripes that take longer than the publisher's takeover delay."""
 
 import asyncio
+import dataclasses
 import math
 from contextlib import asynccontextmanager
 
@@ -8,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from coframe.concurrency.timing import SLOW_NODE_EXPIRY_S
+from coframe.formats import get_round_format
+from coframe.node.rounds import publisher
 from coframe.node.rounds.peers import Peers
 from coframe.node.rounds.reducer import SUM_STRIPE_PATH
 from coframe.protocol.encoding import FORMAT_VERSION
@@ -56,9 +59,9 @@ def test_error_that_one_node_repeats_in_both_encodings_is_not_published():
     assert violation is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node evaluates each delta")
-def test_bit_flip_during_an_evaluation_is_not_published():
-    run_gates, remaining_flips = SimulatedContext._run_gates, [1]
+@pytest.mark.parametrize("intact_count", range(6))
+def test_bit_flip_during_an_evaluation_is_not_published(intact_count):
+    run_gates, remaining_flips = SimulatedContext._run_gates, [1] + [0] * intact_count
 
     def run_gates_with_bit_flip(context, commitment, payload, partial_sum):
         payload = bytes(payload)
@@ -67,8 +70,39 @@ def test_bit_flip_during_an_evaluation_is_not_published():
         return run_gates(context, commitment, payload, partial_sum)
 
     with replace_attributes([(SimulatedContext, "_run_gates", run_gates_with_bit_flip)]):
-        _, _, violation = run_honest_round(World(0, node_count=3))
-    assert violation is None
+        report, _, violation = run_honest_round(World(0, node_count=3))
+    assert (violation, remaining_flips) == (None, [])
+    assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
+
+
+def test_bit_flip_during_an_audit_refuses_no_honest_delta():
+    evaluate_submission, remaining_flips = SimulatedContext.evaluate_submission, [1]
+
+    def evaluate_with_bit_flip(context, commitment, payload, answers, *arguments):
+        if remaining_flips:
+            answers = [bytes([answers[0][0] ^ remaining_flips.pop()]) + answers[0][1:], *answers[1:]]
+        return evaluate_submission(context, commitment, payload, answers, *arguments)
+
+    with replace_attributes([(SimulatedContext, "evaluate_submission", evaluate_with_bit_flip)]):
+        report, _, violation = run_honest_round(World(0, node_count=3))
+    assert (violation, remaining_flips) == (None, [])
+    assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
+
+
+def test_bit_flip_during_the_review_is_not_published(monkeypatch):
+    expected, _, _ = run_honest_round(World(0, node_count=3))
+    round_format, remaining_flips = get_round_format(FORMAT_VERSION), [1]
+
+    def review_with_bit_flip(*arguments):
+        review = round_format.combining.review_deltas(*arguments)
+        median_norm = review.history.median_norm ^ (remaining_flips.pop() if remaining_flips else 0)
+        return replace(review, history=replace(review.history, median_norm=median_norm))
+
+    rules = dataclasses.replace(round_format.combining, review_deltas=review_with_bit_flip)
+    monkeypatch.setattr(publisher, "get_round_format", lambda _: dataclasses.replace(round_format, combining=rules))
+    report, _, violation = run_honest_round(World(0, node_count=3))
+    assert (violation, remaining_flips) == (None, [])
+    assert report.review == expected.review
 
 
 def test_core_worker_exits_if_its_base_weights_change_in_memory():

@@ -9,10 +9,20 @@ from msgspec.structs import replace
 
 from coframe.aggregation.partial_sum import Stripe
 from coframe.node.rounds.accumulator import EVALUATOR_NICENESS, Accumulator, SumThreads
+from coframe.protocol.encoding import hash_bytes
 from coframe.protocol.errors import Reason, UnavailableError
 from coframe.protocol.gate_config import Measurements
 from coframe.protocol.rounds import Refusal, Submission, Verdict
-from tests.node.test_ledger import build_slot
+from tests.node import test_ledger
+
+PAYLOAD = b"payload"
+
+
+def build_slot(participant):
+    slot = test_ledger.build_slot(participant)
+    commitment = replace(slot.commitment.message, payload_hash=hash_bytes(PAYLOAD), payload_size=len(PAYLOAD))
+    return replace(slot, commitment=replace(slot.commitment, message=commitment))
+
 
 SHARE = [Submission(build_slot("site").commitment, (), Verdict(None, Measurements(0, 0, 0, 0)), 0)]
 
@@ -31,14 +41,14 @@ class Stages:
         await self.may_read.wait()
         if self.is_payload_lost:
             raise UnavailableError("the payload is lost")
-        return b""
+        return PAYLOAD
 
-    def evaluate_gates(self, *_):
-        self.added_count += 1
+    def evaluate_gates(self, _commitment, _payload, partial_sum, _thread_count):
+        self.added_count += partial_sum is not None
         return SHARE[0].verdict
 
-    def evaluate_submission(self, *arguments):
-        return arguments[-1] or self.evaluate_gates()
+    def evaluate_submission(self, commitment, payload, _answers, partial_sum, thread_count, gate_verdict):
+        return gate_verdict or self.evaluate_gates(commitment, payload, partial_sum, thread_count)
 
     def clear(self):
         self.added_count = 0

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from coframe.aggregation import _native
 from coframe.aggregation.assets import PoolAssets
 from coframe.aggregation.delta_audit import DeltaAudit
-from coframe.aggregation.gates import GatedDelta, check_frame
+from coframe.aggregation.gates import GatedDelta, Gates, check_frame
 from coframe.aggregation.input_checksum import ChangedInputError, InputChecksum
 from coframe.aggregation.networks import DeltaLayers
 from coframe.aggregation.outer_step import FACTOR_BITS
@@ -99,7 +99,7 @@ class RoundContext:
         self.config, self.assets, self.record, self.secret = config, assets, record, secret
         self.rules, self.audit, self.base_weights = rules, audit, base_weights
         self._checksum_key = int.from_bytes(derive_bytes("checksum key", bytes.fromhex(secret), length=4), "little")
-        self._gates = rules.gates_type(config, assets, base_weights, bytes.fromhex(secret), record.get_history())
+        self._gates = self._create_gates()
         self._verdict_inputs = InputChecksum(self._gates)
         self._result_check: ResultCheck | None = None
         self._previous_chunks: list[memoryview] = []  # The previous update from each chunk on.
@@ -114,6 +114,21 @@ class RoundContext:
             if previous_update is not None:
                 offsets = rules.update_codec.list_chunk_offsets(previous_update, len(base_weights))
                 self._previous_chunks = [memoryview(previous_update)[offset:] for offset in offsets]
+        self._result_inputs = InputChecksum(self._result_check)
+
+    def _create_gates(self) -> Gates:
+        seed, history = bytes.fromhex(self.secret), self.record.get_history()
+        return self.rules.gates_type(self.config, self.assets, self.base_weights, seed, history)
+
+    def confirm_references(self) -> None:
+        """Raise ``IntegrityError`` unless a second computation gives the references that every verdict depends on."""
+        gates = self._create_gates()
+        has_equal_arrays = InputChecksum(gates).expected == self._verdict_inputs.expected
+        if not has_equal_arrays or gates.get_scalar_references() != self._gates.get_scalar_references():
+            raise IntegrityError(
+                f"two computations of the gates' references of round {self.record.round_number} differ; test this "
+                "machine's memory"
+            )
 
     def evaluate_submission(
         self,
@@ -176,7 +191,7 @@ class RoundContext:
         return self._add_gated_delta(cast(GatedDelta, gated), payload, partial_sum, thread_count)
 
     def evaluate_gates(
-        self, commitment: Commitment, payload: Bytes, partial_sum: PartialSum, thread_count: int = 1
+        self, commitment: Commitment, payload: Bytes, partial_sum: PartialSum | None, thread_count: int = 1
     ) -> Verdict:
         """Return the verdict that a passed audit would give. If the audit fails, the caller must remove the delta."""
         delta_id = bytes.fromhex(hash_message(commitment))
@@ -293,9 +308,16 @@ class RoundContext:
         return self._apply_update(update, np.empty(len(self.base_weights), np.int32) if out is None else out)
 
     def validate_revision(self, applied: AppliedRevision, accepted: Sequence[Decided]) -> FinishedRevision:
-        """Measure the new weights, and decide whether the round publishes them."""
+        """Measure the new weights, and decide whether the round publishes them. May raise ``ChangedInputError``."""
         thread_count = self._limit_thread_count(_PUBLICATION_THREAD_COUNT)
-        return self._get_result_check().validate_revision(applied, self._sum_weights(accepted), thread_count)
+        finished = self._get_result_check().validate_revision(applied, self._sum_weights(accepted), thread_count)
+        self._verify_verdict_inputs()
+        if self._result_inputs.has_changed():
+            raise ChangedInputError(
+                f"the references of the result's check in round {self.record.round_number} have changed in memory; "
+                "test this machine's memory"
+            )
+        return finished
 
     def halve_update(
         self, update: Bytes, finished: FinishedRevision, accepted: Sequence[Decided]

@@ -85,6 +85,11 @@ class Gates(DeltaAligner):
         with self.borrow_scaled_network(None, Q16_ONE, 1) as network:
             self._base_scores = measure_network(network, self._sample)
 
+    def get_scalar_references(self) -> tuple[object, ...]:
+        """Return the measurements of the base weights that are not arrays, which no ``InputChecksum`` covers."""
+        scores = self._base_scores
+        return self.base_squared_norm, scores.ratios, scores.latent_norm, scores.divisors
+
     def check_delta(
         self,
         payload: Payload,

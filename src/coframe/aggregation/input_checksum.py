@@ -30,10 +30,10 @@ class InputChecksum:
         for array in sorted(_iterate_arrays(owners), key=lambda item: -item.nbytes):
             if not any(np.shares_memory(array, larger) for larger in self._arrays):  # A layer is a view of the weights.
                 self._arrays.append(array)
-        self._expected = self._compute_checksum()
+        self.expected = self._compute_checksum()
 
     def has_changed(self) -> bool:
-        return self._compute_checksum() != self._expected
+        return self._compute_checksum() != self.expected
 
     def _compute_checksum(self) -> int:
         hasher = xxh3_64()

@@ -72,6 +72,7 @@ class ContextLoader:
 
         def create_verified_context() -> RoundContext:
             context = create_context(best_weights, withheld, previous_update)
+            context.confirm_references()
             context.verify_inputs()  # The context's own checksum covers only later changes.
             return context
 

@@ -15,6 +15,7 @@ from typing import Literal, TypeVar
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum, Stripe
 from coframe.concurrency.tasks import Notifier, start_task
+from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.node.state.ledger import Slot
 from coframe.protocol.encoding import Bytes
 from coframe.protocol.errors import CoframeError, UnavailableError
@@ -54,6 +55,7 @@ class Accumulator:
     def __init__(self, context: RoundContext, partial_sum: PartialSum, blobs: BlobStore, threads: SumThreads) -> None:
         self.context = context
         self.partial_sum = partial_sum
+        self._confirmer = VerdictConfirmer(context, partial_sum)
         self._blobs = blobs
         self._threads = threads
         self._contributions: dict[str, tuple[Commitment, Measurements]] = {}
@@ -113,7 +115,7 @@ class Accumulator:
             self._gate_verdicts[commitment.participant] = verdict
             self._record_contribution(commitment, verdict)
 
-        evaluate = partial(self.context.evaluate_gates, commitment, payload, self.partial_sum, thread_count)
+        evaluate = partial(self._confirmer.evaluate_gates, commitment, payload, thread_count)
         await self._run_in_thread(self._threads.evaluators, evaluate, record_gate_verdict, commitment.participant)
 
     async def evaluate_slot(self, slot: Slot, is_needed: Callable[[], bool], thread_count: int) -> Verdict | None:
@@ -130,9 +132,7 @@ class Accumulator:
             elif verdict.refusal is None:
                 self._gate_verdicts.pop(commitment.participant, None)
 
-        evaluate = partial(
-            self.context.evaluate_submission, commitment, payload, answers, self.partial_sum, thread_count, gate_verdict
-        )
+        evaluate = partial(self._confirmer.evaluate_submission, slot, payload, answers, thread_count, gate_verdict)
         return await self._run_in_thread(self._threads.evaluators, evaluate, record_verdict, commitment.participant)
 
     def _record_contribution(self, commitment: Commitment, verdict: Verdict) -> None:
@@ -162,6 +162,9 @@ class Accumulator:
         self._is_sealed = True
         async with self._lock:
             await self._changes.wait_until(lambda: self.is_idle)
+            if self._confirmer.is_sum_damaged:
+                await self._clear_sum()
+                self._confirmer.is_sum_damaged = False
             try:
                 await self._adjust_sum(share, set(self._contributions))
             except CoframeError:

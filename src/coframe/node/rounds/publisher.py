@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 import structlog
+from msgspec import UnsetType
 
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import MIN_LAG_S
@@ -14,7 +15,8 @@ from coframe.node.rounds.ending import Combination, commit_report, end_aborted_r
 from coframe.node.rounds.stage_times import StageTimes
 from coframe.node.state.ledger import Ledger, RoundState, Slot
 from coframe.node.state.records import Records
-from coframe.protocol.errors import Reason
+from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.gate_config import RoundReview
 from coframe.protocol.rounds import Refusal, RefusedAttempt, select_accepted
 from coframe.storage.crash_points import CrashPoint, reach_crash_point
 
@@ -53,7 +55,15 @@ class Publisher:
         unsaved_slots = [slot for slot in active.table.slots.values() if not slot.is_saved]
         verdicts = {submission.participant: submission.verdict for submission in submissions}
         rules, history = get_round_format(record.version).combining, active.accumulator.context.record.get_history()
-        comparison = start_task(asyncio.to_thread(rules.review_deltas, active.config.gates, history, verdicts))
+
+        def review_deltas_twice() -> RoundReview | UnsetType:
+            """No other node computes the review that this one reports."""
+            first, second = (rules.review_deltas(active.config.gates, history, verdicts) for _ in range(2))
+            if first != second:
+                raise IntegrityError(f"two reviews of round {record.round_number} differ; test this machine's memory")
+            return first
+
+        comparison = start_task(asyncio.to_thread(review_deltas_twice))
         accepted = [submission.participant for submission in select_accepted(submissions)]
         if len(accepted) < record.quorum:
             message = f"{len(accepted)} deltas were accepted, but the quorum is {record.quorum}"

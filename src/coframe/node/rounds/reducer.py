@@ -18,6 +18,7 @@ from aiohttp import ClientResponse, web
 from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
+from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.aggregation.partial_sum import Stripe
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
@@ -47,10 +48,6 @@ REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them t
 
 T = TypeVar("T")
 logger = structlog.get_logger()
-
-
-class _DamagedInputError(IntegrityError):
-    """The base weights or the previous update in this process's memory no longer match their hashes."""
 
 
 class Plan(Message, frozen=True):
@@ -193,6 +190,14 @@ class Reducer:
             self._peers.record_lag(self._node_index)
             raise UnavailableError(f"node {self._node_index} cannot compute its stripe: {error!r}") from error
 
+    @contextmanager
+    def _report_changed_input(self) -> Iterator[None]:
+        try:
+            yield
+        except ChangedInputError as error:
+            self._input_errors.put_nowait(error)
+            raise
+
     async def _get_sum_stripe(self, plan: Plan, source_index: int) -> Bytes:
         if source_index == self._node_index:
             return await self._export_sum_stripe(plan, self._node_index)
@@ -234,7 +239,7 @@ class Reducer:
             try:
                 active.accumulator.context.verify_inputs()
             except IntegrityError as error:
-                raise _DamagedInputError(f"an input of the update has changed in memory: {error}") from error
+                raise ChangedInputError(f"an input of the update has changed in memory: {error}") from error
             if (first.digest, first.sum_checksum) != (second.digest, second.sum_checksum):
                 raise IntegrityError(
                     f"two encodings of the stripe of node {self._node_index} differ: XXH3 {first.digest} and "
@@ -242,12 +247,8 @@ class Reducer:
                 )
             return first
 
-        with self._resign_after_failure():
-            try:
-                result = await times.measure_stage("encoding_s", asyncio.to_thread(encode_stripe_twice))
-            except _DamagedInputError as error:
-                self._input_errors.put_nowait(error)
-                raise
+        with self._resign_after_failure(), self._report_changed_input():
+            result = await times.measure_stage("encoding_s", asyncio.to_thread(encode_stripe_twice))
         logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result
@@ -267,13 +268,14 @@ class Reducer:
             await active.accumulator.clear_sum()
             raise
         # The blobs are stored while the weights are validated. Any that the report does not name are collected.
-        finished, blobs = await asyncio.gather(
-            times.measure_stage("validation_s", asyncio.to_thread(context.validate_revision, applied, accepted)),
-            times.measure_stage("storage_s", self._store_revision(plan, update, output)),
-        )
-        final_update, (weights, metrics, skip, is_new_best) = await asyncio.to_thread(
-            context.halve_update, update, finished, accepted
-        )
+        with self._report_changed_input():
+            finished, blobs = await asyncio.gather(
+                times.measure_stage("validation_s", asyncio.to_thread(context.validate_revision, applied, accepted)),
+                times.measure_stage("storage_s", self._store_revision(plan, update, output)),
+            )
+            final_update, (weights, metrics, skip, is_new_best) = await asyncio.to_thread(
+                context.halve_update, update, finished, accepted
+            )
         if final_update is not update:
             blobs = await self._store_revision(plan, final_update, weights)
         reach_crash_point(CrashPoint.AFTER_REVISION_STORED)

@@ -1,0 +1,58 @@
+"""Repeats an evaluation before its verdict counts. No other node checks a verdict, and a recorded one is final."""
+
+from collections.abc import Sequence
+
+from coframe.aggregation.context import RoundContext
+from coframe.aggregation.partial_sum import PartialSum
+from coframe.node.state.ledger import Slot
+from coframe.protocol.blobs import verify_blob
+from coframe.protocol.encoding import Bytes
+from coframe.protocol.errors import IntegrityError
+from coframe.protocol.rounds import Commitment, Verdict
+
+
+class VerdictConfirmer:
+    """The evaluations of a ``RoundContext``, which raise ``IntegrityError`` after a transient error. Thread-safe.
+
+    The first evaluation adds nothing to the sum. The hashes that follow it show that it has read the stored blobs.
+    """
+
+    def __init__(self, context: RoundContext, partial_sum: PartialSum) -> None:
+        self._context, self._partial_sum = context, partial_sum
+        self.is_sum_damaged = False  # The sum holds the contribution of a discarded verdict.
+
+    def evaluate_gates(self, commitment: Commitment, payload: Bytes, thread_count: int) -> Verdict:
+        first = self._context.evaluate_gates(commitment, payload, None, thread_count)
+        verify_blob(commitment.payload, payload)
+        return self._repeat_gates(first, commitment, payload, thread_count)
+
+    def evaluate_submission(
+        self, slot: Slot, payload: Bytes, answers: Sequence[Bytes], thread_count: int, gate_verdict: Verdict | None
+    ) -> Verdict:
+        """Only a refusal repeats the audit: a random error does not make false answers satisfy its equations."""
+        commitment = slot.commitment.message
+        arguments = commitment, payload, answers, None, thread_count, gate_verdict
+        first = self._context.evaluate_submission(*arguments)
+        verify_blob(commitment.payload, payload)
+        if first == gate_verdict:
+            return first
+        if first.refusal is None:
+            return self._repeat_gates(first, commitment, payload, thread_count)
+        for blob, answer in zip(slot.answers, answers, strict=True):
+            verify_blob(blob, answer)
+        return _require_equal_verdicts(commitment, first, self._context.evaluate_submission(*arguments))
+
+    def _repeat_gates(self, first: Verdict, commitment: Commitment, payload: Bytes, thread_count: int) -> Verdict:
+        second = self._context.evaluate_gates(commitment, payload, self._partial_sum, thread_count)
+        if second != first and second.refusal is None:
+            self.is_sum_damaged = True
+        return _require_equal_verdicts(commitment, first, second)
+
+
+def _require_equal_verdicts(commitment: Commitment, first: Verdict, second: Verdict) -> Verdict:
+    if first != second:
+        raise IntegrityError(
+            f"two evaluations of the delta of {commitment.participant} in round {commitment.round_number} differ: "
+            f"{first.without_sketch()} and {second.without_sketch()}; test this machine's memory"
+        )
+    return first

@@ -1,0 +1,69 @@
+"""A node's repeated evaluation, on the real audit and gates."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from coframe.aggregation import gates
+from coframe.node.rounds.confirmation import VerdictConfirmer
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.errors import IntegrityError, Reason
+from coframe.testbed.audited_site import AuditedSite
+
+
+@pytest.fixture(scope="module")
+def submission(context, sources):
+    return AuditedSite(sources[0]).prepare_submission(context, b"seed")
+
+
+def build_slot(commitment, answers):
+    blobs = [describe_blob(BlobKind.SUBMISSION, commitment.round_number, answer) for answer in answers]
+    return SimpleNamespace(commitment=SimpleNamespace(message=commitment), answers=blobs)
+
+
+def flip_last_bit(data):
+    return bytes(data[:-1]) + bytes([data[-1] ^ 1])
+
+
+@pytest.mark.parametrize("has_gate_verdict", [False, True])
+def test_confirmed_verdict_and_sum_equal_those_of_one_evaluation(context, submission, has_gate_verdict):
+    commitment, payload, answers = submission
+    actual_sum, expected_sum, (stripe,) = *(context.create_partial_sum() for _ in range(2)), context.split_stripes(1)
+    confirmer = VerdictConfirmer(context, actual_sum)
+    gate_verdict = confirmer.evaluate_gates(commitment, payload, 1) if has_gate_verdict else None
+    verdict = confirmer.evaluate_submission(build_slot(commitment, answers), payload, answers, 1, gate_verdict)
+    assert verdict == context.evaluate_submission(commitment, payload, answers, expected_sum)
+    assert actual_sum.export_stripe(stripe) == expected_sum.export_stripe(stripe)
+
+
+def test_false_answer_gets_its_refusal(context, submission):
+    commitment, payload, answers = submission
+    answers = [flip_last_bit(answers[0]), *answers[1:]]
+    confirmer = VerdictConfirmer(context, context.create_partial_sum())
+    verdict = confirmer.evaluate_submission(build_slot(commitment, answers), payload, answers, 1, None)
+    assert verdict.refusal.reason == Reason.AUDIT_FAILED
+
+
+@pytest.mark.parametrize("blob_index", [0, 1], ids=["payload", "answer"])
+def test_blob_that_changed_after_its_read_gets_no_verdict(context, submission, blob_index):
+    commitment, payload, answers = submission
+    blobs = [flip_last_bit(data) if index == blob_index else data for index, data in enumerate((payload, *answers))]
+    confirmer = VerdictConfirmer(context, context.create_partial_sum())
+    with pytest.raises(IntegrityError, match="has hash"):
+        confirmer.evaluate_submission(build_slot(commitment, answers), blobs[0], blobs[1:], 1, None)
+
+
+@pytest.mark.parametrize("flips", [(1 << 10, 0), (0, 1 << 10)])
+def test_error_in_either_evaluation_gets_no_verdict(context, submission, monkeypatch, flips):
+    (commitment, payload, answers), remaining_flips = submission, list(flips)
+    measure_network = gates.measure_network
+
+    def measure_with_bit_flip(*arguments):
+        scores = measure_network(*arguments)
+        return scores._replace(latent_norm=scores.latent_norm ^ remaining_flips.pop())
+
+    monkeypatch.setattr(gates, "measure_network", measure_with_bit_flip)
+    confirmer = VerdictConfirmer(context, context.create_partial_sum())
+    with pytest.raises(IntegrityError, match="two evaluations"):
+        confirmer.evaluate_submission(build_slot(commitment, answers), payload, answers, 1, None)
+    assert confirmer.is_sum_damaged
