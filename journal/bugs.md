@@ -98,7 +98,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | core 5 | fixed | [failing-reducer](bug-failing-reducer.md) | `deterministic/test_node_faults.py` |
 | core-c 1 | fixed | [full-node-beside-slow-node](bug-full-node-beside-slow-node.md) | `deterministic/test_stripe_faults.py` |
 | core-c 2 | fixed | [recoding-deadlock](bug-recoding-deadlock.md) | `storage/blobs/test_recoding.py` |
-| core-c 3 to 6 | open in part | [transient-etcd-read-errors](bug-transient-etcd-read-errors.md), [hung-blob-volume](bug-hung-blob-volume.md), [changed-verdict-inputs](bug-changed-verdict-inputs.md) | `node/cluster/test_transient_read_errors.py`, `node/test_hung_volume.py`, `aggregation/test_context.py`, `aggregation/test_changed_loader_inputs.py`, `deterministic/test_changed_inputs.py` |
+| core-c 3 to 6 | fixed | [transient-etcd-read-errors](bug-transient-etcd-read-errors.md), [hung-blob-volume](bug-hung-blob-volume.md), [changed-verdict-inputs](bug-changed-verdict-inputs.md) | `node/cluster/test_transient_read_errors.py`, `node/test_hung_volume.py`, `aggregation/test_context.py`, `aggregation/test_changed_loader_inputs.py`, `deterministic/test_changed_inputs.py` |
 | core-d 1 | fixed | [lost-reply-repeats-command](bug-lost-reply-repeats-command.md) | `node/cluster/test_restore.py`, `administration/test_repeated_commands.py`, `node/test_ledger.py` |
 | core-d 2 | fixed | [pending-revert-resets-history](bug-pending-revert-resets-history.md) | `administration/test_pending_revert.py` |
 | core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
@@ -172,6 +172,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | guards 10 | fixed | [etcd-versions](bug-etcd-versions.md) | `node/cluster/test_etcd_version.py`, `node/cluster/test_etcd_quota.py` |
 | H.264 in AVI | fixed | [h264-b-frames-in-avi](bug-h264-b-frames-in-avi.md) | `logs/test_lerobot_alignment.py` |
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
+| lead: `whitening` and `validation_limit` | no bug | [whitening-refuses-small-site](bug-whitening-refuses-small-site.md) | None |
 | lead: a bad read-back deletes an archive object | fixed | [archive-object-deleted](bug-archive-object-deleted.md) | `storage/blobs/test_archive_faults.py` |
 | lead: a pending revert's weights | fixed | [archive-reads-fill-disks](bug-archive-reads-fill-disks.md) | `storage/blobs/test_archive_faults.py` |
 | lead: disk gauges | fixed | [disk-gauges-ignore-capacity](bug-disk-gauges-ignore-capacity.md) | `node/test_disk_usage.py` |
@@ -195,6 +196,7 @@ The runs of one commit differ by more than 40%, so they show neither a cost nor 
 | logs review 1 | fixed | [copy-of-provisional-episode](bug-copy-of-provisional-episode.md) | `logs/test_site_logs.py` |
 | logs review 2 | fixed | [hdf5-checks-refuse-ordinary-files](bug-hdf5-checks-refuse-ordinary-files.md) | `logs/test_recording_selection.py` |
 | memory error in a stripe's encoding | open in part | [stripe-encoding-error](bug-stripe-encoding-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_version3_rounds.py` |
+| memory error in an evaluation | fixed | [evaluation-memory-error](bug-evaluation-memory-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_confirmed_verdicts.py`, `aggregation/test_changed_loader_inputs.py` |
 | model 1, 4, 14 | open | [audit-sampling](bug-audit-sampling.md) | `known_issues/test_audit_sampling.py`, `audit/test_bounds.py` |
 | model 2 | open | [floor-plan-disclosure](bug-floor-plan-disclosure.md) | `known_issues/test_privacy.py` |
 | model 3 | open | [harm-within-the-gates](bug-harm-within-the-gates.md) | `aggregation/test_version4_rounds.py`, `known_issues/test_format3_combining.py`, `known_issues/test_learning.py` |
