@@ -5,16 +5,17 @@ The README's [known issues](../README.md#known-issues) describe what is open. An
 
 ## What the fixes cost
 
-`taskset -c 0-15 python benchmarks/rounds/close_round.py burst --sites 50 --repeats 1` ran on an idle machine of 32 virtual CPUs on a shared host, alternately for 0.3.0 and c8a545c, which has
-most of the fixes but does not yet encode each stripe twice. Every delta was accepted and every replay matched.
+`taskset -c 0-15 python benchmarks/rounds/close_round.py burst --sites 50 --repeats 1` ran on an idle machine of 32 virtual CPUs on a shared host, alternately for 0.3.0 and 1c11965, which
+evaluates each delta and encodes each stripe twice. Every delta was accepted and every replay matched.
 
-| | 0.3.0 | c8a545c |
+| | 0.3.0 | 1c11965 |
 |---|---|---|
-| `round_s` | 2.95, 3.57, 4.23 | 3.62, 2.67, 2.53 |
-| `burst_s` | 2.61, 3.29, 3.80 | 3.38, 2.38, 2.22 |
-| Largest node, GB | 1.17, 1.16, 1.14 | 1.17, 1.16, 1.16 |
+| `round_s` | 3.36, 3.29, 2.97 | 3.80, 3.84, 3.95 |
+| `burst_s` | 3.00, 2.94, 2.61 | 3.45, 3.48, 3.59 |
+| `cpu_s_per_delta` | 0.81, 0.81, 0.72 | 1.21, 1.08, 1.01 |
+| Largest node, GB | 1.14, 1.17, 1.12 | 1.22, 1.19, 1.21 |
 
-The runs of one commit differ by more than 40%, so they show neither a cost nor a gain.
+The median round is 17% longer, and a delta takes a third more CPU time. Before both repetitions, c8a545c took 3.62, 2.67 and 2.53 s against 2.95, 3.57 and 4.23 s, which showed neither a cost nor a gain.
 
 ## Outcomes
 

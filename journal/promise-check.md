@@ -82,6 +82,17 @@ A reviewer who wrote none of the restore's fixes ran these once, on 5 cores of a
 In all three failures the check predated a documented change. It now requires the refusal and then passes `--allow-unsigned`, and measures a checkpoint without its revision headers.
 In round 9 the last site declined a quorum of 3, because it had joined at 4; the check now follows that site's advice and lowers its `min_quorum`.
 
+The maintainers ran these on the same machine, with unchanged limits:
+
+| Run | Commit | Result |
+|---|---|---|
+| `campaign links`, 7 nodes, seeds 44 and 101 to 109 | `2b5ba19` | Passed, 10 of 10 consecutive runs |
+| The retry-storm, resubmission and deadline workloads, and `default-schedule` | `2b5ba19` | Passed |
+| `campaign restarts` and `resizing`; `upgrade` from 0.2.0 | `1496608` | Passed |
+| `campaign margins`, `momentum`, `mistakes` | `1496608` | Unknown: the output was lost |
+| Floods of 12 kinds of request by one site or a stranger, on 3 nodes | `94364c1` | Passed |
+| The rounds report's fault campaign: 3, 5 and 7 nodes (seeds 201 to 203), a majority (204), and its two sweeps (205, 206) | `65ae35f` | **Failed**, each only because its checker accepts format versions 1 to 3 |
+
 ## Release 0.3.0
 
 A reviewer who wrote none of the code ran these on one 32-core machine, at load averages of 30 to 215, and then wrote the fixes below.
