@@ -22,6 +22,7 @@ from coframe.site.logs.naming import (
     format_names,
     format_rename_advice,
     is_equivalent_camera,
+    is_renamed_to,
     list_camera_words,
     normalize_name,
     rename_camera,
@@ -53,7 +54,7 @@ def _index_usable_camera(
     if first.episodes or first.reader is None or not allow_any_camera or options.camera is not None:
         return first
     for camera in first.available_cameras:
-        if camera in first.cameras or "depth" in split_words(camera):
+        if camera in first.cameras or "depth" in split_words(rename_camera(camera, options)):
             continue
         with suppress(LogError):
             camera_options = msgspec.structs.replace(options, camera=rename_camera(camera, options))
@@ -249,6 +250,9 @@ class _IndexBuilder:
 
     def _has_other_camera(self, recording: Recording, reference: Recording) -> bool:
         if _have_equal_keys(recording.cameras, reference.cameras):
+            return False
+        cameras = recording.cameras[0], reference.cameras[0]
+        if is_renamed_to(*cameras, self._options) or is_renamed_to(cameras[1], cameras[0], self._options):
             return False
         is_same_family = _get_format_family(recording) == _get_format_family(reference)
         return is_same_family or not self._can_be_same_camera(recording, reference)

@@ -329,7 +329,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
             for key in candidates
             if features[key].dtype == "image" or _has_video(root, list_locations(root, info, [key]))
         ] or candidates
-    cameras = choose_cameras(root, options, candidates, allow_any_camera)
+    cameras = choose_cameras(root, options, candidates, allow_any_camera, has_stored_order=True)
     action_keys, state_keys = choose_action_keys(root, options, keys), choose_state_keys(root, options, keys)
     recording = Recording(root, f"lerobot_{info.codebase_version}", available_cameras, cameras, notes=notes)
     recording.notes += [

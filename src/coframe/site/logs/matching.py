@@ -14,7 +14,7 @@ from coframe.site.logs.index import open_logs
 from coframe.site.logs.logs import Logs
 from coframe.site.logs.naming import (
     VectorKind,
-    choose_cameras,
+    choose_default_camera,
     find_counterparts,
     format_names,
     is_alias,
@@ -105,7 +105,7 @@ class _Matcher:
                 f"Set `camera`, in the pool's order, from: {format_names(logs.cameras)}"
             )
         elif logs.options.camera is None:
-            choose_cameras(logs.path, logs.options, logs.alternative_cameras, allow_any_camera=False)
+            choose_default_camera(logs.path, logs.alternative_cameras, allow_any_camera=False)
         if logs.options.frame_size not in (None, stem.frame_size):
             self.mismatches.append(f"`frame_size` is {logs.options.frame_size}, but the pool's is {stem.frame_size}")
 

@@ -132,24 +132,49 @@ def _translate_camera(name: str, cameras: Sequence[str]) -> str:
     return matches[0] if len(matches) == 1 else name
 
 
+def _is_camera_named(camera: str, name: str) -> bool:
+    """Like `_is_named`. A `name` without separators also matches by its words: cam_high names /cam_high/image_raw."""
+    words = list_camera_words(name) if set(name).isdisjoint("./") else []
+    return _is_named(camera, name) or (bool(words) and words == list_camera_words(camera))
+
+
 def rename_camera(camera: str, options: LogOptions) -> str:
-    """Return the new key from the first entry of `camera_rename` that names `camera`, or else `camera`."""
-    return next((new for old, new in options.camera_rename.items() if _is_named(camera, old)), camera)
+    """Return the new key from the entry of `camera_rename` that names `camera`, or else `camera`."""
+    entries = options.camera_rename.items()
+    matches = (new for is_match in (_is_named, _is_camera_named) for old, new in entries if is_match(camera, old))
+    return next(matches, camera)
+
+
+def is_renamed_to(name: str, camera: str, options: LogOptions) -> bool:
+    """Whether `name` is a new key of `camera_rename` that would select `camera` as the option `camera`."""
+    return name in options.camera_rename.values() and _is_named(camera, _translate_camera(name, [camera]))
 
 
 def format_rename_advice(old: str, new: str) -> str:
     return f"if that is the same camera, set `camera_rename`, as in --camera-rename '{old}={new}'"
 
 
-def choose_cameras(path: Path, options: LogOptions, cameras: Sequence[str], allow_any_camera: bool) -> tuple[str, ...]:
-    """Return keys of `cameras`. The option `camera` refers to their names after `camera_rename`."""
-    if options.camera is None:
-        cameras = [camera for camera in cameras if "depth" not in split_words(camera)] or cameras
-        return choose_keys(path, "camera", None, cameras[:1] if allow_any_camera else cameras)
+def choose_default_camera(path: Path, names: Sequence[str], allow_any_camera: bool) -> str:
+    """Return the only one of `names` that is not a depth map, or with `allow_any_camera` the first."""
+    names = [name for name in names if "depth" not in split_words(name)] or names
+    return _choose_key(path, "camera", None, names[:1] if allow_any_camera else names)
+
+
+def choose_cameras(
+    path: Path, options: LogOptions, cameras: Sequence[str], allow_any_camera: bool, has_stored_order: bool = False
+) -> tuple[str, ...]:
+    """Return keys of `cameras`. The option `camera` and the default refer to their names after `camera_rename`.
+
+    Without `has_stored_order`, the format lists its cameras by name, so renamed cameras are sorted again.
+    """
     cameras = list(dict.fromkeys(cameras))
     names = [rename_camera(camera, options) for camera in cameras]
-    if len(set(names)) != len(names):
+    new_names = [name for name, camera in zip(names, cameras, strict=True) if name != camera]
+    if any(sum(_is_camera_named(other, name) for other in names) > 1 for name in new_names):
         raise LogError(f"{path}: `camera_rename` gives the cameras {format_names(names)}, expected distinct names")
+    if options.camera is None:
+        ordered = sorted(names, key=lambda name: name.lstrip("/")) if new_names and not has_stored_order else names
+        return (cameras[names.index(choose_default_camera(path, ordered, allow_any_camera))],)
     requested = tuple(_translate_camera(name, names) for name in split_names(options.camera))
     for name in requested:
         if names and not any(_is_named(candidate, name) for candidate in names):
