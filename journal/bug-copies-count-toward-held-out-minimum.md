@@ -8,8 +8,8 @@
 
 **Fix.** That check counts each group of copies once. Whether the sides are provisional still depends on the total, because an undercount there would let a site train while its held-out episodes can change.
 
-**Still open.** Copies that an earlier scan assigned each still count: the file of sides does not map an episode to its content, and reading all episodes at each rescan was not tried. Such a site can hold out new episodes that it needs, up to a tenth of all its episodes. Deleting the copies before adding recordings avoids it.
+The first fix missed copies that an earlier scan had assigned, because the file of sides did not map an episode to its content. It now stores the content key of each version that was read, so a rescan groups all copies without reading them again.
 
-**Test.** `tests/logs/test_duplicate_logs.py::test_copies_do_not_count_toward_the_minimum_of_the_training_side`; its case with earlier copies is an expected failure.
+**Test.** `tests/logs/test_duplicate_logs.py::test_copies_do_not_count_toward_the_minimum_of_the_training_side`, with and without earlier copies.
 
-**Cost.** None.
+**Cost.** 32 bytes in `.coframe-held-out.safetensors` for each version of an episode. Release 0.3.0 stored none, but all episodes are read once after the upgrade anyway.

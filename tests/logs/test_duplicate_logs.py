@@ -51,18 +51,7 @@ def test_restarted_source_fills_its_buffer_from_cached_duplicates(tmp_path, monk
     assert counts[0] < counts[-2] == counts[-1] == 80
 
 
-@pytest.mark.parametrize(
-    "has_earlier_copies",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the stored sides do not say which episodes are copies"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_earlier_copies", [False, True])
 def test_copies_do_not_count_toward_the_minimum_of_the_training_side(tmp_path, has_earlier_copies):
     split = HeldOutSplit(tmp_path / "held-out.safetensors", 64)
     write_episodes(tmp_path, range(10, 60), 10)

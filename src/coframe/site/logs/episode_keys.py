@@ -16,6 +16,7 @@ EpisodeKeys = NDArray[np.uint64]
 _HASHED_ROW_COUNT = 16
 _PREFIX_ROW_COUNTS = (64, 256, 1024)  # A growing recording keeps its first rows.
 _MIN_DISTINCT_ROW_COUNT = 48
+_MIN_CHANGE_COUNT = 16  # Discrete actions have few distinct rows, but the frames at which they change identify them.
 _EPISODES_PER_BATCH = 256  # Bounds the memory of the pending reads.
 
 
@@ -68,7 +69,7 @@ def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> ContentKey
         reader.read_images(episode.location, 0, [frames[len(actions) - 1 : len(actions)]], images.append)
     prefix_key = _derive_key("episode prefix", actions.tobytes(), *(image.tobytes() for image in images))
     has_varied_start = len(np.unique(first_actions, axis=0)) == len(first_actions)
-    has_varied_actions = len(np.unique(actions, axis=0)) >= _MIN_DISTINCT_ROW_COUNT
+    has_varied_actions = int((actions[1:] != actions[:-1]).any(axis=1).sum()) >= _MIN_CHANGE_COUNT
     actions_key = _derive_key("episode actions", actions.tobytes())
     return ContentKeys(prefix_key, actions_key, start_key, has_varied_start, has_varied_actions)
 

@@ -26,6 +26,7 @@ MIN_EPISODE_COUNT = 8
 MIN_HELD_OUT_COUNT = 2
 EPISODES_PER_HELD_OUT = 10
 _KEY_VERSION = 2
+_MAX_ENCODING_COUNT = 3  # More episodes with equal actions and different frames are runs of one script.
 _MINIMUM_MARGIN = 1.1  # Some of the indexed transitions prove to be unreadable or repeated.
 
 
@@ -34,6 +35,21 @@ class Assignment(NamedTuple):
     # Why an episode is on neither side, by its index. An unreadable one may be a copy of a held-out one, in progress.
     problems: dict[int, str]
     version_keys: EpisodeKeys  # Of the files as they were when the sides were looked up.
+
+
+class _StoredKeys(NamedTuple):
+    training: EpisodeKeys
+    held_out: EpisodeKeys
+    provisional: EpisodeKeys  # See `_group_provisional_copies`.
+    contents: EpisodeKeys  # A row for each version that was read: its key, its content key and two keys of its actions.
+    is_legacy: bool  # Release 0.3.0 stored the file.
+
+
+class _Copies(NamedTuple):
+    """For each episode, a key that it shares with its copies."""
+
+    equal_keys: EpisodeKeys  # Of copies with equal transitions.
+    group_keys: EpisodeKeys  # Also of copies that were encoded again.
 
 
 def _assign_bag_parts(
@@ -64,6 +80,33 @@ def _group_provisional_copies(
     return group_keys
 
 
+def _look_up_contents(version_keys: EpisodeKeys, contents: EpisodeKeys) -> EpisodeKeys:
+    """Return [key, episode]: the content key and the action keys in `contents`, or else the episode's version key."""
+    keys, is_stored = np.tile(version_keys, (3, 1)), np.isin(version_keys, contents[:, 0])
+    stored_versions, first_rows = np.unique(contents[:, 0], return_index=True)
+    keys[:, is_stored] = contents[first_rows[np.searchsorted(stored_versions, version_keys[is_stored])], 1:].T
+    return keys
+
+
+def _replace_scripted_keys(action_keys: EpisodeKeys, content_keys: EpisodeKeys) -> EpisodeKeys:
+    """Return `action_keys`, but the content key where over `_MAX_ENCODING_COUNT` distinct episodes share one."""
+    keys, counts = np.unique(np.unique(np.stack([action_keys, content_keys], 1), axis=0)[:, 0], return_counts=True)
+    return np.where(np.isin(action_keys, keys[counts > _MAX_ENCODING_COUNT]), content_keys, action_keys)
+
+
+def _merge_groups(key_rows: Sequence[EpisodeKeys]) -> EpisodeKeys:
+    """Return one key for all episodes that are connected through equal keys in any of `key_rows`."""
+    merged_keys, groupings = key_rows[0], [np.unique(keys, return_inverse=True)[1] for keys in key_rows]
+    while True:
+        previous_keys = merged_keys
+        for groups in groupings:
+            min_keys = np.full_like(merged_keys, np.iinfo(np.uint64).max)
+            np.minimum.at(min_keys, groups, merged_keys)
+            merged_keys = min_keys[groups]
+        if np.array_equal(merged_keys, previous_keys):
+            return merged_keys
+
+
 class HeldOutSplit:
     """The side of every episode that the site has seen, stored in `path` under its version, its content and its id."""
 
@@ -84,7 +127,7 @@ class HeldOutSplit:
         """
         with self._path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)  # The daemon and an operator's command may both find new episodes.
-            training_keys, held_out_keys, provisional, is_legacy = self._load_keys()
+            training_keys, held_out_keys, provisional, contents, is_legacy = self._load_keys()
             stored_keys, ids = np.concatenate([training_keys, held_out_keys]), episodes.ids
             is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
 
@@ -138,12 +181,25 @@ class HeldOutSplit:
             is_new_part = (first_ids != ids) & ~np.isin(combine_keys("id as read", first_ids, reading_key), stored_keys)
             assign_sides(*(is_new_part & np.isin(first_ids, keys) for keys in (training_keys, held_out_keys)))
             assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
+            is_training = is_assigned & ~is_new & ~is_held_out
+            for keys in action_keys:  # The file of release 0.3.0 has none of these keys.
+                known_keys = np.concatenate([training_keys, keys[is_training]])
+                assign_sides(False, np.isin(keys, keys[is_held_out]) & ~np.isin(keys, known_keys))
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
             is_provisional = bool(transition_counts[~is_held_out].sum() < self._min_transition_count)
             counts = None if is_provisional else transition_counts
+            read_contents = np.stack([read_version_keys, content_keys, ending_keys, content["actions"]], 1)[is_read]
+            contents = np.concatenate([read_contents, contents[~np.isin(contents[:, 0], read_contents[:, 0])]])
+            content_keys, *shared_keys = _look_up_contents(read_version_keys, contents)
+            shared_keys = [_replace_scripted_keys(keys, content_keys) for keys in shared_keys]
             group_keys = _group_provisional_copies(content_keys, action_keys, provisional, training_keys)
-            self._hold_out_new(ids, group_keys, counts, is_eligible, is_new, is_held_out)
+            copies = _Copies(group_keys, _merge_groups([group_keys, *shared_keys]))
+            # An episode with the actions of a training episode, also of a deleted one, can be its copy.
+            training_actions = contents[np.isin(contents[:, 1], training_keys), 2:]
+            is_training_copy = is_training | np.isin(shared_keys, training_actions).any(axis=0)
+            is_candidate = is_new & ~np.isin(copies.group_keys, copies.group_keys[is_training_copy])
+            self._hold_out_new(ids, copies, counts, is_eligible, is_candidate, is_held_out)
             keys = np.stack(
                 [
                     version_keys,
@@ -161,6 +217,7 @@ class HeldOutSplit:
                 "training": np.union1d(training_keys, keys[is_read & ~is_held_out]),
                 "held_out": np.union1d(held_out_keys, keys[is_read & is_held_out & ~(is_new & is_provisional)]),
                 "provisional": np.stack([group_keys, *action_keys], 1)[is_held_out & is_new & is_provisional],
+                "contents": contents,
                 "key_version": np.array([_KEY_VERSION]),
             }
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
@@ -177,10 +234,10 @@ class HeldOutSplit:
     def _hold_out_new(
         self,
         episode_ids: EpisodeKeys,
-        content_keys: EpisodeKeys,
+        copies: _Copies,
         transition_counts: NDArray[np.int64] | None,
         is_eligible: NDArray[np.bool_],
-        is_new: NDArray[np.bool_],
+        is_candidate: NDArray[np.bool_],
         is_held_out: NDArray[np.bool_],
     ) -> None:
         """Extend `is_held_out` to its share. The ids are hashes, so the lowest are a reproducible random choice.
@@ -190,27 +247,28 @@ class HeldOutSplit:
         if (eligible_count := int(is_eligible.sum())) < MIN_EPISODE_COUNT:
             return
         missing_count = max(MIN_HELD_OUT_COUNT, eligible_count // EPISODES_PER_HELD_OUT) - int(is_held_out.sum())
-        _, first_indices, groups = np.unique(content_keys, return_index=True, return_inverse=True)  # Of copies.
+        _, first_indices, groups = np.unique(copies.group_keys, return_index=True, return_inverse=True)
         sizes = np.bincount(groups)[groups]
-        candidates = first_indices[(is_new & is_eligible & (sizes <= missing_count))[first_indices]]
+        candidates = first_indices[(is_candidate & is_eligible & (sizes <= missing_count))[first_indices]]
         candidates = candidates[np.argsort(episode_ids[candidates])]
         chosen = candidates[np.cumsum(sizes[candidates]) <= missing_count]
         if transition_counts is not None:
-            group_counts = np.zeros(len(first_indices), np.int64)  # The minimum counts equal transitions once.
-            np.maximum.at(group_counts, groups, transition_counts * ~is_held_out)
+            _, distinct_indices, originals = np.unique(copies.equal_keys, return_index=True, return_inverse=True)
+            distinct_counts = np.zeros(len(distinct_indices), np.int64)  # The minimum counts equal transitions once.
+            np.maximum.at(distinct_counts, originals, transition_counts * ~is_held_out)
+            group_counts = np.bincount(groups[distinct_indices], distinct_counts)
             surplus = group_counts.sum() - _MINIMUM_MARGIN * self._min_transition_count
             chosen = chosen[np.cumsum(group_counts[groups[chosen]]) <= surplus]
-        is_held_out[is_new & np.isin(groups, groups[chosen])] = True
+        is_held_out[is_candidate & np.isin(groups, groups[chosen])] = True
 
-    def _load_keys(self) -> tuple[EpisodeKeys, EpisodeKeys, EpisodeKeys, bool]:
-        """Return the keys of each side, those of the provisional episodes, and whether release 0.3.0 stored them."""
-        no_provisional = np.empty((0, 3), np.uint64)
+    def _load_keys(self) -> _StoredKeys:
+        no_provisional, no_contents = np.empty((0, 3), np.uint64), np.empty((0, 4), np.uint64)
         if not self._path.exists():
-            return np.empty(0, np.uint64), np.empty(0, np.uint64), no_provisional, False
+            return _StoredKeys(np.empty(0, np.uint64), np.empty(0, np.uint64), no_provisional, no_contents, False)
         try:
             sides = safetensors.numpy.load(self._path.read_bytes())
-            provisional = sides.get("provisional", no_provisional)
-            return sides["training"], sides["held_out"], provisional, "key_version" not in sides
+            provisional, contents = sides.get("provisional", no_provisional), sides.get("contents", no_contents)
+            return _StoredKeys(sides["training"], sides["held_out"], provisional, contents, "key_version" not in sides)
         except (safetensors.SafetensorError, KeyError) as error:
             raise IntegrityError(
                 f"{self._path} is unreadable: {error}; delete it to choose the held-out episodes again"
