@@ -1,17 +1,21 @@
 """A node without the other nodes' archive does not claim that a blob is gone."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
 from coframe.admin.local_cluster import LocalCluster
 from coframe.node.runtime import open_metadata
-from coframe.node.settings import read_settings_file, save_settings
-from coframe.node.state.archives import ARCHIVE_PREFIX, NO_ARCHIVE, describe_missing_archive
+from coframe.node.settings import NodeOptions, read_settings_file, save_settings
+from coframe.node.state.archives import ARCHIVE_PREFIX, NO_ARCHIVE, NODE_MARKER_PREFIX, describe_missing_archive
 from coframe.protocol.blobs import BlobKind, describe_blob
-from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import Reason, UnavailableError
 from coframe.site.transport import ClientOptions, PoolClient
+from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import DirectoryArchive
 from coframe.storage.blobs.options import StorageOptions
+from coframe.storage.clock import get_unix_time_ms
 from tests.node.api_pool import expect_refusal
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.training_pool import TrainingPool
@@ -66,6 +70,7 @@ async def download_archived_blob(pool_path, tmp_path, first_storage: StorageOpti
             await pool.run_round(1)
             async with open_metadata(cluster.get_node_directory(0)) as store:
                 await wait_until(lambda: store.get(f"{ARCHIVE_PREFIX}1"))
+                await wait_until(lambda: store.get(f"{NODE_MARKER_PREFIX}1"))
             blob = describe_blob(BlobKind.SUBMISSION, 1, b"evicted")
             await DirectoryArchive(tmp_path / "archive").write_blob(blob, memoryview(b"evicted"))
             credentials = pool.credentials.with_node_urls(pool.credentials.identity.node_urls[:1])
@@ -81,8 +86,61 @@ async def test_node_with_a_wrong_bucket_leaves_an_absent_blob_to_the_others(pool
         await download_archived_blob(pool_path, tmp_path, storage)
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="journal/bug-wrong-archive-answers-not-found.md")
 async def test_node_with_a_wrong_archive_directory_does_not_answer_not_found(pool_path, tmp_path):
     (tmp_path / "other" / "v1").mkdir(parents=True)
-    with pytest.raises(UnavailableError):
+    with pytest.raises(UnavailableError, match="lacks the marker"):
         await download_archived_blob(pool_path, tmp_path, StorageOptions(archive_url=str(tmp_path / "other")))
+
+
+@pytest.mark.parametrize(("is_s3", "wrong_nodes"), [(True, (0,)), (False, (0,)), (True, (0, 1, 2))])
+async def test_wrong_archive_counts_no_evicted_blob_as_lost(pool_path, tmp_path, request, is_s3, wrong_nodes):
+    for name in ("archive", "other"):
+        (tmp_path / name / "v1").mkdir(parents=True)
+    storage = StorageOptions(archive_url=str(tmp_path / "archive"), local_round_count=0)
+    wrong_storage = replace(storage, archive_url=str(tmp_path / "other"))
+    if is_s3:
+        (server := S3Server(tmp_path / "s3")).start()
+        request.addfinalizer(server.stop)
+        wrong_storage = replace(storage, archive_url=server.url, archive_options=server.options)
+
+    async def wait_for_statuses(node_indices, predicate):
+        async def has_statuses() -> bool:
+            statuses[:] = [read_maintenance_status(cluster.get_node_directory(i).blobs_directory) for i in node_indices]
+            return all(item and item.checked_at_ms > since_ms and predicate(item) for item in statuses)
+
+        since_ms, statuses = get_unix_time_ms(), []
+        await wait_until(has_statuses)
+        return statuses
+
+    async def restart_nodes(node_indices, new_storage: StorageOptions) -> None:
+        for index in node_indices:
+            path = pool_path / f"node-{index}"
+            save_settings(path, replace(read_settings_file(path), storage=new_storage))
+            cluster.kill_node(index)
+            cluster.start_node(index)
+        await cluster.wait_until_ready()
+
+    options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
+    async with TrainingPool(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await wait_for_statuses(range(3), lambda status: not status.pending_round_count)
+        data = max((path.read_bytes() for path in (tmp_path / "archive/v1/1/submission").iterdir()), key=len)
+        blob = describe_blob(BlobKind.SUBMISSION, 1, data)
+        await restart_nodes(wrong_nodes, wrong_storage)
+        statuses = await wait_for_statuses(
+            wrong_nodes, lambda status: status.lost_count or "archive" in (status.last_error or "")
+        )
+        assert [status.lost_count for status in statuses] == [0] * len(wrong_nodes)
+        credentials = pool.credentials.with_node_urls(pool.credentials.identity.node_urls[:1])
+        async with PoolClient(credentials, ClientOptions(retry_timeout_s=0)) as client:
+            with pytest.raises(UnavailableError, match="but an archive may"):
+                await client.download_blob(blob)
+
+        shutil.copytree(tmp_path / "archive", tmp_path / "copy")
+        await restart_nodes(range(3), replace(storage, archive_url=str(tmp_path / "copy")))
+        await pool.run_round(2)
+        await wait_for_statuses(range(3), lambda status: status.is_repair_complete and not status.pending_round_count)
+        assert await pool.administrator.download_blob(blob) == data
+        with expect_refusal(Reason.NOT_FOUND):
+            await pool.administrator.download_blob(describe_blob(BlobKind.SUBMISSION, 1, b"on no node"))

@@ -31,6 +31,7 @@ from coframe.protocol.members import Member
 from coframe.protocol.rollback import START_CHECK_HEADER
 from coframe.protocol.rounds import Refusal
 from coframe.storage.blobs.file_io import STORAGE_FULL_ERRORS
+from coframe.storage.blobs.store import AbsentRoundBlobError
 from coframe.storage.metadata.write_conditions import require_for_writes
 
 ROUTES = [
@@ -112,7 +113,12 @@ def create_application(context: ApiContext, guard: ConnectionGuard, extra_routes
                 and context.start_check.claim_notification(member.name)
             ):
                 call = replace(call, max_wait_ms=0)
-            reply = await route.handler(replace(call, check_caller=authenticate_caller), member)
+            try:
+                reply = await route.handler(replace(call, check_caller=authenticate_caller), member)
+            except AbsentRoundBlobError as error:  # A client asks no second node after ``not_found``.
+                if conflict := await context.archive_markers.describe_wrong_archive():
+                    raise UnavailableError(f"{error.message}, but an archive may: {conflict}") from error
+                raise
             return reply if isinstance(reply, web.StreamResponse) else build_reply(reply)
 
     async def handle_unenrolled_key(handler: Callable[[Call], Awaitable[Member]], request: web.Request) -> web.Response:

@@ -11,11 +11,10 @@ from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
 from coframe.node.api.interim_replies import wait_with_interim_replies
 from coframe.node.http_buffers import send_buffer
-from coframe.node.state.archives import ARCHIVE_PREFIX, describe_missing_archive, encode_archive_url, list_archives
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
 from coframe.protocol.blobs import BlobKind, BlobRef
-from coframe.protocol.errors import Reason, RefusalError, UnavailableError
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.rounds import Revision, RoundResult
 from coframe.protocol.signatures import Signed
@@ -71,20 +70,6 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
         blob = msgspec.convert(dict(call.request.match_info), BlobRef, strict=False)
     except msgspec.ValidationError as error:
         raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid blob path: {error}") from error
-    try:
-        return await _send_blob(call, member, blob)
-    except RefusalError as error:
-        runtime = call.context.runtime
-        if error.reason is Reason.NOT_FOUND and blob.round_number:
-            # Another node may have the blob in its archive. This node's own record may be outdated.
-            archives = list_archives(await runtime.metadata.get_prefix(ARCHIVE_PREFIX), runtime.settings.node_count)
-            archives[runtime.settings.node_index] = encode_archive_url(runtime.blobs.options.archive_url)
-            if conflict := describe_missing_archive(archives, runtime.settings.node_index):
-                raise UnavailableError(f"{error.message}, but an archive may: {conflict}") from error
-        raise
-
-
-async def _send_blob(call: Call, member: Member, blob: BlobRef) -> web.StreamResponse:
     view, blobs = call.context.view, call.context.runtime.blobs
     await authorize_read(call.context, member, blob)
     if blob == view.state.head.update:

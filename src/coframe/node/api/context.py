@@ -9,6 +9,7 @@ from coframe.node.api.admission import Admission
 from coframe.node.api.transfer_monitor import TransferMonitor
 from coframe.node.rate_limits import DownloadQueue, MemberLimits, TokenBucket, create_error_report_buckets
 from coframe.node.runtime import NodeRuntime
+from coframe.node.state.archives import ArchiveMarkers
 from coframe.node.state.ledger import Ledger
 from coframe.node.state.membership import Membership
 from coframe.node.state.records import Records
@@ -45,6 +46,10 @@ class ApiContext:
     @cached_property
     def start_check(self) -> StartCheck:
         return StartCheck(self.runtime.metadata)
+
+    @cached_property
+    def archive_markers(self) -> ArchiveMarkers:
+        return ArchiveMarkers(self.runtime.metadata, self.runtime.blobs, self.runtime.identity.public_key)
 
     @cached_property
     def releases(self) -> ReleaseRecorder:

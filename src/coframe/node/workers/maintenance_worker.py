@@ -13,6 +13,7 @@ from coframe.node.runtime import open_runtime
 from coframe.node.state.archives import (
     ARCHIVE_PREFIX,
     NO_ARCHIVE,
+    ArchiveMarkers,
     describe_archive_conflict,
     encode_archive_url,
     list_archives,
@@ -167,7 +168,8 @@ class LedgerCatalog:
 async def run_maintenance_worker(node_directory: Path) -> None:
     async with open_runtime(node_directory) as runtime:
         owner_path = runtime.blobs.directory.path / OWNER_FILE_NAME
-        await Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs), owner_path).run()
+        markers = ArchiveMarkers(runtime.metadata, runtime.blobs, runtime.identity.public_key)
+        await Maintenance(runtime.blobs, LedgerCatalog(runtime.metadata, runtime.blobs), owner_path, markers).run()
 
 
 if __name__ == "__main__":

@@ -25,6 +25,7 @@ S3_PART_SIZE = 5 << 20  # The smallest that S3 allows. obstore's timeout covers 
 S3_CONCURRENCY = 4
 S3_REQUEST_TIMEOUT = timedelta(seconds=120)  # So any link above 1.4 Mbit/s suffices, whatever the object's size.
 VERSION_DIRECTORY_NAME = "v1"
+MARKER_PREFIX = f"{VERSION_DIRECTORY_NAME}/markers"  # Empty objects, whose names identify the archive.
 CALL_TIMEOUT_S = 10.0  # For one page of a listing. A transfer has in addition its time at MIN_BYTES_PER_S.
 MIN_BYTES_PER_S = 175_000
 DIRECTORY_THREAD_COUNT = 16
@@ -69,6 +70,12 @@ class Archive(ABC):
         """Return the size of each object of the round, by key."""
 
     @abstractmethod
+    async def write_marker(self, name: str) -> None: ...
+
+    @abstractmethod
+    async def list_markers(self) -> set[str]: ...
+
+    @abstractmethod
     async def _read_object(self, key: str, size: int) -> memoryview | None:
         """Return None unless the object exists and has ``size`` bytes."""
 
@@ -107,6 +114,16 @@ class DirectoryArchive(Archive):
         for start in range(0, len(keys), LISTING_PAGE_SIZE):
             sizes |= await self._run_in_archive(partial(self._read_sizes, keys[start : start + LISTING_PAGE_SIZE]))
         return sizes
+
+    async def write_marker(self, name: str) -> None:
+        def write_file() -> None:
+            _create_subdirectory(self._root / MARKER_PREFIX)
+            write_file_atomically(self._root / MARKER_PREFIX / name, b"")
+
+        await self._run_in_archive(write_file)
+
+    async def list_markers(self) -> set[str]:
+        return await self._run_in_archive(lambda: {path.name for path in _list_paths(self._root / MARKER_PREFIX)})
 
     async def _read_object(self, key: str, size: int) -> memoryview | None:
         if await self._run_in_archive(partial(self._read_sizes, [key])) != {key: size}:
@@ -174,6 +191,13 @@ class DirectoryArchive(Archive):
         return data
 
 
+def _list_paths(directory: Path) -> list[Path]:
+    try:
+        return list(directory.iterdir())
+    except FileNotFoundError:
+        return []
+
+
 def _create_subdirectory(path: Path) -> None:
     """Durably create ``path``, but never its parent, which may be an absent mount."""
     path.mkdir(exist_ok=True)
@@ -221,6 +245,13 @@ class S3Archive(Archive):
 
     async def list_sizes(self, round_number: int) -> dict[str, int]:
         return await self._list_prefix(format_round_prefix(round_number))
+
+    async def write_marker(self, name: str) -> None:
+        with self._convert_errors():
+            await self._store.put_async(f"{MARKER_PREFIX}/{name}", b"")
+
+    async def list_markers(self) -> set[str]:
+        return {key.removeprefix(f"{MARKER_PREFIX}/") for key in await self._list_prefix(MARKER_PREFIX)}
 
     async def _list_prefix(self, prefix: str) -> dict[str, int]:
         sizes: dict[str, int] = {}

@@ -97,9 +97,28 @@ class Catalog(Protocol):
         """Return what this pool's reports among ``reports`` name, if a restore has lost the round."""
 
 
+class ArchiveIdentity(Protocol):
+    """Whether this node's archive is the pool's. Its methods raise ``RefusalError`` if they cannot tell."""
+
+    async def publish_marker(self) -> None: ...
+
+    async def describe_wrong_archive(self) -> str | None:
+        """Return why a blob that this node's archive lacks may be in another, or None if it is gone."""
+
+    async def prepare_eviction(self) -> None:
+        """Raise ``RefusalError`` unless this node may evict."""
+
+
 class Maintenance:
-    def __init__(self, store: BlobStore, catalog: Catalog, owner_path: Path | None = None) -> None:
+    def __init__(
+        self,
+        store: BlobStore,
+        catalog: Catalog,
+        owner_path: Path | None = None,
+        archive_identity: ArchiveIdentity | None = None,
+    ) -> None:
         """Nothing is repaired or reported while ``owner_path``, a file in the blob directory, is absent."""
+        self._archive_identity = archive_identity
         self._owner_path = owner_path
         self._store = store
         self._directory = store.directory
@@ -134,7 +153,8 @@ class Maintenance:
 
     async def run(self) -> None:
         try:
-            await run_tasks([self._repeat_passes(), self._repeat_scrubs(), PeerProber(self._store.peers).run()])
+            prober = PeerProber(self._store.peers)
+            await run_tasks([self._repeat_passes(), self._repeat_scrubs(), prober.run(), self._publish_marker()])
         finally:
             if self._transfer is not None and self._transfer[1].cancel():
                 await asyncio.wait([self._transfer[1]])
@@ -254,6 +274,14 @@ class Maintenance:
             last_error = error
             if self._checks.pending.keys() <= self._checks.retry_times.keys() or error is not None:
                 await asyncio.sleep(PASS_INTERVAL_S)
+
+    async def _publish_marker(self) -> None:
+        """Retry until the archive answers. The checks of the rounds report its errors."""
+        while self._archive_identity is not None:
+            with suppress(RefusalError):
+                await self._archive_identity.publish_marker()
+                return
+            await asyncio.sleep(PASS_INTERVAL_S)
 
     async def _repeat_scrubs(self) -> None:
         while True:
@@ -417,11 +445,24 @@ class Maintenance:
         else:
             self._report_bytes.pop(round_number, None)
 
-    def _conclude_check(self, round_number: int, inventory: Inventory, check: RoundCheck) -> None:
+    async def _describe_wrong_archive(self, round_number: int) -> str | None:
+        if self._progress is None or not round_number:
+            return None
+        if self._archiver is None:
+            return self._progress.archive_conflict
+        if self._archive_identity is None or round_number > self._progress.ended_round_number:
+            return None
+        with suppress(RefusalError):
+            await self._archive_identity.publish_marker()  # Again, since the archive may have been emptied.
+        try:
+            return await self._archive_identity.describe_wrong_archive()
+        except RefusalError as error:
+            return str(error)
+
+    async def _conclude_check(self, round_number: int, inventory: Inventory, check: RoundCheck) -> None:
         """The margin is known from here on, however long the archiving of the round takes."""
-        conflict = self._progress.archive_conflict if self._progress else None
-        if conflict and self._archiver is None and round_number and check.lost_count:
-            # The blobs may have been evicted. The nodes that have the archive report a loss.
+        if check.lost_count and (conflict := await self._describe_wrong_archive(round_number)):
+            # The blobs may have been evicted. The nodes that have the pool's archive report a loss.
             check.missing_count, check.lost_count, check.error = check.missing_count + check.lost_count, 0, conflict
         check.is_checked, check.absent_nodes = inventory.is_complete, inventory.absent_nodes
         check.is_examined = inventory.has_majority and self._directory.node_index not in inventory.absent_nodes
@@ -458,7 +499,7 @@ class Maintenance:
         if not inventory.is_complete:  # The absent nodes may hold the remaining pieces of a blob that this node lacks.
             own_index = self._directory.node_index
             check.has_failed |= any(own_index not in inventory.holdings[blob] for blob in counts.keys() - blobs)
-        self._conclude_check(round_number, inventory, check)
+        await self._conclude_check(round_number, inventory, check)
 
     async def _list_named_blobs(
         self, round_number: int, inventory: Inventory, check: RoundCheck
@@ -561,7 +602,7 @@ class Maintenance:
             check.unarchived_bytes = sum(blob.size for blob in unarchived_blobs if inventory.holdings[blob])
             if archiver is None:  # What the nodes cannot rebuild may have been evicted.
                 check.missing_count, check.lost_count = check.missing_count + check.lost_count, 0
-        self._conclude_check(round_number, inventory, check)
+        await self._conclude_check(round_number, inventory, check)
         if inventory.is_complete and archiver is None:
             await self._repairer.recode_blobs(kept_blobs, inventory, check)
         if archiver is None:
@@ -590,11 +631,15 @@ class Maintenance:
                 self._purged_rounds.add(round_number)
             uploaded_blobs = await archiver.upload_share(round_number, list(unarchived_blobs & readable_blobs))
             check.unarchived_bytes -= sum(blob.size for blob in uploaded_blobs)
-            for piece in due_pieces:
-                if piece.blob in archived_blobs or piece.blob in uploaded_blobs:
-                    await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
-                    if piece.blob.kind is not BlobKind.RECORD:
-                        self._postpone_report_eviction()
+            pieces = [piece for piece in due_pieces if piece.blob in archived_blobs or piece.blob in uploaded_blobs]
+            if pieces and self._archive_identity is not None:
+                with suppress(RefusalError):  # A pool whose metadata is full still needs its disk space.
+                    await self._archive_identity.publish_marker()
+                await self._archive_identity.prepare_eviction()
+            for piece in pieces:
+                await archiver.evict_piece(piece, is_read_back=piece.blob in uploaded_blobs)
+                if piece.blob.kind is not BlobKind.RECORD:
+                    self._postpone_report_eviction()
 
         check.is_work_left |= bool(unarchived_blobs)
         if must_purge or unarchived_blobs or due_pieces:

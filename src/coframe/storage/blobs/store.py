@@ -36,6 +36,10 @@ HASHED_BYTES_PER_THREAD = 8 << 20
 MAX_HASHING_THREAD_COUNT = 8
 
 
+class AbsentRoundBlobError(RefusalError):
+    """Neither the nodes nor this node's archive have a blob of a round. Another archive may."""
+
+
 def store_local_blob(blobs_directory: Path, blob: BlobRef, data: Bytes) -> None:
     """Durably store a full copy in the directory of a node that need not be running."""
     verify_blob(blob, data)
@@ -220,6 +224,8 @@ class BlobStore:
             if blob.round_number and (self.archive is not None or isinstance(error, CorruptBlobError)):
                 with suppress(RefusalError):
                     await run_disk_task(self.unreadable_blobs.add_blob, blob)
+            if blob.round_number and error.reason is Reason.NOT_FOUND:
+                raise AbsentRoundBlobError(error.reason, error.message) from error
             raise
 
     async def _repeat_fetch(self, blob: BlobRef) -> tuple[memoryview | None, bool]:

@@ -1,0 +1,175 @@
+"""The markers keep a node from evicting into, or reporting a loss from, an archive that is not the pool's."""
+
+import shutil
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from coframe.node.state.archives import ARCHIVE_PREFIX, POOL_MARKER_KEY, ArchiveMarkers, encode_archive_url
+from coframe.protocol.blobs import BlobRef
+from coframe.protocol.errors import UnavailableError
+from coframe.storage.blobs.archive import MARKER_PREFIX, format_key
+from coframe.storage.blobs.archiving import Archiver
+from coframe.storage.blobs.maintenance import Maintenance
+from coframe.storage.metadata.sqlite import SqliteStore, create_database
+from tests.storage.blobs.maintained_cluster import MaintainedCluster
+
+SIZE = 100_000
+
+
+class MarkedCluster(MaintainedCluster):
+    def __init__(self, cluster, metadata: SqliteStore, directory: Path) -> None:
+        super().__init__(cluster)
+        self.metadata = metadata
+        self.directory = directory
+
+    def get_markers(self, node: int) -> ArchiveMarkers:
+        return ArchiveMarkers(self.metadata, self.cluster.stores[node], "pool key")
+
+    async def restart_node(self, node: int, archive_name: str) -> None:
+        (self.directory / archive_name / "v1").mkdir(parents=True, exist_ok=True)
+        url, key = str(self.directory / archive_name), f"{ARCHIVE_PREFIX}{node}"
+        await self.cluster.stop_node(node)
+        self.cluster.options = replace(self.cluster.options, archive_url=url)
+        await self.cluster.start_node(node)
+        await self.metadata.transact({}, {key: encode_archive_url(url)})
+        await (markers := self.get_markers(node)).publish_marker()
+        self._maintenances[node] = Maintenance(self.cluster.stores[node], self, None, markers)
+
+    async def restart_nodes(self, archive_names: str) -> None:
+        """Each letter of ``archive_names`` is the archive directory of one node."""
+        for node, name in enumerate(archive_names):
+            await self.restart_node(node, name)
+
+    async def evict_blob(self) -> BlobRef:
+        blob = await self.save_blob(SIZE)
+        await self.end_round()
+        assert not self.cluster.get_holdings(blob)
+        return blob
+
+    async def attempt_eviction(self) -> set[int]:
+        """End a round with one blob, and return the nodes that keep their piece."""
+        blob = await self.save_blob(SIZE)
+        self.ended_round_number += 1
+        for _ in range(4):
+            await self.run_passes()
+        return set(self.cluster.get_holdings(blob))
+
+
+@pytest.fixture
+async def pool(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(Archiver, "select_share", lambda _, blobs: list(blobs))  # As after TAKEOVER_DELAY_S.
+    monkeypatch.setattr("coframe.storage.blobs.maintenance.RETRY_DELAY_FACTOR", 0)
+    monkeypatch.setattr("coframe.storage.blobs.maintenance.TRANSFER_WAIT_S", 60.0)
+    create_database(tmp_path / "metadata.sqlite")
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback((metadata := SqliteStore(tmp_path / "metadata.sqlite")).close)
+        yield MarkedCluster(await start_cluster(3, local_round_count=0), metadata, tmp_path)
+
+
+@pytest.mark.parametrize(("archive_names", "expected"), [("aaa", set()), ("baa", {0}), ("abc", {0, 1, 2})])
+async def test_node_evicts_only_into_the_archive_of_a_majority(pool, archive_names, expected):
+    await pool.restart_nodes(archive_names)
+    assert await pool.attempt_eviction() == expected
+
+
+async def test_two_paths_of_one_directory_are_one_archive(pool):
+    (pool.directory / "a").mkdir()
+    for name in "bc":
+        (pool.directory / name).symlink_to("a")
+    await pool.restart_nodes("abc")
+    await pool.evict_blob()
+
+
+@pytest.mark.parametrize(("archive_names", "wrong_nodes"), [("baa", {0}), ("bba", {0, 1}), ("bbb", {0, 1, 2})])
+async def test_archive_without_the_evicted_blobs_gets_no_more_and_reports_no_loss(pool, archive_names, wrong_nodes):
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    await pool.restart_nodes(archive_names)
+    assert await pool.attempt_eviction() >= wrong_nodes
+    statuses = await pool.run_passes()
+    assert [status.lost_count for status in statuses] == [0, 0, 0]
+    assert all(f"lacks {MARKER_PREFIX}/pool-" in statuses[node].last_error for node in wrong_nodes)
+    await pool.restart_nodes("aaa")
+    await pool.run_until_idle()
+    await pool.check_reads(0)
+
+
+async def test_archive_can_change_until_the_first_eviction(pool):
+    await pool.restart_nodes("bbb")
+    await pool.run_until_idle()
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+
+
+async def test_node_that_stays_on_the_original_of_a_copied_archive_evicts_nothing(pool):
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    shutil.copytree(pool.directory / "a", pool.directory / "b")
+    await pool.restart_nodes("bba")
+    assert await pool.attempt_eviction() == {2}
+    await pool.restart_node(2, "b")
+    await pool.evict_blob()
+    await pool.check_reads(2)
+
+
+@pytest.mark.parametrize("has_markers", [True, False])
+async def test_pool_without_records_adopts_its_archive(pool, has_markers):
+    """A restore starts without the records, and an archive of 0.3.0 also has no markers."""
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    await pool.metadata.transact({}, {}, [ARCHIVE_PREFIX])
+    if not has_markers:
+        shutil.rmtree(pool.directory / "a" / MARKER_PREFIX)
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    await pool.check_reads(0)
+
+
+async def test_only_nodes_of_earlier_releases_count_without_a_marker(pool):
+    await pool.restart_node(0, "a")
+    await pool.get_markers(0).prepare_eviction()
+    assert await pool.metadata.get(POOL_MARKER_KEY) is None
+    await pool.metadata.transact({}, {f"{ARCHIVE_PREFIX}{node}": b"a directory" for node in (1, 2)})
+    with pytest.raises(UnavailableError, match="1 of 3 nodes"):
+        await pool.get_markers(0).prepare_eviction()
+
+
+async def test_loss_in_the_archive_of_the_pool_is_reported(pool):
+    await pool.restart_nodes("aaa")
+    (pool.directory / "a" / format_key(await pool.evict_blob())).unlink()
+    await pool.restart_nodes("aaa")
+    assert [status.lost_count for status in await pool.run_passes()] == [1, 1, 1]
+
+
+async def test_marker_that_the_operator_creates_accepts_an_emptied_archive(pool):
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    await pool.restart_nodes("aaa")
+    shutil.rmtree(pool.directory / "a/v1")
+    (pool.directory / "a/v1").mkdir()
+    assert await pool.attempt_eviction() == {0, 1, 2}
+    (pool.directory / "a" / MARKER_PREFIX / (await pool.metadata.get(POOL_MARKER_KEY)).decode()).touch()
+    assert await pool.attempt_eviction() == set()
+    assert [status.lost_count for status in await pool.run_passes()] == [1, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-archive-answers-not-found.md")
+async def test_outdated_copy_of_the_archive_reports_no_loss(pool):
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    shutil.copytree(pool.directory / "a", pool.directory / "b")
+    await pool.evict_blob()
+    await pool.restart_node(0, "b")
+    assert (await pool.run_passes())[0].lost_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-archive-answers-not-found.md")
+async def test_restored_pool_with_a_wrong_archive_on_all_nodes_reports_no_loss(pool):
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    await pool.metadata.transact({}, {}, [ARCHIVE_PREFIX])
+    await pool.restart_nodes("bbb")
+    assert (await pool.run_passes())[0].lost_count == 0
