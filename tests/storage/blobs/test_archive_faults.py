@@ -15,7 +15,7 @@ from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.storage.blobs import StorageOptions, archiving, maintenance
 from coframe.storage.blobs import archive as archive_module
-from coframe.storage.blobs.layout import Piece
+from coframe.storage.blobs.layout import FULL_COPY, Piece
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.store_cluster import create_blob, flip_byte, wait_until
 
@@ -547,7 +547,6 @@ async def test_deletions_that_outlast_the_wait_for_a_transfer_are_not_repeated(s
     assert not path.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check of a round waits for its reads of the archive")
 async def test_blocked_read_of_evicted_weights_delays_no_repair(start_cluster, root, monkeypatch):
     pool, is_released = await start_pool(start_cluster, root, local_round_count=0), asyncio.Event()
     older_blob = await pool.save_blob(SIZE, BlobKind.REVISION)
@@ -564,6 +563,7 @@ async def test_blocked_read_of_evicted_weights_delays_no_repair(start_cluster, r
 
     monkeypatch.setattr(archive_module.Archive, "read_blob", block_read)
     pool.blobs_in_use |= {weights}
+    pool.cluster.stores[1].directory.delete_piece(Piece(older_blob, FULL_COPY))  # A write chooses any majority.
     await pool.cluster.wipe_node(2)
     task = asyncio.create_task(pool.get_maintenance(2).run())
     try:
@@ -574,6 +574,48 @@ async def test_blocked_read_of_evicted_weights_delays_no_repair(start_cluster, r
         is_released.set()
         task.cancel()
         await asyncio.wait([task])
+
+
+@pytest.mark.parametrize("is_report_evicted", [True, False])
+async def test_blocked_read_of_a_report_or_a_suspect_object_delays_no_repair(
+    start_cluster, root, monkeypatch, is_report_evicted
+):
+    pool, is_released = await start_pool(start_cluster, root, local_round_count=0), asyncio.Event()
+    older_blob = await pool.save_blob(SIZE, BlobKind.REVISION)
+    pool.blobs_in_use = frozenset({older_blob})
+    await pool.end_round()
+    evicted_blobs = {}
+    for round_number in (2, 3):
+        evicted_blobs[round_number] = await pool.save_blob(SIZE)
+        await pool.end_round()
+    pool.cluster.stores[1].directory.delete_piece(Piece(older_blob, FULL_COPY))  # A write chooses any majority.
+    await pool.cluster.wipe_node(2)
+    store, list_round_blobs, blocked_blobs = pool.cluster.stores[2], pool.list_round_blobs, []
+    read_blob = store.archive.read_blob
+
+    async def block_read(blob):
+        blocked_blobs.append(blob)
+        await is_released.wait()
+        return await read_blob(blob)
+
+    async def read_report_and_list_blobs(round_number):
+        if is_report_evicted and round_number in evicted_blobs:
+            await store.archive.read_blob(evicted_blobs[round_number])
+        return await list_round_blobs(round_number)
+
+    monkeypatch.setattr(store.archive, "read_blob", block_read)
+    monkeypatch.setattr(pool, "list_round_blobs", read_report_and_list_blobs)
+    for blob in () if is_report_evicted else evicted_blobs.values():
+        store.unreadable_blobs.add_blob(blob)
+    try:
+        async with asyncio.timeout(30):
+            while 2 not in pool.cluster.get_holdings(older_blob):
+                status = await pool.get_maintenance(2).run_pass()
+        assert (status.is_conclusive, status.lost_count, len(blocked_blobs)) == (False, 0, 1)
+    finally:
+        is_released.set()
+    assert (await pool.run_until_idle())[2].is_repair_complete
+    assert not store.unreadable_blobs.list_blobs()
 
 
 async def test_archived_blob_that_only_the_other_nodes_evict_is_not_missing(start_cluster, root, monkeypatch):

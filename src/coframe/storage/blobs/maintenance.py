@@ -5,7 +5,8 @@ import random
 import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
@@ -18,6 +19,7 @@ from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.status import MaintenanceStatus
 from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.blobs.archiving import Archiver
+from coframe.storage.blobs.background_reads import BackgroundReads, ReadKind, ReadPendingError
 from coframe.storage.blobs.content_scrubber import ContentScrubber
 from coframe.storage.blobs.directory import parse_quarantined_name
 from coframe.storage.blobs.fetching import CorruptBlobError, fetch_blob
@@ -129,6 +131,7 @@ class Maintenance:
         self._content_scrubber = ContentScrubber(store, self._throttle)
         self._progress: PoolProgress | None = None
         self._checks = RoundChecks()
+        self._reads = BackgroundReads()
         self._status_writer = StatusWriter(self._directory.path, store.peers.generation)
         self._stored_bytes: dict[int, int] = {}
         self._report_bytes: dict[int, int] = {}  # Of the ended rounds whose reports are on this disk.
@@ -158,6 +161,7 @@ class Maintenance:
         finally:
             if self._transfer is not None and self._transfer[1].cancel():
                 await asyncio.wait([self._transfer[1]])
+            await self._reads.close()
 
     async def run_pass(self) -> MaintenanceStatus:
         """Check the pending rounds that are due, and report the status, also every second meanwhile."""
@@ -228,7 +232,9 @@ class Maintenance:
         for round_number in sorted(self._checks.pending, key=lambda n: (retry_times.get(n, 0), n > 0, -n)):
             if not retry_times.get(round_number, 0) <= time.monotonic() < end_time:
                 break
-            await self._maintain_round(round_number, self._progress or progress)
+            is_blocked = round_number in retry_times and self._reads.is_round_blocked(round_number)
+            if not is_blocked or any(blob.round_number == round_number for blob in progress.blobs_in_use):
+                await self._maintain_round(round_number, self._progress or progress)
         # A site that returns needs the report of its last round, so reports are the last data to be evicted for space.
         progress = self._progress or progress
         has_other_work = progress.round_number > progress.ended_round_number or self._transfer is not None
@@ -405,6 +411,7 @@ class Maintenance:
 
     async def _maintain_round(self, round_number: int, progress: PoolProgress) -> None:
         self._checks.start_check()
+        self._reads.start_check(round_number)
         check, start_time = RoundCheck(), time.monotonic()
         quarantined_names = {name for name in self._quarantined_names if name.startswith(f"{round_number}-")}
         inventory = await self._repairer.fetch_inventory(round_number)
@@ -426,11 +433,18 @@ class Maintenance:
             if check.is_repaired:
                 await run_disk_task(self._directory.delete_quarantined_pieces, quarantined_names)
                 self._quarantined_names -= quarantined_names
+        except ReadPendingError:  # The result of the previous check stands.
+            previous = self._checks.pending[round_number]
+            has_failed, last_error = check.has_failed or previous.has_failed, check.error or previous.error
+            check = replace(previous, is_work_left=True, has_failed=has_failed, error=last_error)
+            self._checks.finish_check(round_number, check, 0.0)
+            return
         except RefusalError as error:
             check.is_work_left, check.error = True, str(error)
+        duration_s = max(time.monotonic() - start_time, self._reads.finish_check(round_number))
         retry_delay_s = RETRY_DELAY_FACTOR * listing_time_s * len(self._checks.pending)
         if check.lost_count and any(blob.round_number == round_number for blob in self._unreadable_blobs):
-            retry_delay_s = RETRY_DELAY_FACTOR * (time.monotonic() - start_time)  # Each check reads those blobs.
+            retry_delay_s = RETRY_DELAY_FACTOR * duration_s  # Each check reads those blobs.
         self._checks.finish_check(round_number, check, min(MAX_RETRY_DELAY_S, retry_delay_s))
 
     def _list_pool_blobs(self, progress: PoolProgress) -> set[BlobRef]:
@@ -505,8 +519,18 @@ class Maintenance:
         self, round_number: int, inventory: Inventory, check: RoundCheck
     ) -> set[BlobRef] | None:
         """Return the round's blobs. Without a readable report, repair what the nodes list, and return None."""
+        list_blobs = partial(self._catalog.list_round_blobs, round_number)
+        held_blobs = {blob for blob, holdings in inventory.holdings.items() if count_tolerated_losses(holdings) >= 0}
         try:
-            blobs = await self._catalog.list_round_blobs(round_number)
+            if self._archiver is None or any(blob.kind is BlobKind.RECORD for blob in held_blobs):
+                blobs = await list_blobs()
+            else:
+                blobs = await self._reads.run_read(round_number, ReadKind.REPORT, None, list_blobs, TRANSFER_WAIT_S)
+        except ReadPendingError:
+            held_blobs &= self._progress.blobs_in_use if self._progress else set()
+            is_suspect = round_number in self._checks.suspect_rounds
+            await self._repairer.repair_blobs(held_blobs, inventory, is_suspect, check)
+            raise
         except UnreadableReportError as error:
             if self._repairer.is_blob_lost(error.report, inventory) and not error.may_be_archived:
                 check.lost_count += 1
@@ -527,8 +551,10 @@ class Maintenance:
     ) -> None:
         """Read the blobs whose reads have failed, and drop the corrupt ones from both listings."""
         for blob in [blob for blob in self._unreadable_blobs if blob.round_number == round_number]:
-            if blob in archived_blobs and self._archiver and not await self._archiver.is_object_intact(blob):
-                archived_blobs.remove(blob)
+            if blob in archived_blobs and self._archiver is not None:
+                verify = partial(self._archiver.is_object_intact, blob)
+                if not await self._reads.run_read(round_number, ReadKind.VERIFICATION, blob, verify, TRANSFER_WAIT_S):
+                    archived_blobs.remove(blob)
             if blob in blobs and blob not in archived_blobs:
                 try:
                     await fetch_blob(self._store.peers, blob)
@@ -691,8 +717,11 @@ class Maintenance:
         for blob in blobs:
             if not inventory.holdings[blob]:
                 try:
-                    await self._store.get_local_path(blob)
+                    restore = partial(self._store.get_local_path, blob)
+                    await self._reads.run_read(blob.round_number, ReadKind.WEIGHTS, blob, restore, TRANSFER_WAIT_S)
                     inventory.add_piece(self._directory.node_index, Piece(blob, FULL_COPY))
+                except ReadPendingError:
+                    check.is_work_left = True
                 except RefusalError as error:
                     check.is_work_left, check.error = True, str(error)
 
