@@ -253,11 +253,18 @@ def test_loss_of_16_h264_messages_without_stamps_or_a_pause_is_found(tmp_path):
     assert open_logs(tmp_path).episodes[0].frame_count == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a message of this size can have several layouts")
-def test_nv12_planes_with_nonzero_padding_are_located():
+SEVERAL_LAYOUTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bytes are valid in two layouts")
+
+
+@pytest.mark.parametrize(
+    "padding",
+    [{"constant_values": 128}, {"mode": "edge"}, pytest.param({"mode": "wrap"}, marks=SEVERAL_LAYOUTS)],
+    ids=["constant", "last_row", "stale_pixels"],
+)
+def test_nv12_planes_with_nonzero_padding_are_located(padding):
     def convert_planes(planes):
         return convert_raw_image({"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"})
 
     luma, chroma = np.split(np.random.default_rng(0).integers(16, 236, (1080, 8), np.uint8), [720])
-    padded_chroma = np.pad(chroma, ((0, 24), (0, 0)), constant_values=128)
+    padded_chroma = np.pad(chroma, ((0, 24), (0, 0)), **padding)
     np.testing.assert_array_equal(convert_planes([luma, padded_chroma]), convert_planes([luma, chroma]))

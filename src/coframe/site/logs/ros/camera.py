@@ -63,6 +63,12 @@ def _find_chroma_start(rows: NDArray[np.uint8], height: int) -> int:
     starts = [start for start in luma_heights if row_count - start in chroma_heights or 3 * start == 2 * row_count]
     # No color has U = V = 0, so such a row is padding.
     starts = [start for start in starts if rows[start : start + chroma_height].any(axis=1).all()] or starts
+
+    def has_uniform_padding(start: int) -> bool:
+        """Drivers fill the padding with one value, or repeat the plane's last row."""
+        return all((padding == padding[:1]).all() for padding in (rows[height:start], rows[start + chroma_height :]))
+
+    starts = list(filter(has_uniform_padding, starts)) or starts
     if row_count * 2 / 3 in starts:
         return row_count * 2 // 3
     if len(starts) != 1:
