@@ -1,0 +1,63 @@
+"""Bags whose messages get their log times in bursts, as from a recorder that polls or stalls."""
+
+import numpy as np
+import pytest
+
+from coframe.site.logs import open_logs
+from coframe.site.logs.clips import ClipReader
+from coframe.site.logs.steps import Step
+from tests.logs.bag_writers import build_twist, list_images, write_mcap
+from tests.logs.indexed_writers import FRAME_SIZE, decode_frame_ids, draw_frames
+
+FRAME_COUNT = 140
+
+
+def write_bursts(directory, burst_indices, burst_period_ms, has_regular_commands=False):
+    """The camera runs at 35 fps. Frame i is logged in burst `burst_indices[i]`, and the command at its capture is i."""
+    frame_ids = np.arange(FRAME_COUNT)
+    times_ms = burst_period_ms * (burst_indices + 1) + frame_ids - np.searchsorted(burst_indices, burst_indices)
+    command_times_ms = frame_ids * 1000 / 35 if has_regular_commands else times_ms
+    messages = [build_twist(time_ms, index) for index, time_ms in enumerate(command_times_ms.tolist())]
+    for frame, time_ms in zip(draw_frames(frame_ids), times_ms.tolist(), strict=True):
+        messages += list_images([frame], start_ms=time_ms)
+    write_mcap(directory, messages)
+
+
+def read_steps(directory, frame_stride):
+    """Return each step's length in frames, and the error of its action."""
+    reader = ClipReader(open_logs(directory), FRAME_SIZE, Step(frame_stride), 1)
+    frame_counts, action_errors = [], []
+    for _, clip in reader.map_clips(reader.read_clip, range(reader.clip_count)):
+        starts, ends = decode_frame_ids(clip.frames[0])[clip.windows.T]
+        frame_counts.extend(ends - starts)
+        action_errors.extend(np.abs(clip.actions[clip.windows[:, 0], 0] - (starts + ends - 1) / 2))
+    return frame_counts, action_errors
+
+
+@pytest.mark.parametrize("frame_stride", [3, 4, 7])
+def test_step_does_not_end_at_another_frame_of_a_burst(tmp_path, frame_stride):
+    write_bursts(tmp_path, np.arange(FRAME_COUNT) * 2 // 7, 100)
+    assert set(read_steps(tmp_path, frame_stride)[0]) <= {frame_stride}
+
+
+@pytest.mark.parametrize("burst_size", [2, 3])
+def test_steps_of_whole_bursts_are_read(tmp_path, burst_size):
+    write_bursts(tmp_path, np.arange(FRAME_COUNT) // burst_size, burst_size * 1000 / 35)
+    assert read_steps(tmp_path, burst_size)[0].count(burst_size) >= 0.9 * FRAME_COUNT
+
+
+NO_CAPTURE_TIMES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bag has no capture times")
+
+
+@NO_CAPTURE_TIMES
+@pytest.mark.parametrize("has_regular_commands", [False, True])
+def test_true_steps_are_read_between_bursts(tmp_path, has_regular_commands):
+    write_bursts(tmp_path, np.arange(FRAME_COUNT) * 2 // 7, 100, has_regular_commands)
+    frame_counts, action_errors = read_steps(tmp_path, 3)
+    assert set(frame_counts) == {3} and max(action_errors) < 0.5
+
+
+@NO_CAPTURE_TIMES
+def test_steps_of_whole_bursts_have_the_actions_between_the_captures(tmp_path):
+    write_bursts(tmp_path, np.arange(FRAME_COUNT) // 3, 3000 / 35)
+    assert max(read_steps(tmp_path, 3)[1]) < 0.5
