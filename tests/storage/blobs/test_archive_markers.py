@@ -63,6 +63,7 @@ async def pool(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setattr(Archiver, "select_share", lambda _, blobs: list(blobs))  # As after TAKEOVER_DELAY_S.
     monkeypatch.setattr("coframe.storage.blobs.maintenance.RETRY_DELAY_FACTOR", 0)
     monkeypatch.setattr("coframe.storage.blobs.maintenance.TRANSFER_WAIT_S", 60.0)
+    monkeypatch.setattr("coframe.storage.blobs.maintenance.PASS_DURATION_S", 60.0)
     create_database(tmp_path / "metadata.sqlite")
     async with AsyncExitStack() as stack:
         stack.push_async_callback((metadata := SqliteStore(tmp_path / "metadata.sqlite")).close)
