@@ -15,4 +15,4 @@ The failure margin and `coframe_node_has_capacity` count the same bytes. In both
 
 **Test.** `tests/storage/blobs/test_round_capacity.py`.
 
-**Cost.** A filling pool stops, or evicts, up to two revisions' size earlier, 186 MB for `full`; with the default reserve, one payload's size. Only one working copy is counted, so on nearly full disks concurrent slow uploads can still get `storage_full` and start again. Nor does the check count the degraded writes of a node that fails after the opening.
+**Cost.** A filling pool stops, or evicts, up to two revisions' size earlier, 186 MB for `full`; with the default reserve, one payload's size. Only one working copy is counted, so on nearly full disks [concurrent slow uploads](bug-concurrent-working-copies.md) can still get `storage_full`. Nor does the check count the degraded writes of a node that fails after the opening.

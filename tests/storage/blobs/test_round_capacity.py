@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from coframe.concurrency.tasks import run_until_first
 from coframe.model.layout import get_parameter_count
 from coframe.node.rounds.opener import Opener, get_site_bytes
+from coframe.protocol.errors import RefusalError
 from coframe.protocol.model_config import DeltaEncoding
 from tests.administration.live_pool import create_definition
+from tests.storage.blobs.store_cluster import PartReader, create_blob, wait_until
 
 
 @pytest.mark.parametrize("encoding", get_args(DeltaEncoding))
@@ -29,3 +31,28 @@ async def test_capacity_includes_the_revision_and_a_working_copy(start_cluster, 
     opener = Opener(runtime, Mock(), Mock(), records, peers, Mock())
     opener._settings, opener._site_names = Mock(), {"north"}
     assert await run_until_first(opener._follow_capacity(), results.get()) is expected
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="journal/bug-concurrent-working-copies.md")
+async def test_concurrent_slow_uploads_fit_on_disks_that_just_pass_the_check(start_cluster):
+    size, count = 1 << 20, 6
+    cluster = await start_cluster(3, capacity_bytes=count * size // 2 + size + 200_000, reserved_bytes=0)
+    store, is_released, tasks = cluster.stores[0], asyncio.Event(), []
+    assert await store.has_capacity(count * size, size)
+
+    async def generate_parts(data: bytes):
+        yield data[:-1]
+        await is_released.wait()
+        yield data[-1:]
+
+    async def start_upload(seed: int) -> None:
+        blob, data = create_blob(size, seed)
+        task = asyncio.create_task(store.receive_upload(blob.digest, blob, 0, PartReader(generate_parts(data))))
+        tasks.append(task)
+        await wait_until(lambda: task.done() or store.working_copies.get_upload_offset(blob.digest) == size - 1)
+
+    for seed in range(count):
+        await start_upload(seed)
+    is_released.set()
+    await asyncio.wait(tasks)
+    await asyncio.gather(*tasks)
