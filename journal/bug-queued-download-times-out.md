@@ -8,8 +8,11 @@
 
 **Fix.** The node sends `102 Processing` while a download waits for its permit, and the client waits for as long as those arrive. The permit's holder gets none, so a node that hangs still times out. Behind a reverse proxy, or on a node of 0.3.0, no interim reply arrives, so the progress of any of the command's downloads also restarts the timeout. A replay's worker processes share that time through a memory file.
 
-**Test.** `tests/site/test_transport.py::test_download_does_not_time_out_while_another_advances`, `::test_download_waits_for_as_long_as_the_node_sends_interim_replies`, `tests/node/test_interim_replies.py::test_queued_download_gets_interim_replies`
+**Second fix.** Behind a reverse proxy, a command still gave up if only another member's downloads filled the queue. A download now names a queue timeout, 3 s by default, in a header that proxies forward. A node that cannot send interim replies answers `202 Accepted` after that long, and the client repeats the request. That neither counts as a failure nor restarts the retry timeout, so a node whose reads hang still times out. It is no refusal, since a proxy may take 503 or 429 for a failed node.
+With nginx 1.31 in front of the download handler and the queue full for 70 s, the client gave up after 31 s before, and now gets the blob.
 
-**Cost.** A queued download stays on its node, even if another is idle. Without interim replies, a command still gives up if only another member's downloads fill the queue.
+**Test.** `tests/site/test_transport.py::test_download_does_not_time_out_while_another_advances`, `::test_download_waits_for_as_long_as_the_node_sends_interim_replies`, `tests/node/test_interim_replies.py::test_queued_download_gets_interim_replies` and `::test_download_behind_a_reverse_proxy_outlasts_a_full_queue`.
 
-**Still open.** That applies behind a reverse proxy, on a node of 0.3.0, and to a client of 0.2.0, which does not name the header in `Connection`. Such a client cannot tell the queue from a hung node. A refusal after a bounded wait would cost it its position in the queue, and was not tried. The expected failure is `tests/site/test_transport.py::test_download_waits_in_a_queue_that_sends_no_interim_replies`.
+**Cost.** A queued download stays on its node, even if another is idle. Behind a proxy it loses its position every 3 s, so it waits for as long as direct clients keep the queue longer than that.
+
+**Still open.** A node of 0.3.0 sends neither reply, and a client of an earlier release asks for no queue timeout. Such a client cannot tell the queue from a hung node, and no change to this release reaches those programs. The expected failure is `tests/site/test_transport.py::test_download_waits_in_a_queue_that_sends_no_interim_replies`.

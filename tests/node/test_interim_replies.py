@@ -5,13 +5,18 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
-from aiohttp.test_utils import make_mocked_request
+from aiohttp import web
+from aiohttp.test_utils import TestServer, make_mocked_request
 
 from coframe.node.api import chain_routes
-from coframe.node.api.interim_replies import INTERIM_REPLY, get_interim_interval
+from coframe.node.api.interim_replies import INTERIM_REPLY, get_interim_interval, get_queue_timeout
 from coframe.node.rate_limits import DownloadQueue
-from coframe.protocol.members import Member
-from coframe.protocol.routing import build_interim_headers
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.members import Member, PoolIdentity
+from coframe.protocol.routing import QUEUE_TIMEOUT_HEADER, build_interim_headers
+from coframe.protocol.signatures import SigningKey
+from coframe.site.credentials import Credentials
+from coframe.site.transport import ClientOptions, PoolClient
 from tests.site.mock_pool import wait_until
 
 
@@ -46,3 +51,47 @@ async def test_queued_download_gets_interim_replies(monkeypatch):
         assert (await download).content_length == 4
         async with context.downloads.acquire_permit(member, 4):
             assert context.runtime.blobs.read_blob.await_count == 1
+
+
+@pytest.mark.parametrize(
+    ("headers", "expected_s"),
+    [
+        ({QUEUE_TIMEOUT_HEADER: "3"}, 3),
+        ({QUEUE_TIMEOUT_HEADER: "3"} | build_interim_headers(3), None),  # It keeps its position in the queue.
+        ({QUEUE_TIMEOUT_HEADER: "0"}, None),
+        ({}, None),  # A client of an earlier release would take the empty reply for the blob.
+    ],
+)
+def test_queue_timeout_applies_only_without_interim_replies(headers, expected_s):
+    assert get_queue_timeout(make_mocked_request("GET", "/", headers=headers)) == expected_s
+
+
+async def test_download_behind_a_reverse_proxy_outlasts_a_full_queue(monkeypatch):
+    monkeypatch.setattr(chain_routes, "authorize_read", AsyncMock())
+    member, context, exchanges = Member("site"), Mock(downloads=DownloadQueue()), []
+    context.runtime.blobs.read_blob = AsyncMock(return_value=memoryview(b"data"))
+
+    async def handle_download(request):
+        return await chain_routes.get_blob(SimpleNamespace(request=request, context=context), member)
+
+    async def handle_readiness(_):
+        return web.Response(text="ready\n")
+
+    async def replace_connection_header(request, send_request):
+        request.headers["Connection"] = "close"  # As nginx does.
+        return await send_request(request)
+
+    application = web.Application()
+    application.router.add_get("/v1/blobs/{kind}/{round_number}/{digest}/{size}", handle_download)
+    application.router.add_get("/ready", handle_readiness)
+    options = ClientOptions(retry_timeout_s=0, observer=exchanges.append, middlewares=[replace_connection_header])
+    async with TestServer(application) as server:
+        key = SigningKey.generate()
+        identity = PoolIdentity(key.public_key, (f"http://127.0.0.1:{server.port}",), None)
+        async with PoolClient(Credentials(identity, member.name, key), options) as client:
+            client.connection.idle_timeout_s = 5.0
+            async with context.downloads.acquire_permit(member, 4):
+                download = asyncio.create_task(client.download_blob(describe_blob(BlobKind.SUBMISSION, 1, b"data")))
+                await wait_until(lambda: download.done() or len(exchanges) >= 6)
+            assert await download == b"data"
+    assert [exchange.status for exchange in exchanges] == [202] * (len(exchanges) - 1) + [200]

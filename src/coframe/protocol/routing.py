@@ -9,6 +9,8 @@ AVOID_NODES_HEADER = "Coframe-Avoid-Nodes"
 PREFERRED_NODE_HEADER = "Coframe-Preferred-Node"
 # In a request: whole seconds between the ``102 Processing`` replies that the node sends while the request waits for it.
 INTERIM_INTERVAL_HEADER = "Coframe-Interim-Interval"
+# In a download without interim replies: whole seconds in the node's queue, after which it replies ``202 Accepted``.
+QUEUE_TIMEOUT_HEADER = "Coframe-Queue-Timeout"
 
 
 def build_interim_headers(interval_s: int) -> dict[str, str]:

@@ -18,7 +18,12 @@ from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.releases import RELEASE_HEADER, parse_release
 from coframe.protocol.rollback import START_CHECK_HEADER
 from coframe.protocol.rounds import Refusal
-from coframe.protocol.routing import PREFERRED_NODE_HEADER, build_interim_headers, parse_node_indices
+from coframe.protocol.routing import (
+    PREFERRED_NODE_HEADER,
+    QUEUE_TIMEOUT_HEADER,
+    build_interim_headers,
+    parse_node_indices,
+)
 from coframe.site.credentials import Credentials
 from coframe.site.http_session import NETWORK_ERRORS, create_session, transport_observer
 from coframe.site.link import CHUNK_DURATION_S, MAX_TLS_CHUNK_BYTES
@@ -34,6 +39,7 @@ ATTEMPTS_PER_CHALLENGE = 4  # The idle timeout is at most the challenge timeout 
 MAX_REPLY_BYTES = 64 << 20
 MAX_INLINE_BODY_BYTES = 16 << 10
 INITIAL_CHUNK_BYTES = 1 << 16
+REQUEUE_DELAY_S = 0.05
 SOCKET_BUFFER_BYTES = 8 << 20  # The kernels can accept this much of an upload to a node that is paused.
 CLOCK_ADVICE = "Check this machine's clock, by which the node's certificate is not valid now."
 _CERTIFICATE_TIME_ERROR_CODES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
@@ -100,6 +106,13 @@ class Attempt:
 
     async def send_request(self, request: Request) -> Any:
         """Return the decoded reply, or None if it is empty. Raises ``RefusalError`` for an error reply."""
+        while True:
+            exchange = await self._send_once(request)
+            if not self.is_download or exchange.status != HTTPStatus.ACCEPTED:
+                return exchange.reply
+            await asyncio.sleep(REQUEUE_DELAY_S)  # The node's queue is full, which is no failure.
+
+    async def _send_once(self, request: Request) -> Exchange:
         exchange = Exchange(self.node_index, request.method, request.target, request.message, time.monotonic())
         self.tcp_socket = self._transport = None
         self.is_download = request.receive_chunk is not None
@@ -121,7 +134,7 @@ class Attempt:
             exchange.ended_at = time.monotonic()
             if self._client.options.observer is not None:
                 self._client.options.observer(exchange)
-        return exchange.reply
+        return exchange
 
     def drop_unsent_bytes(self) -> None:
         if self._transport is not None and self.upload_duration_s:
@@ -137,7 +150,9 @@ class Attempt:
         body_hash = (request.body_hash or hash_bytes(body)) if is_signed else None
         claim = RequestClaim(credentials.identity.public_key, request.method, request.target, body_hash)
         headers = {"Authorization": build_authorization(credentials.key, claim)}
-        headers |= build_interim_headers(max(1, int(self._client.idle_timeout_s / 3)))
+        headers |= build_interim_headers(interval_s := max(1, int(self._client.idle_timeout_s / 3)))
+        if self.is_download:
+            headers[QUEUE_TIMEOUT_HEADER] = str(interval_s)
         if request.range_start:
             headers["Range"] = f"bytes={request.range_start}-"
         data: bytes | AsyncIterator[memoryview] | None
@@ -194,6 +209,8 @@ class Attempt:
     async def _read_reply(self, request: Request, response: aiohttp.ClientResponse, exchange: Exchange) -> None:
         is_success = 200 <= response.status < 300
         if is_success and request.receive_chunk is not None:
+            if response.status == HTTPStatus.ACCEPTED:
+                return
             if request.range_start and response.status != 206:
                 raise UnavailableError(f"the reply to a Range request has status {response.status}, expected 206")
             await self._read_chunks(response, request.receive_chunk, exchange, is_blob=True)

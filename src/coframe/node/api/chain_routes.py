@@ -1,7 +1,9 @@
 """Endpoints that read the chain and its blobs. Headers are signed as they are served, so only after they commit."""
 
+import asyncio
 from contextlib import AsyncExitStack
 from functools import partial
+from http import HTTPStatus
 
 import msgspec
 from aiohttp import web
@@ -9,7 +11,7 @@ from aiohttp import web
 from coframe.node.api import rollback_routes
 from coframe.node.api.blob_access import authorize_read
 from coframe.node.api.calls import ANY_ROLE, Call, Route
-from coframe.node.api.interim_replies import wait_with_interim_replies
+from coframe.node.api.interim_replies import get_queue_timeout, wait_with_interim_replies
 from coframe.node.http_buffers import send_buffer
 from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import MAX_PAGE_SIZE, NextRound
@@ -81,7 +83,11 @@ async def get_blob(call: Call, member: Member) -> web.StreamResponse:
     async with AsyncExitStack() as stack:
         # The client waits for as long as interim replies arrive, so the read, which can hang, sends none.
         permit = call.context.downloads.acquire_permit(member, blob.size)
-        await wait_with_interim_replies(call.request, stack.enter_async_context(permit))
+        try:
+            async with asyncio.timeout(get_queue_timeout(call.request)):
+                await wait_with_interim_replies(call.request, stack.enter_async_context(permit))
+        except TimeoutError:
+            return web.Response(status=HTTPStatus.ACCEPTED, headers={"Cache-Control": "no-store"})
         return await _send_range(call, await blobs.read_blob(blob), MIN_DOWNLOAD_BYTES_PER_S)
 
 

@@ -8,7 +8,7 @@ from collections.abc import Awaitable
 from aiohttp import web
 
 from coframe.concurrency.tasks import run_until_first
-from coframe.protocol.routing import INTERIM_INTERVAL_HEADER
+from coframe.protocol.routing import INTERIM_INTERVAL_HEADER, QUEUE_TIMEOUT_HEADER
 
 INTERIM_REPLY = b"HTTP/1.1 102 Processing\r\n\r\n"
 POLL_INTERVAL_S = 0.5
@@ -19,6 +19,12 @@ def get_interim_interval(request: web.Request) -> int | None:
     is_direct = INTERIM_INTERVAL_HEADER.lower() in request.headers.get("Connection", "").lower()
     interval = request.headers.get(INTERIM_INTERVAL_HEADER, "")
     return int(interval) if is_direct and re.fullmatch("[1-9][0-9]?", interval) else None
+
+
+def get_queue_timeout(request: web.Request) -> int | None:
+    """Return for how many seconds a download may wait for its permit, or None if it has no limit."""
+    timeout = request.headers.get(QUEUE_TIMEOUT_HEADER, "")
+    return int(timeout) if get_interim_interval(request) is None and re.fullmatch("[1-9][0-9]?", timeout) else None
 
 
 class InterimReplies:
