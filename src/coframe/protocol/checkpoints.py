@@ -53,6 +53,7 @@ class Checkpoint(Message, frozen=True):
     revisions: tuple[Revision, ...] | UnsetType = UNSET  # The newest headers, which end with the head.
     # For each revoked member that was reinstated before: the generation of its record at the newest reinstatement.
     reinstatement_generations: dict[MemberName, Count] | UnsetType = UNSET
+    restore_ids: tuple[Digest, ...] | UnsetType = UNSET  # Of the finished reconciliations that precede it, sorted.
 
     @property
     def position(self) -> tuple[int, int, int]:

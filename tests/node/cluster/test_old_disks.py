@@ -4,16 +4,19 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from coframe.admin.backup import write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.node.runtime import open_metadata
 from coframe.node.state.ledger import READ_ONLY_KEY, SETTINGS_KEY, STATE_KEY
 from coframe.node.state.start_check import START_CHECK_PREFIX, begin_start_check
 from coframe.node.state.trusted_disks import require_reconciliation
-from coframe.protocol.checkpoints import EncryptedCheckpoint
+from coframe.protocol.checkpoints import EncryptedCheckpoint, decrypt_checkpoint, encrypt_checkpoint
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
+from coframe.protocol.signatures import SigningKey
 from coframe.site import follower
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint, send_checkpoint, update_checkpoint
 from coframe.site.evidence import load_evidence
@@ -21,7 +24,7 @@ from coframe.site.node_addresses import follow_node_urls
 from coframe.site.transport import ClientOptions, PoolClient
 from tests.node.cluster.metadata_cluster import MetadataCluster, wait_for_log, wait_until
 from tests.node.cluster.test_recovery import A, B, C, commit_then_roll_back
-from tests.node.cluster.test_restore import open_next_round, report_heads, run_command
+from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
 
 IGNORE_SOCKETS = shutil.ignore_patterns("*.sock:0")
@@ -218,3 +221,39 @@ async def test_the_override_applies_only_a_revocation_after_the_reinstatement(
         await send_checkpoint(pool.sites["a"].pool, tmp_path)
         revoked_names = [member.name for member in await pool.administrator.list_members() if member.is_revoked]
         assert revoked_names == ["b"] * is_revoked_again
+
+
+@pytest.mark.parametrize("case", ["current_backup", "later_settings", "later_round", "earlier_release"])
+async def test_the_override_on_disks_from_before_a_restore_keeps_a_later_revocation(pool_path, tmp_path, case):
+    """With ``later_settings`` and ``later_round``, the old disks have a write that no member has seen."""
+    async with TrainingPool(pool_path, 3, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "b")
+            await pool.run_round(1)
+            await run_command(pool_path, "revoke", "b")
+            await run_command(pool_path, "reinstate", "b")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            if case == "later_settings":
+                for last_round in (0, 1, 0, 1):
+                    await pool.allow_rounds(last_round)
+            if case == "later_round":
+                await open_next_round(pool, 2)
+        async with restore_cluster(pool) as cluster:
+            await report_heads(pool, "ab")
+            await run_command(cluster.directory, "reconcile")
+            await run_command(cluster.directory, "revoke", "b")
+            await update_checkpoint(pool.administrator, tmp_path)
+        if case == "earlier_release":  # Its restore stores no identifier.
+            key = SigningKey(bytes.fromhex(cluster.get_node_directory(0).load_secrets().signing_key))
+            checkpoint = replace(decrypt_checkpoint(key, load_checkpoint(tmp_path)), restore_ids=UNSET)
+            save_checkpoint(tmp_path, encrypt_checkpoint(key, checkpoint))
+
+        cluster = LocalCluster(pool_path)
+        try:
+            for node_index in (A, B):
+                cluster.start_node(node_index, arguments=["--trust-disk"])
+            await send_checkpoint(pool.sites["a"].pool, tmp_path)
+            await report_heads(pool, "ab")
+            assert "These members are revoked: 'b'." in await run_command(pool_path, "reconcile")
+        finally:
+            await cluster.stop()

@@ -55,6 +55,7 @@ async def _build_checkpoint(context: ApiContext) -> Checkpoint:
         earlier_configs=tuple(await _read_earlier_configs(context, state, settings)),
         revisions=tuple(revisions),
         reinstatement_generations={name: generations[name] for name in revoked_names & generations.keys()},
+        restore_ids=tuple(sorted(await context.ledger.get_restore_ids())) or UNSET,
     )
 
 

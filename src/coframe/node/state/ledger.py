@@ -34,6 +34,7 @@ STATE_KEY = "round"  # This key and the next are watched as prefixes, so no othe
 SETTINGS_KEY = "settings"
 READ_ONLY_KEY = "read_only"  # While it exists no round opens. Its value is the reason, in UTF-8.
 RESTORE_KEY = "restore/state"  # While this key or the next exists, no round opens or ends.
+RESTORE_IDS_KEY = "restore_ids"  # Of the finished reconciliations that precede this state, separated by spaces.
 START_CHECK_KEY = "start_check/id"
 REVERT_ROUND_KEY = "revert_round"  # The newest round that had opened at the latest request for a revert, in decimal.
 MEMBER_PREFIX = "members/"
@@ -369,6 +370,9 @@ class Ledger:
     async def get_reinstatement_generations(self) -> dict[str, int]:
         values = await self._metadata.get_prefix(REINSTATEMENT_PREFIX)
         return {key.removeprefix(REINSTATEMENT_PREFIX): int(value) for key, value in values.items()}
+
+    async def get_restore_ids(self) -> set[str]:
+        return set((await self._metadata.get(RESTORE_IDS_KEY) or b"").decode().split())
 
     async def find_member(self, public_key: str) -> Member | None:
         """Return the member that holds or once held ``public_key``."""

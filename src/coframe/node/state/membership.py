@@ -214,17 +214,20 @@ class Membership:
             ]
         )
 
-    async def adopt_members(self, checkpoint: Checkpoint, is_restored: bool = True) -> None:
-        """Merge a checkpoint's members. In a restored pool, only the administrator changes the readers."""
+    async def adopt_members(self, checkpoint: Checkpoint, is_restored: bool, is_ancestor: bool) -> None:
+        """Merge a checkpoint's members. In a restored pool, only the administrator changes the readers.
+
+        ``is_ancestor`` says that the stored records descend from the checkpoint, so their reinstatements may be later.
+        """
         members = checkpoint.members
-        if not is_restored and (known_generations := checkpoint.reinstatement_generations) is not UNSET:
+        if is_ancestor and (known_generations := checkpoint.reinstatement_generations) is not UNSET:
             generations = await self._ledger.get_reinstatement_generations()
             lifted_names = {name for name, value in generations.items() if value > known_generations.get(name, 0)}
             members = tuple(replace(item, is_revoked=False) if item.name in lifted_names else item for item in members)
 
         def list_updates(current: dict[str, Member]) -> list[Member]:
             readers = {name for name, item in current.items() if item.role != Role.SITE and not item.is_revoked}
-            known = members if is_restored else [_omit_lifted_revocation(current, item) for item in members]
+            known = [_omit_lifted_revocation(current, item) for item in members] if is_ancestor else members
             merged = merge_members(current, known)
             if not is_restored:
                 return list(merged.values())

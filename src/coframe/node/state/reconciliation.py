@@ -19,6 +19,7 @@ from coframe.node.state.ledger import (
     ATTEMPT_PREFIX,
     MEMBERS_PER_TRANSACTION,
     READ_ONLY_KEY,
+    RESTORE_IDS_KEY,
     RESTORE_KEY,
     RESULT_PREFIX,
     REVISION_PREFIX,
@@ -173,6 +174,19 @@ class Reconciliation:
             or (checkpoint is not None and checkpoint.ended_round > round_state.ended_round_number)
         )
 
+    async def _is_ancestor(self, state: RestoreState, checkpoint: Checkpoint) -> bool:
+        """Return whether the trusted disks may descend from ``checkpoint``. No counter orders two separate histories.
+
+        A reconciliation by a release before 0.4.0 stores no identifier, so only a later position shows it.
+        """
+        round_state, settings = (
+            await self._ledger.get_state(),
+            state.backup_settings or await self._ledger.get_settings(),
+        )
+        position = state.backup_opened_round, round_state.ended_round_number, settings.generation or 0
+        known_ids = await self._ledger.get_restore_ids()
+        return checkpoint.position <= position and known_ids.issuperset(checkpoint.restore_ids or ())
+
     async def _is_checkpoint_outdated(self, state: RestoreState) -> bool:
         """Return whether a revocation or a setting may be in neither the backup nor a checkpoint.
 
@@ -264,11 +278,17 @@ class Reconciliation:
             await self._records.store_message(config)
         while True:
             state = await self.require_open_state()
+            has_trusted_disks = await self._has_trusted_disks()
+            is_ancestor = has_trusted_disks and await self._is_ancestor(state, checkpoint)
+            if has_trusted_disks and not is_ancestor and checkpoint.opened_round < state.backup_opened_round:
+                # A restore did not know the disks' newest round, so the checkpoint's revocations may still be later.
+                revoked = replace(checkpoint, members=tuple(item for item in checkpoint.members if item.is_revoked))
+                await membership.adopt_members(revoked, is_restored=False, is_ancestor=False)
             if checkpoint.opened_round < state.members_round:
                 return
             # A newer roster supersedes the members, but not the standings or the configuration.
             if checkpoint.opened_round >= state.get_roster_round():
-                await membership.adopt_members(checkpoint, is_restored=not await self._has_trusted_disks())
+                await membership.adopt_members(checkpoint, is_restored=not has_trusted_disks, is_ancestor=is_ancestor)
             readers = {member.name for member in await self._ledger.list_members() if not member.is_revoked}
             names = {member.name for member in checkpoint.members if member.is_active_administrator} - readers
             updated = replace(state, other_administrators=tuple(sorted(names.union(state.other_administrators or ()))))
@@ -463,7 +483,9 @@ class Reconciliation:
         if checkpoint is not None:  # The checkpoints of this pool must outrank those from before the restore.
             generation = max(settings.generation or 0, checkpoint.settings_generation) + 1
             updated_settings = replace(updated_settings, generation=generation)
-        puts = {SETTINGS_KEY: encode_message(updated_settings)}
+        restore_ids = await self._ledger.get_restore_ids()
+        restore_ids.update([state.restore_id], (checkpoint and checkpoint.restore_ids) or ())
+        puts = {SETTINGS_KEY: encode_message(updated_settings), RESTORE_IDS_KEY: " ".join(sorted(restore_ids)).encode()}
         lost_rounds, prefixes = range(round_state.ended_round_number + 1, state.round_number + 1), [RESTORE_PREFIX]
         # Current disks keep their open round. Without a reason, a concurrent attempt has finished.
         if lost_rounds and await self._ledger.get_read_only_reason() not in (None, TRUSTED_DISKS_REASON):
