@@ -22,8 +22,14 @@ No delay can lower that bound, so a node with a correct clock counts as before.
 **Rejected.** If a node's own measurement always won, a fast clock would open rounds early. Taking a fast node out of service needs a threshold above the 8% by which a time daemon may slew a healthy clock, and smaller errors would remain.
 Adopting only a majority's round time does not help, since any node may close a round.
 
-**Test.** `tests/deterministic/test_clock_rates.py`, `tests/node/test_clock_rates.py`. `test_fast_clock_shortens_no_round_while_the_third_node_is_down` is expected to fail: with one of three nodes down and another's clock at twice the rate, an audit times out after 3.3 s of 6, and the next round opens after 30 s of 60. Two nodes cannot tell which of their clocks is wrong.
+**A second fix, for a tie.** With one of three nodes down and another's clock at twice the rate, an audit still timed out after 3.3 s of 6. The first fix also made the next round open after 30 s of 60; on real nodes, an interval of 40 s took 20 s.
+Two nodes cannot tell which of their clocks is wrong, but the two errors differ: a short round costs honest sites their deltas, and the promises allow a late one. So a node now counts at the lower median of the measured rates, if they are those of a majority.
+It applies that rate to the round's age too. A stopped clock decides no tie, since no rate of the other clock explains it. The correction is at most a factor of 8, or an almost stopped clock would stop the pool.
 
-**Cost.** One optional heartbeat field. A change of the rate counts in full for up to about 2 s of the fast clock. A fast clock is not corrected on a node of an earlier release, or while fewer than a majority of the nodes are slower and answer.
-It then also opens rounds early, which it did not before: with one of 3 real nodes down and another's clock at rate 2, an interval of 40 s took 20 s. Two nodes cannot tell that from a stopped clock on the other one.
+Rejected: the wall clock as the tie-breaker. Linux drives both clocks from one counter and slews them together, so it has the same wrong rate.
+
+**Test.** `tests/deterministic/test_clock_rates.py`, `tests/node/test_clock_rates.py`. One assertion of the latter required the old rule for a tie; it now checks that a lost peer's rate is dropped.
+
+**Cost.** One optional heartbeat field. A change of the rate counts in full for up to about 2 s of the fast clock. A fast clock is not corrected on a node of an earlier release, or beside peers of one.
+In a tie, a slow clock lengthens rounds and intervals by up to 8 times, and a clock that is more than 8 times too fast still shortens them.
 If all nodes with correct clocks restart between two openings, a stopped clock delays that opening by at most one interval.

@@ -57,7 +57,19 @@ def test_clock_rate_of_a_minority_moves_no_transition(node_count, node_indices, 
     assert actual == pytest.approx(expected, abs=TOLERANCE_S)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two nodes cannot tell which of their clocks is wrong")
 def test_fast_clock_shortens_no_round_while_the_third_node_is_down():
     expected = measure_second_round(3, {}, stopped_node_index=2)
     assert measure_second_round(3, {0: 2}, stopped_node_index=2) == pytest.approx(expected, abs=TOLERANCE_S)
+
+
+@pytest.mark.parametrize("node_index", [0, 1])
+def test_stopped_clock_delays_no_round_while_the_third_node_is_down(node_index):
+    expected = measure_second_round(3, {}, stopped_node_index=2)
+    assert measure_second_round(3, {node_index: 0}, stopped_node_index=2) == pytest.approx(expected, abs=TOLERANCE_S)
+
+
+@pytest.mark.parametrize(("node_count", "clock_rates"), [(3, {1: 2}), (3, {0: 1.2}), (5, {0: 2, 1: 2})])
+def test_half_of_the_running_nodes_shorten_no_round(node_count, clock_rates):
+    expected = measure_second_round(node_count, {}, stopped_node_index=2)
+    actual = measure_second_round(node_count, clock_rates, stopped_node_index=2)
+    assert actual == pytest.approx(expected, abs=TOLERANCE_S)

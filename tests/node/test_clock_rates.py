@@ -22,9 +22,16 @@ def test_only_a_majority_of_slower_clocks_lowers_the_factor(peer_rates, expected
     assert measure_rates(*peer_rates).correction_factor == pytest.approx(expected, abs=0.001)
 
 
+@pytest.mark.parametrize(("peer_rate", "expected"), [(2, 1), (0.5, 0.5), (0.125, 0.125), (0.01, 0.125)])
+def test_the_slower_of_two_clocks_counts_up_to_a_bound(peer_rate, expected):
+    assert measure_rates(peer_rate).correction_factor == pytest.approx(expected, abs=0.001)
+
+
 def test_lost_or_rebooted_peer_does_not_count_as_slower():
-    lost, rebooted = measure_rates(0.5, 0.5), measure_rates(0.5, 0.5)
+    lost, rebooted = measure_rates(0.5, 0.25), measure_rates(0.5, 0.5)
     lost.remove_peer(0)
+    assert lost.correction_factor == pytest.approx(0.25, abs=0.001)
+    lost.remove_peer(1)
     rebooted.record_reply(0, 5, 104, 104)
     assert lost.correction_factor == rebooted.correction_factor == 1
 

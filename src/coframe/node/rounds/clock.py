@@ -1,7 +1,7 @@
 """Round time: the seconds since the round opened, without those in which no majority of the nodes worked.
 
 Each node counts its own, and adopts a later time from any peer. So a pause or a restart of a minority, even of each
-node in turn, does not stop it. Each also counts no faster than a majority, so a minority's fast clocks do not
+node in turn, does not stop it. Each also counts at the rate of ``ClockRates``, so a minority's fast clocks do not
 advance it.
 """
 

@@ -1,18 +1,26 @@
 """Compares the rate of this node's monotonic clock with those of its peers."""
 
+from statistics import median_low
+
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 
 MIN_SAMPLE_INTERVAL_S = FAILURE_TIMEOUT_S / 2
+# Without a majority of slower clocks, either side may be wrong. A slow clock then lengthens a round at most 8 times.
+MIN_TIE_FACTOR = 1 / 8
 
 
 class ClockRates:
-    """``correction_factor`` is below 1 only while the clocks of a majority of the nodes are slower than this one's."""
+    """``correction_factor`` is below 1 while at least half of the measured clocks are slower than this node's.
+
+    A tie goes to the slower clocks, since a late round costs no site its delta.
+    """
 
     def __init__(self, majority: int) -> None:
         self.correction_factor = 1.0
         self._majority = majority
         self._samples: dict[int, tuple[int, float]] = {}  # By peer: its clock in ms, and when that reply arrived.
         self._max_rates: dict[int, float] = {}  # By peer: an upper bound of its seconds in one of this node's.
+        self._stopped_nodes: set[int] = set()  # Their last two readings were equal.
 
     def record_reply(self, node_index: int, monotonic_ms: int, sent_at: float, received_at: float) -> None:
         """The peer's two readings enclose the interval between the requests, so no delay can lower its rate."""
@@ -23,13 +31,25 @@ class ClockRates:
         self._samples[node_index] = monotonic_ms, received_at
         # A reboot resets the peer's clock, and its readings are rounded down.
         self._max_rates[node_index] = 1.0 if elapsed_ms < 0 else (elapsed_ms + 1) / 1000 / interval_s
+        if elapsed_ms == 0:
+            self._stopped_nodes.add(node_index)
+        else:
+            self._stopped_nodes.discard(node_index)
         self._update_factor()
 
     def remove_peer(self, node_index: int) -> None:
         self._samples.pop(node_index, None)
         self._max_rates.pop(node_index, None)
+        self._stopped_nodes.discard(node_index)
         self._update_factor()
 
     def _update_factor(self) -> None:
         rates = sorted(rate for rate in self._max_rates.values() if rate < 1)
-        self.correction_factor = rates[self._majority - 1] if len(rates) >= self._majority else 1.0
+        if len(rates) >= self._majority:
+            self.correction_factor = rates[self._majority - 1]
+        elif 1 + len(self._max_rates) < self._majority:
+            self.correction_factor = 1.0
+        else:
+            # No rate of this node's clock makes another appear stopped, so that one is wrong and decides no tie.
+            running = (min(rate, 1.0) for index, rate in self._max_rates.items() if index not in self._stopped_nodes)
+            self.correction_factor = max(MIN_TIE_FACTOR, median_low([1.0, *running]))

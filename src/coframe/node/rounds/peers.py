@@ -268,6 +268,7 @@ class Peers:
             self.clock_rates.remove_peer(node_index)
         else:
             self.clock_rates.record_reply(node_index, reply.monotonic_ms, sent_at, time.monotonic())
+        self._view.correct_clock(self.clock_rates.correction_factor)
         if reply is not None and reply.max_round_age is not UNSET:
             round_number, age_ms = reply.max_round_age
             self._unseen_rounds[node_index] = round_number, sent_at - age_ms / 1000

@@ -29,6 +29,8 @@ class RoundView:
         self._round_unseen_at = -math.inf  # The round had not opened then.
         self._peer_unseen_at = 0, -math.inf  # A round number, and the latest such time that any peer has reported.
         self._majority_unseen_at = 0, -math.inf  # The same for a majority, so no minority's slow clocks can move it.
+        self._clock_excess_s = 0.0  # How far this process's clock has run ahead of the peers' since ``round_seen_at``.
+        self._clock_corrected_at = -math.inf
         self._failed_at = -math.inf
         self._slow_until = -math.inf  # Until then, a pending read shows a slow store and not a node that is cut off.
 
@@ -45,9 +47,9 @@ class RoundView:
     def round_age_s(self) -> float:
         """The time since the newest round opened. What this process or a peer saw bounds the wall clocks' error."""
         now, wall_age_s = time.monotonic(), (get_unix_time_ms() - self.state.opened_at_ms) / 1000
-        # One peer overrules the wall clock, but only a majority overrules this process's monotonic clock.
+        # One peer overrules the wall clock, but only a majority or a measured rate overrules the monotonic clock.
         wall_age_s = min(wall_age_s, now - self._get_unseen_time(*self._peer_unseen_at))
-        return min(max(wall_age_s, now - self.round_seen_at), self.max_round_age_s)
+        return min(max(wall_age_s, now - self.round_seen_at - self._clock_excess_s), self.max_round_age_s)
 
     @property
     def max_round_age_s(self) -> float:
@@ -63,6 +65,12 @@ class RoundView:
         self._peer_unseen_at = max(self._peer_unseen_at, (round_number, latest_first[0]))
         if len(latest_first) >= majority:
             self._majority_unseen_at = max(self._majority_unseen_at, (round_number, latest_first[majority - 1]))
+
+    def correct_clock(self, correction_factor: float) -> None:
+        """Count the time since the previous call at ``correction_factor`` of this process's clock rate."""
+        now, started_at = time.monotonic(), max(self._clock_corrected_at, self.round_seen_at)
+        self._clock_excess_s += (now - started_at) * (1 - correction_factor)
+        self._clock_corrected_at = now
 
     @property
     def contact_age_s(self) -> float:
@@ -99,6 +107,7 @@ class RoundView:
         if state.position > self.state.position:
             if state.round_number > self.state.round_number:
                 self._round_unseen_at, self.round_seen_at = self._current_at, time.monotonic()
+                self._clock_excess_s = 0.0
             self.state = state
             self.changes.notify()
 
