@@ -6,8 +6,11 @@
 
 **Cause.** The command writes both files, and 0.3.0 then replaces only `nodes.json`. `add-node` and `restore` write the hashes too.
 
-**Fix.** `nodes.hashes` also has the generation. A valid node set with a higher one that differs in another field too is an earlier release's write, and the node hashes it again. Damage to one field is refused as before.
+**Fix.** `nodes.hashes` also has the generation. A valid node set with a higher one that differs in another field too is an earlier release's write, and the node hashes it again. Damage to another field is refused as before.
 
-**Test.** `tests/node/cluster/test_start_state.py::test_a_node_set_that_an_earlier_release_saved_without_hashes_is_accepted`.
+A change that 0.3.0 started and cancelled can alter only the generation, which cannot be told from a bit flip, and the node still exited. It now writes back the content that the hashes confirm.
+That is a state that it once had, with the same addresses, so a damaged generation does not spread, and it adopts a real one from the metadata again.
 
-**Cost.** Damage that raises the generation and changes a second field to a valid value passes. A change that 0.3.0 started and cancelled can alter only the generation, which cannot be told from a bit flip; the node then exits and names the file to delete.
+**Test.** `tests/node/cluster/test_start_state.py::test_a_node_set_that_an_earlier_release_saved_without_hashes_is_accepted`, and `test_nodes_start_after_an_earlier_release_has_cancelled_a_change`, which puts back old hashes and does not run 0.3.0. Two earlier assertions expected a refusal of a raised generation; they now expect the hashed content.
+
+**Cost.** Damage that raises the generation and changes a second field to a valid value passes. Writing back the hashed content needs free space.

@@ -167,22 +167,24 @@ def is_node_set_file_intact(node_directory: Path) -> bool:
     return _hash_node_set_file(node_directory).encode() in path.read_bytes()
 
 
-def has_outdated_hashes(node_directory: Path) -> bool:
-    """Return whether a release before 0.4.0, which ignores ``nodes.hashes``, has saved a later node set.
+def recover_node_set(node_directory: Path) -> NodeSet | None:
+    """Return an intact node set for a ``nodes.json`` with a higher generation than ``nodes.hashes``, or else None.
 
-    That has a higher generation and differs in another field too. Damage to one field never has both effects.
+    A release before 0.4.0 ignores ``nodes.hashes``. If another field differs too, it has saved the file, since damage
+    to one field never has both effects. If only the generation differs, it has cancelled a change, or that field is
+    damaged. The hashed generation is then right or outdated, and the node adopts a later one from the metadata.
     """
     hashes = (node_directory / NODE_SET_HASHES_FILE_NAME).read_bytes()
     try:
         node_set = read_node_set(node_directory)
     except IntegrityError:
-        return False
+        return None
     match = re.search(rb"^generation (\d{1,16})$", hashes, re.MULTILINE)
     if match is None or node_set.generation <= int(match[1]):
-        return False
+        return None
     # A crash may have left the content of any generation before the recorded one.
-    candidates = (replace(node_set, generation=number) for number in range(int(match[1]) + 1))
-    return not any(hash_bytes(encode_message(candidate)).encode() in hashes for candidate in candidates)
+    candidates = (replace(node_set, generation=number) for number in range(int(match[1]), -1, -1))
+    return next((item for item in candidates if hash_bytes(encode_message(item)).encode() in hashes), node_set)
 
 
 def save_node_set(node_directory: Path, node_set: NodeSet) -> None:

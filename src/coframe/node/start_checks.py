@@ -12,15 +12,16 @@ from coframe.node.settings import (
     NODE_SET_HASHES_FILE_NAME,
     SETTINGS_FILE_NAME,
     NodeSettings,
-    has_outdated_hashes,
     is_node_set_file_intact,
     read_node_set,
+    recover_node_set,
     save_node_set,
 )
+from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import check_distinct_ports, check_host
 from coframe.protocol.signatures import SigningKey
-from coframe.storage.files import fsync_directory
+from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, write_file_atomically
 from coframe.storage.metadata.sqlite import create_database, delete_database
 
 
@@ -49,9 +50,13 @@ def prepare_stored_state(directory: NodeDirectory) -> None:
     """The caller holds the directory's lock. A node set spreads to every node on which it is the newest."""
     is_restored = directory.initial_records_path.exists()
     is_intact = is_node_set_file_intact(directory.path)
-    if not is_intact and not is_restored and has_outdated_hashes(directory.path):
-        with suppress(OSError):  # On a full disk the node still starts.
-            save_node_set(directory.path, read_node_set(directory.path))
+    if not is_intact and not is_restored and (node_set := recover_node_set(directory.path)) is not None:
+        if node_set != read_node_set(directory.path):
+            # Not ``save_node_set``: it would declare the unconfirmed generation intact until its second write.
+            write_file_atomically(directory.path / NODE_SET_FILE_NAME, encode_message(node_set), PRIVATE_FILE_MODE)
+        else:
+            with suppress(OSError):  # On a full disk the node still starts.
+                save_node_set(directory.path, node_set)
     elif not is_intact:
         path = directory.path / NODE_SET_FILE_NAME
         if not is_restored:

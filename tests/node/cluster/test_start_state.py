@@ -18,10 +18,20 @@ from coframe.node.etcd.log_store import EpochFile, LogStore
 from coframe.node.etcd.write_ahead_log import DATABASE_PATH
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.ownership import CREATOR_FILE_NAME, OWNER_FILE_NAME, ForeignDiskError, claim_data_directory
-from coframe.node.settings import NODE_SET_FILE_NAME, load_settings, read_node_set, save_node_set, save_node_set_hashes
+from coframe.node.runtime import open_metadata
+from coframe.node.settings import (
+    NODE_SET_FILE_NAME,
+    NODE_SET_HASHES_FILE_NAME,
+    load_settings,
+    read_node_set,
+    save_node_set,
+    save_node_set_hashes,
+)
 from coframe.node.start_checks import prepare_stored_state
+from coframe.node.state.node_set import swap_node_set
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.nodes import NodeSet
 from coframe.storage.metadata.sqlite import SqliteStore
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition, wait_for_log, wait_until
 from tests.node.cluster.test_damaged_metadata import make_unreadable
@@ -164,6 +174,9 @@ def test_a_damaged_node_set_is_refused_but_not_an_interrupted_write(directory):
     save_node_set_hashes(directory.path, replace(node_set, generation=2))
     prepare_stored_state(directory)
     (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(replace(node_set, generation=5)))
+    prepare_stored_state(directory)
+    assert read_node_set(directory.path) == replace(node_set, generation=2)
+    (directory.path / NODE_SET_FILE_NAME).write_bytes(encode_message(replace(node_set, generation=0)))
     with pytest.raises(CoframeError, match="is damaged"):
         prepare_stored_state(directory)
 
@@ -177,10 +190,37 @@ def test_a_node_set_that_an_earlier_release_saved_without_hashes_is_accepted(dir
     path.write_bytes(encode_message(later := replace(node_set, generation=3, worker_generation=3)))
     prepare_stored_state(directory)
     assert read_node_set(directory.path) == later
-    for damaged in (replace(later, generation=7), replace(later, worker_generation=7)):
-        path.write_bytes(encode_message(damaged))
-        with pytest.raises(CoframeError, match="is damaged"):
-            prepare_stored_state(directory)
+    path.write_bytes(encode_message(replace(later, generation=7)))
+    prepare_stored_state(directory)
+    assert read_node_set(directory.path) == later
+    path.write_bytes(encode_message(replace(later, worker_generation=7)))
+    with pytest.raises(CoframeError, match="is damaged"):
+        prepare_stored_state(directory)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_nodes_start_after_an_earlier_release_has_cancelled_a_change(pool_path, node_count):
+    """The request and its cancellation change only the generation, and that release does not write the hashes."""
+    async with MetadataCluster(pool_path, node_count) as cluster:
+        paths = [cluster.get_node_directory(index).path for index in range(node_count)]
+        initial = read_node_set(paths[0])
+
+        async def has_node_set(expected: NodeSet) -> bool:
+            return all(read_node_set(path) == expected for path in paths)
+
+        hashed, cancelled = replace(initial, generation=1), replace(initial, generation=3)
+        async with open_metadata(cluster.get_node_directory(0)) as store:
+            assert await swap_node_set(store, initial, hashed)
+            await wait_until(lambda: has_node_set(hashed))
+            hashes = [(path / NODE_SET_HASHES_FILE_NAME).read_bytes() for path in paths]
+            assert await swap_node_set(store, hashed, cancelled)
+            await wait_until(lambda: has_node_set(cancelled))
+        await cluster.stop()
+        for path, content in zip(paths, hashes, strict=True):
+            (path / NODE_SET_HASHES_FILE_NAME).write_bytes(content)
+        cluster.start()
+        await cluster.wait_until_ready()
+        await wait_until(lambda: has_node_set(cancelled))
 
 
 class ResetClock(datetime):
