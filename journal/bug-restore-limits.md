@@ -13,4 +13,12 @@
 | No site supplies a checkpoint | No bug. `reconcile` stops and says what to repeat, and `--keep-members` leaves the pool paused. |
 | Deltas, reports and withheld episodes after the backup are lost | No bug. They were only on the lost majority of the disks, which is outside the promise of a receipt. |
 
+**Why no fix exists for the suspension.** Take two runs with the same backup and opening. In one a site answers its audit correctly, and in the other with a forgery. All nodes' disks are lost right after the verdict's write, before
+any other member has received another byte, and the site deletes its own files. What survives is the same in both, so the restore must treat the site alike. Suspending it would punish the honest one, and every other site of that round.
+The expected failure is the second run.
+
+An earlier copy only moves that instant. If the round's end waited for the sites' copies, the verdict would still exist first, and only on the nodes. If its disclosure waited too, an absent site would delay every refusal,
+and without a majority of honest copies the forger could be the only holder. What the forger gains is one audit without a penalty for each loss of the whole pool; its delta was refused. The same argument holds for a key change
+that reached only the nodes and a member that stays away.
+
 The tests are in `tests/node/cluster/test_reconciliation.py`.

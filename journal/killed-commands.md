@@ -21,6 +21,9 @@ the administrator's checkpoint also had to be a new one. Each sweep ran once, af
 No repetition had a second effect. One kill of `restore` left a temporary copy of `api-ca.pem`, which a repetition now deletes.
 
 The refusal of `remove-node` is deliberate. A further removal is as likely as a repetition, and after exit code 0 its caller would stop nodes that still serve.
+So that sweep's failure is no bug. The killed command's repetition and a new command for a further removal have the same arguments, files and pool state, so any exit code 0 is wrong for one of them:
+it removes two nodes too many, or reports a removal that did not happen. The refusal changes nothing, and names `--nodes 3`, which finishes the first command with exit code 0
+(`tests/administration/test_interrupted_changes.py::test_repeated_cancellation_of_a_growth_names_the_command_that_finishes_it`).
 
 **Limits.** `strace` counts each thread's calls separately, so a kill at a second thread's Nth call is hidden by the first thread's. Only `rotate-certificates` and `remove-node` ran with 3 nodes. No round opened
 between a kill and its repetition, except for `abort`; `tests/administration/test_repeated_commands.py` covers that for `revert`. `configure` did not change the recipe or the validation logs.

@@ -210,3 +210,24 @@ def test_command_that_is_killed_just_before_its_exit_removes_no_further_nodes(tm
     assert len(pool.status.node_set.target) == 3
     nodes.remove_nodes(directory, 1, None, False, True)
     assert len(pool.status.node_set.target) == 1
+
+
+def test_repeated_cancellation_of_a_growth_names_the_command_that_finishes_it(tmp_path, monkeypatch):
+    pool = RecodingPool(directory := tmp_path / "pool", monkeypatch, node_count=3)
+    initial = pool.status.node_set
+    target = (*initial.nodes, allocate_loopback_address(), allocate_loopback_address())
+    pool.status = NodeSetStatus(initial.request_target(target), "waiting for nodes 3 and 4")
+
+    def interrupt_command(*_arguments) -> None:
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(nodes.node_changes, "update_node_sets", interrupt_command)
+        nodes.remove_nodes(directory, None, None, False, True)
+    cancelled = pool.status = replace(pool.status, pending_step=None)
+    with pytest.raises(CoframeError, match="from 5 to 3 nodes, so nothing was changed; give --nodes 3 to finish"):
+        nodes.remove_nodes(directory, None, None, False, True)
+    nodes.remove_nodes(directory, 3, None, False, True)
+    assert pool.status == cancelled
+    assert read_node_set(directory / "node-0") == cancelled.node_set
+    assert cancelled.node_set.target == initial.nodes

@@ -1,6 +1,7 @@
 """Sites learn of a growth without a round, and no change removes the only address that they know."""
 
 import asyncio
+import json
 
 import pytest
 
@@ -10,10 +11,11 @@ from coframe.admin.ports import allocate_loopback_address
 from coframe.node.runtime import open_metadata
 from coframe.node.state.site_releases import RELEASE_PREFIX, SiteRelease
 from coframe.protocol.encoding import encode_message
-from coframe.protocol.errors import RefusalError
+from coframe.protocol.errors import RefusalError, UnavailableError
 from coframe.protocol.status import STATUS_PATH, PoolStatus
-from coframe.site.credentials import load_credentials, save_credentials
+from coframe.site.credentials import CREDENTIALS_FILE_NAME, load_credentials, save_credentials
 from coframe.site.node_addresses import follow_node_urls
+from coframe.site.transport import ClientOptions, PoolClient
 from tests.node.cluster.fault_scenarios import ResizingPool
 from tests.node.cluster.metadata_cluster import wait_until
 from tests.node.cluster.training_pool import TrainingPool
@@ -63,3 +65,32 @@ async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_los
         assert load_credentials(site.store.directory).identity.node_urls == urls
         cluster.kill_node(0)
         await resizing.run_round()
+
+
+@pytest.mark.parametrize(
+    "is_edited",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=UnavailableError, reason="it knows no running node")
+        ),
+    ],
+)
+async def test_a_site_that_was_stopped_during_a_growth_survives_the_loss_of_node_0(pool_path, is_edited):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("running", "stopped")
+        stopped, resizing = pool.sites.pop("stopped"), ResizingPool(pool, cluster)
+        save_credentials(directory := stopped.store.directory, stopped.pool.credentials)
+        await resizing._change_node_count(3)
+        urls = (await node_changes.fetch_node_status(pool.administrator)).node_set.list_api_urls(tls=True)
+        pool.administrator.connection.set_node_urls(urls)
+        cluster.kill_node(0)
+        head = await pool.administrator.get_head()
+        if is_edited:
+            path = directory / CREDENTIALS_FILE_NAME
+            content = json.loads(path.read_text())
+            content["identity"]["node_urls"].append(urls[1])
+            path.write_text(json.dumps(content, indent=2))
+        options = ClientOptions() if is_edited else ClientOptions(retry_timeout_s=0)
+        async with PoolClient(load_credentials(directory), options) as client:
+            assert await client.get_head() == head
