@@ -1,5 +1,6 @@
 """What users stored with a release opens in every later one. Never regenerate an archive or change its hashes."""
 
+from contextlib import closing
 from unittest.mock import patch
 
 import numpy as np
@@ -17,6 +18,8 @@ from coframe.replay.bundle import Bundle
 from coframe.replay.verification import replay_bundle, replay_pool
 from coframe.site.client import SiteClient
 from coframe.site.credentials import load_credentials
+from coframe.site.log_contributor import LogContributor
+from coframe.site.settings import load_settings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.state import SiteStore, read_history
 from coframe.site.transport import PoolClient
@@ -52,6 +55,19 @@ async def test_node_and_site_finish_the_open_round(stored_state):
         await site.run_round()
         assert (await replay_pool(client)).revision_hashes == expected_hashes
         assert hash_message(site.get_head()) == expected_hashes[2]
+
+
+@pytest.mark.parametrize("stored_state", sorted(REVISION_HASHES.keys() - {"v1"}), indirect=True)
+async def test_daemon_accepts_its_own_transcript_of_the_open_round(stored_state):
+    """The daemon's contributor verifies the transcript before its last answer."""
+    directory, expected_hashes = stored_state
+    move_to_free_ports(directory)
+    credentials = load_credentials(directory / "site")
+    (directory / "site" / "site.toml").write_text('data = "logs"\n')
+    with closing(LogContributor(directory / "site", load_settings(directory / "site"))) as contributor:
+        async with LocalCluster(directory / "pool"), SiteClient(directory / "site", credentials, contributor) as site:
+            await site.run_round()
+            assert hash_message(site.get_head()) == expected_hashes[2]
 
 
 @pytest.mark.parametrize("stored_state", ["v1"], indirect=True)

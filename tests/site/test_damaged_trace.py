@@ -1,6 +1,7 @@
 """A site answers its audit although one file of its pending round is damaged."""
 
 import os
+import random
 import shutil
 from contextlib import asynccontextmanager, closing
 
@@ -108,11 +109,30 @@ def test_file_that_the_parity_cannot_restore_is_named(tmp_path, contents, other_
         restore_trace(tmp_path, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=IntegrityError, reason="the parity restores only one file")
-async def test_restarted_site_passes_the_audit_with_two_files_damaged(pool, site_directory):
+@pytest.mark.parametrize("range_count", [2, 3, 4, 5])
+def test_parity_restores_up_to_four_damaged_ranges_at_different_offsets(tmp_path, range_count):
+    generator, segment_size = random.Random(1), 50_000
+    contents = {"current.bin": generator.randbytes(segment_size), "tensors.bin": generator.randbytes(170_000)}
+    for name, content in contents.items():
+        (tmp_path / name).write_bytes(content)
+    save_trace_checksums(tmp_path, 1, 10**7)
+    with (tmp_path / "tensors.bin").open("r+b") as file:
+        for offset in (49_990, 150_000, 70_000, 10_000, 130_000)[:range_count]:
+            file.seek(offset)
+            file.write(bytes(10))
+    assert restore_trace(tmp_path, 1) == (range_count <= 4)
+    assert ((tmp_path / "tensors.bin").read_bytes() == contents["tensors.bin"]) == (range_count <= 4)
+    assert (tmp_path / "current.bin").read_bytes() == contents["current.bin"]
+
+
+LOST_FILES_MARK = pytest.mark.xfail(strict=True, raises=IntegrityError, reason="the parity restores one byte an offset")
+
+
+@pytest.mark.parametrize("damage", ["flip", pytest.param("delete", marks=LOST_FILES_MARK)])
+async def test_restarted_site_passes_the_audit_with_two_files_damaged(pool, site_directory, damage):
     await interrupt_audit(pool, site_directory)
     for name in ("current.bin", "delta.bin"):
-        flip_bit(get_work_directory(site_directory) / "round-1" / name)
+        DAMAGES[damage](get_work_directory(site_directory) / "round-1" / name)
     async with open_site(site_directory) as site:
         submission = await site.load_submission()
         await site.answer_audit(submission, await site.submit(submission))

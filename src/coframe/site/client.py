@@ -57,7 +57,7 @@ class PreparedSubmission:
 
     def compute_answer(self, challenge: Challenge) -> Bytes:
         if self.prover is None:
-            self.prover = self.contributor.create_prover(self.directory)
+            self.prover = self.contributor.create_verifying_prover(self.directory, self.commitment.message)
         return self.prover.answer(challenge.exchange_index, bytes.fromhex(challenge.seed))
 
 

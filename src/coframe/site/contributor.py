@@ -21,7 +21,7 @@ from coframe.model.data import Transitions, TransitionSource
 from coframe.model.step_table import BATCH_SIZE
 from coframe.protocol.encoding import Bytes, derive_bytes
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.rounds import Refusal, RoundRecord
+from coframe.protocol.rounds import Commitment, Refusal, RoundRecord
 
 AVAILABLE_MEMORY_SHARE = 0.85  # The rest is for the site's other work, such as decoding logs.
 
@@ -104,7 +104,11 @@ class Contributor:
         """Store what ``restore_files`` needs, once ``directory`` holds the trace and the payload."""
 
     def restore_files(self, directory: Path) -> None:
-        """Restore a damaged payload. May raise ``IntegrityError``."""
+        """Restore a damaged payload or seed. May raise ``IntegrityError``."""
 
     def create_prover(self, directory: Path) -> AuditResponder:
         return Prover(directory, self.thread_count, self._memory_traces.get(directory))
+
+    def create_verifying_prover(self, directory: Path, commitment: Commitment) -> AuditResponder:
+        """A real site's prover verifies its transcript against ``commitment``. A simulated one may forge it."""
+        return self.create_prover(directory)

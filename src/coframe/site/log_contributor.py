@@ -2,38 +2,50 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
+from coframe.aggregation.payload import parse_payload
 from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
+from coframe.audit.trace_directory import TraceDirectory
+from coframe.audit.transcript import AuditError
+from coframe.formats import get_round_format
 from coframe.model.data import Transitions
 from coframe.model.formats import Int32Array
+from coframe.model.layout import get_parameter_count, split_layers
+from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import Bytes
-from coframe.protocol.errors import CoframeError
+from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.rounds import Commitment
 from coframe.site.action_rotation import map_transitions
 from coframe.site.advice import get_advice
 from coframe.site.background import BackgroundGate
 from coframe.site.contributor import AuditResponder, Contribution, Contributor, TrainingJob
 from coframe.site.local_gates import predict_refusal
-from coframe.site.payload_file import PAYLOAD_FILE_NAME
+from coframe.site.payload_file import PAYLOAD_FILE_NAME, load_payload
 from coframe.site.settings import SiteSettings
 from coframe.site.site_frame import align_to_site_frame
 from coframe.site.site_logs import SiteLogs
 from coframe.site.site_model import SiteModel
 from coframe.site.trace_checksums import (
     STEP_RECORD_FILE_NAMES,
+    FileVersion,
+    find_changed_file,
+    read_file_versions,
     restore_seeds,
     restore_trace,
     save_seed_copy,
     save_trace_checksums,
 )
 
+MAX_ANSWER_ATTEMPT_COUNT = 3
 # A prover with a memory trace opens only these files, besides the seeds.
 _MEMORY_PROVER_FILE_NAMES = ("trace.json", "start_weights.bin", "step_roots.bin", "delta.bin")
 
@@ -48,24 +60,79 @@ class _PrioritizedResponder:
     thread_count: int
     memory_trace: MemoryTrace | None
     suspend_background: Callable[[], AbstractContextManager[None]]
+    commitment: Commitment | None = None  # None omits the verification of the transcript.
     prover: Prover | None = None
     uses_step_records: bool = True
+    file_versions: dict[str, FileVersion] = field(default_factory=dict)  # Before the latest answer.
+    sent_answers: dict[int, Bytes] = field(default_factory=dict)  # By exchange index.
 
     def answer(self, exchange_index: int, seed: bytes) -> Bytes:
+        """Discard an answer if a file changed meanwhile or the transcript fails the audit, and compute it again."""
         with self.suspend_background():
-            # The prover maps the files, so it would also read damage that occurred since the previous answer.
-            has_step_records = restore_trace(self.directory, self.thread_count, self._is_file_needed)
-            if self.prover is None or (self.uses_step_records and not has_step_records):
-                self.uses_step_records = has_step_records
-                self.prover = Prover(
-                    self.directory,
-                    self.thread_count,
-                    self.memory_trace,
-                    uses_step_records=has_step_records,
-                    on_seed_recorded=partial(save_seed_copy, self.directory),
-                )
-            restore_seeds(self.directory)
-            return self.prover.answer(exchange_index, seed)
+            for _ in range(MAX_ANSWER_ATTEMPT_COUNT):
+                prover, failure = self._prepare_prover(), None
+                try:
+                    answer = self._compute_answer(prover, exchange_index, seed)
+                except Exception as error:  # Damaged bytes can cause any error.
+                    failure = error
+                if path := find_changed_file(self.directory, self.thread_count, self.file_versions):
+                    cause = f"{path} changed while answer {exchange_index} was computed"
+                elif failure is None:
+                    self.sent_answers.setdefault(exchange_index, answer)
+                    return answer
+                elif isinstance(failure, AuditError):
+                    cause = f"the trace in {self.directory} was damaged or misread ({failure.message})"
+                    self.memory_trace = None
+                else:
+                    raise failure
+                self.prover = None  # It caches what it has read.
+                logger.warning("an answer was discarded", cause=cause)
+        raise IntegrityError(f"{cause}, so the site does not answer the audit")
+
+    def _prepare_prover(self) -> Prover:
+        # The prover maps the files, so it would also read damage that occurred since the previous answer.
+        has_step_records = restore_trace(self.directory, self.thread_count, self._is_file_needed)
+        if self.uses_step_records and not has_step_records:
+            self.prover, self.uses_step_records = None, False
+        versions = read_file_versions(self.directory, self._is_file_needed)
+        if any(self.file_versions.get(name, new).inode != new.inode for name, new in versions.items()):
+            self.prover = None  # It maps a replaced file, which the checksums no longer cover.
+        self.file_versions = versions
+        restore_seeds(self.directory)
+        self.prover = self.prover or Prover(
+            self.directory,
+            self.thread_count,
+            self.memory_trace,
+            uses_step_records=self.uses_step_records,
+            on_seed_recorded=partial(save_seed_copy, self.directory),
+        )
+        return self.prover
+
+    def _compute_answer(self, prover: Prover, exchange_index: int, seed: bytes) -> Bytes:
+        """Raises ``AuditError`` in place of a last answer with which the pool would take the site for a forger."""
+        files = TraceDirectory(self.directory)
+        if exchange_index != EXCHANGE_COUNT - 1 or self.commitment is None:
+            return prover.answer(exchange_index, seed)
+        files.check_seed_sequence()
+        seeds = files.list_seeds()[:exchange_index]
+        answers = [self.sent_answers.get(index) or prover.answer(index, item) for index, item in enumerate(seeds)]
+        answers.append(prover.answer(exchange_index, seed))
+        self._verify_transcript(files, self.commitment, [*seeds, seed], answers)
+        return answers[-1]
+
+    def _verify_transcript(
+        self, files: TraceDirectory, commitment: Commitment, seeds: list[bytes], answers: list[Bytes]
+    ) -> None:
+        manifest = files.load_manifest()
+        model, recipe, shape = manifest.model, manifest.recipe, (get_parameter_count(manifest.model),)
+        start_layers = split_layers(model, files.map_array("start_weights", np.int32, shape))
+        if "delta.bin" in self.file_versions:
+            delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, shape)
+        else:  # In a round of a release up to 0.3.0, only the payload has a checksum.
+            delta = parse_payload(model, load_payload(self.directory, commitment.payload), recipe).delta
+        claim = start_layers, delta, commitment.trace_root, bytes.fromhex(manifest.context)
+        audit = get_round_format(manifest.version).audit
+        audit.verify_transcript(model, recipe, manifest.policy, *claim, seeds, answers)
 
     def _is_file_needed(self, name: str) -> bool:
         if self.memory_trace is not None:
@@ -121,11 +188,16 @@ class LogContributor(Contributor):
             save_trace_checksums(directory, self.thread_count, int(self._settings.max_disk_gb * 1e9))
 
     def restore_files(self, directory: Path) -> None:
+        restore_seeds(directory)
         restore_trace(directory, self.thread_count, lambda name: name == PAYLOAD_FILE_NAME)
 
     def create_prover(self, directory: Path) -> AuditResponder:
         memory_trace = self._memory_traces.get(directory)
         return _PrioritizedResponder(directory, self.thread_count, memory_trace, self._suspend_background)
+
+    def create_verifying_prover(self, directory: Path, commitment: Commitment) -> AuditResponder:
+        memory_trace = self._memory_traces.get(directory)
+        return _PrioritizedResponder(directory, self.thread_count, memory_trace, self._suspend_background, commitment)
 
     @contextmanager
     def _suspend_background(self) -> Iterator[None]:

@@ -8,8 +8,9 @@ import os
 import shutil
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import combinations
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 import structlog
@@ -26,8 +27,16 @@ PARITY_FILE_NAME = "parity.bin"
 STEP_RECORD_FILE_NAMES = ("tensors.bin", "leaves.bin")  # A prover that trains again needs neither.
 _READ_SIZE = 1 << 22
 _MIN_FREE_SIZE = 1 << 20  # The parity leaves this much for `state.json` and the seeds, which the audit requires.
+_SEED_SIZE = 32
+_BLOCK_SIZE = 4096
+_MAX_DAMAGED_RANGE_COUNT = 4  # A repair hashes the segment once for each subset of the ranges.
 
 logger = structlog.get_logger()
+
+
+class FileVersion(NamedTuple):
+    inode: int
+    modified_at_ns: int
 
 
 class _Segment(Message, frozen=True):
@@ -112,17 +121,40 @@ def _is_intact(directory: Path, segment: _Segment, thread_count: int) -> bool:
         return False
 
 
+def _remove_foreign_errors(directory: Path, damaged: _Segment, content: NDArray[np.uint8], thread_count: int) -> bool:
+    """Remove the errors of other segments from ``content``, the XOR of those and the parity. Return False on failure.
+
+    ``content`` differs from the stored segment wherever any segment is damaged. The digest selects among those ranges.
+    """
+    errors = content.copy()
+    _hash_range(directory / damaged.name, damaged.offset, damaged.size, thread_count, errors)
+    is_damaged = np.maximum.reduceat(errors, np.arange(0, len(errors), _BLOCK_SIZE)) > 0
+    bounds = np.flatnonzero(np.diff(is_damaged, prepend=False, append=False)) * _BLOCK_SIZE
+    ranges = [slice(start, stop) for start, stop in bounds.reshape(-1, 2)]
+    if len(ranges) > _MAX_DAMAGED_RANGE_COUNT:
+        return False
+    for subset in (subset for count in range(1, len(ranges)) for subset in combinations(ranges, count)):
+        for part in subset:
+            content[part] ^= errors[part]
+        if hash_bytes(content.data) == damaged.digest:
+            return True
+        for part in subset:
+            content[part] ^= errors[part]
+    return False
+
+
 def _restore_segment(directory: Path, damaged: _Segment, segments: Iterable[_Segment], thread_count: int) -> bool:
-    """Return False if the parity or another segment is damaged too."""
+    """Return False if the parity or another segment is damaged at the same offsets, or in too many ranges."""
     content, path = np.zeros(damaged.size, np.uint8), directory / damaged.name
     ranges = [(other.name, other.offset, min(other.size, damaged.size)) for other in segments if other != damaged]
     try:
         for name, offset, size in [(PARITY_FILE_NAME, 0, damaged.size), *ranges]:
             _hash_range(directory / name, offset, size, thread_count, content)
+        is_restored = hash_bytes(content.data) == damaged.digest
+        if not is_restored and not _remove_foreign_errors(directory, damaged, content, thread_count):
+            return False
     except OSError as error:
         _raise_unless_damage(error)
-        return False
-    if hash_bytes(content.data) != damaged.digest:
         return False
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, PRIVATE_FILE_MODE), "wb") as file:
         file.seek(damaged.offset)
@@ -157,6 +189,25 @@ def restore_trace(directory: Path, thread_count: int, is_needed: Callable[[str],
     return has_step_records
 
 
+def read_file_versions(directory: Path, is_needed: Callable[[str], bool]) -> dict[str, FileVersion]:
+    """Return the version of each file that has a checksum and whose name satisfies ``is_needed``."""
+    versions = {}
+    for name in filter(is_needed, {segment.name for segment in _load_segments(directory)}):
+        with suppress(FileNotFoundError):
+            status = (directory / name).stat()
+            versions[name] = FileVersion(status.st_ino, status.st_mtime_ns)
+    return versions
+
+
+def find_changed_file(directory: Path, thread_count: int, versions: dict[str, FileVersion]) -> Path | None:
+    """Return a file of ``versions`` that is damaged, or was written since: a write can have been undone."""
+    for segment in _load_segments(directory):
+        if segment.name in versions and not _is_intact(directory, segment, thread_count):
+            return directory / segment.name
+    current_versions = read_file_versions(directory, versions.__contains__)
+    return next((directory / name for name in versions if current_versions.get(name) != versions[name]), None)
+
+
 def save_seed_copy(directory: Path, exchange_index: int, seed: bytes) -> None:
     """The copy is the name of an empty file, which a crash cannot tear and which needs no disk block.
 
@@ -175,10 +226,16 @@ def _read_seed(path: Path) -> bytes | None:
 
 
 def restore_seeds(directory: Path) -> None:
-    """Restore each damaged seed: all later answers depend on it, and the prover must refuse any other."""
+    """Restore each damaged seed: all later answers depend on it, and the prover must refuse any other.
+
+    A seed without a copy, as releases up to 0.3.0 recorded it, gets one.
+    """
     for exchange_index in range(EXCHANGE_COUNT):
         path = directory / f"seed-{exchange_index}"
-        for copy_path in directory.glob(f"{path.name}.*.*"):
+        copy_paths = list(directory.glob(f"{path.name}.*.*"))
+        if not copy_paths and len(seed := _read_seed(path) or b"") == _SEED_SIZE:
+            save_seed_copy(directory, exchange_index, seed)
+        for copy_path in copy_paths:
             try:
                 seed = bytes.fromhex(copy_path.suffixes[0][1:])
             except ValueError:
