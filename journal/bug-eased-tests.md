@@ -9,11 +9,26 @@ IDs: cluster 32 to 38, model 35 to 41. A model that made none of these changes r
 | cluster 34, model 40 | The rolling upgrade | Not lost | Since `1be23b4` each restart still happens while rounds run, and every round must accept all three sites. The timeout of 240 s is below the deadline of 300 s, so a round that waits for a blocked site still fails. One site keeps the default limits and data size. |
 | cluster 35, model 39 | The simulator's checker | Not lost | The rule before `b51c4c9` was wrong: the audit's bounds let `chosen_columns` pass with up to 2.6%, `covariance_jump` with 0.18% and `copied_steps` with 0.003%. Any other forger that passes is a violation. `test_forgers_are_refused_with_a_reason` requires the refusal of all of them, now with fixed challenges. |
 | model 39 | The false mixture entry | Too loose; tightened | Its seeds are fixed. Without the repeated input checks it gave 4 refusals of 16, and passed. It now needs 6, and was seen to fail without them. |
-| cluster 36, model 37 | Rotated sites improve the model | Lost in part; tightened | `066a940` allowed three rounds for a gain of 0.02, when version 2 changed the measured ratio. Two rounds still gain less: the gains are 0.0073, 0.0171 and 0.0271. The test now requires 0.006, 0.015 and 0.025, one for each round. A gain of 0.02 in two rounds is not restored, and nothing promises it. |
+| cluster 36, model 37 | Rotated sites improve the model | Lost in part; restored as an expected failure | `066a940` allowed three rounds for a gain of 0.02, when version 2 changed the measured ratio. Two rounds still gain less: the gains are 0.0073, 0.0171 and 0.0271. The test now requires 0.006, 0.015 and 0.025, one for each round. The original assertion is [back, and fails](#the-gain-in-two-rounds). |
 | cluster 37 | `full-preset-uploads` | The original was wrong | The promise is one pass of the scrubber. 3 GB at 20 MB/s and the pause of 60 s take 210 s, and the workload allowed 180 s. In round 1 no older round can be corrupted, but `test_other_faults_during_audits_lose_no_delta` does that in round 6, with the small preset. Read, not run. |
 | model 38 | `pool explain` names harmful sites | Lost; restored | `862b56b` kept the assertion, but gave each site 20 warehouses, which is easier. It has one warehouse a site again, with fixed secrets. Under about one secret in eight the product misses a site ([explain.md](explain.md#a-flaky-test)). |
-| model 40 | The forgers of format version 1 | Lost; not restored | They need the version 1 prover, which is gone. `tests/release/version1/test_verifier.py` corrupts stored submissions instead. |
+| model 40 | The forgers of format version 1 | Lost; restored | Release 0.2.0 has their prover. In `tests/release/version1/test_forgers.py` it writes the 33 original forgeries and an honest transcript, and the present verifier must name the original check for each. `930a6e5` had also deleted `test_circuits.py` and `test_challenge.py`, which are back with their assertions unchanged. |
 | cluster 38, model 41 | Conditional skips | Lost; fixed | Only the browser's absence failed in CI. See below. |
+
+## The gain in two rounds
+
+`test_rotated_sites_gain_in_two_rounds_what_the_first_release_required` has the workload and the assertions from before `066a940`, as a strict expected failure. One run of each:
+
+| Release | Ratio | At the genesis | Gain of 4 sites in 2 rounds (required: 0.02) | Of 6 sites in 3 rounds |
+|---|---|---|---|---|
+| 0.1.0 | Of latents | 0.618 | 0.0317 | 0.0593 |
+| 0.2.0 | Of features | 0.551 | 0.0169 | |
+| 0.3.0 | Of features | 0.551 | 0.0179 | |
+| 0.4.0 | Of features | 0.551 | 0.0169 | 0.0393 |
+
+The limit was set for the ratio of latents, whose target and divisor the weights can change, and for another model. No release has met it with the ratio of features, and 0.4.0 gains what 0.2.0 did.
+Measuring 0.4.0 in latents does not restore it: its genesis is already at 0.503, and gains 0.010. The last column is the test's first workload, which required 0.05 until `04c4368` reduced the sites of several tests.
+Meeting either limit needs faster learning, from another recipe or other combining rules. That was not tried: such a change must win on seeds that it was not tuned on, not on this test.
 
 ## Skips
 
@@ -41,7 +56,7 @@ A model that had written none of the following commits then read their changes t
 | `697921e` | `count_corrupt_vp9_frames` returns 0 if the logs are refused | Lost; restored | The test of frequent losses between rate changes would have passed without reading a frame. Only the cases that were expected failures before allow a refusal now. |
 | `697921e` | Two VP9 tests use an error-resilient stream | Lost in part; restored | That keeps the rules on times under test, but dropped the original streams. Both kinds run now. |
 | `697921e` | The property test pads the images of bags | Lost in part; restored | The padding draws from the same generator, so every seed gave other faults in all containers but the first, also the seeds that were kept as regressions. The original and the padded workload both run now. |
-| `697921e` | The subsampled shared video gets clip boundaries | Lost; not restored | The reader now leaves out the original video, which was encoded in one piece. Its files equal those of a wrong header, which [was misread](bug-displaced-episodes-in-shared-video.md), and that is worse. A strict expected failure has such a video. |
+| `697921e` | The subsampled shared video gets clip boundaries | The original was wrong; replaced | The reader now leaves out the original video, which was encoded in one piece. Its files equal those of a wrong header, which [was misread](bug-displaced-episodes-in-shared-video.md), and that is worse. A strict expected failure has such a video. Another model built both data sets: the videos and the metadata were equal byte for byte, and the rows differed only in the actions' values. So a reader that passes the original pairs the other's actions with wrong frames. The replacement keeps the original assertion on every frame. |
 | `697921e` | Earlier expected failures are removed or merged | Not lost | Each case is now a passing test, or a parameter of one. |
 | `808f2bc` | Two more seeds and one more expected failure | Not lost | It only adds cases. |
 
