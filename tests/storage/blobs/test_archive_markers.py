@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from coframe.node.state.archives import ARCHIVE_PREFIX, POOL_MARKER_KEY, ArchiveMarkers, encode_archive_url
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import UnavailableError
-from coframe.storage.blobs.archive import MARKER_PREFIX, format_key
+from coframe.storage.blobs.archive import MARKER_PREFIX, S3Archive, format_key
 from coframe.storage.blobs.archiving import Archiver
 from coframe.storage.blobs.maintenance import Maintenance
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
+from tests.storage.blobs.s3_server import S3Server
 
 SIZE = 100_000
 
@@ -174,3 +175,11 @@ async def test_restored_pool_with_a_wrong_archive_on_all_nodes_reports_no_loss(p
     await pool.metadata.transact({}, {}, [ARCHIVE_PREFIX])
     await pool.restart_nodes("bbb")
     assert (await pool.run_passes())[0].lost_count == 0
+
+
+async def test_s3_archive_lists_only_its_own_markers(tmp_path, request):
+    (server := S3Server(tmp_path / "s3")).start()
+    request.addfinalizer(server.stop)
+    archive, other = (S3Archive(server.url + suffix, server.options) for suffix in ("", "-typo"))
+    await archive.write_marker("pool-1")
+    assert (await archive.list_markers(), await other.list_markers()) == ({"pool-1"}, set())
