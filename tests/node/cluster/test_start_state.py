@@ -218,6 +218,8 @@ async def test_nodes_start_after_an_earlier_release_has_cancelled_a_change(pool_
         await cluster.stop()
         for path, content in zip(paths, hashes, strict=True):
             (path / NODE_SET_HASHES_FILE_NAME).write_bytes(content)
+            prepare_stored_state(NodeDirectory(path))  # The nodes of a ``MetadataCluster`` omit this step.
+        assert await has_node_set(hashed)
         cluster.start()
         await cluster.wait_until_ready()
         await wait_until(lambda: has_node_set(cancelled))
