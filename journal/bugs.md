@@ -25,7 +25,9 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | a fix broke `coframe demo` | fixed | [simulated-attackers-decline](bug-simulated-attackers-decline.md) | `system/test_rounds.py`, `administration/test_demo.py` |
 | a lead of the core report | fixed | [evicted-handshake](bug-evicted-handshake.md) | `node/test_connection_guard.py` |
 | alert lead | fixed | [upload-errors-raise-no-alert](bug-upload-errors-raise-no-alert.md) | `administration/test_dashboard_statements.py` |
-| clients review 1 | open in part | [copies-count-toward-held-out-minimum](bug-copies-count-toward-held-out-minimum.md) | `logs/test_duplicate_logs.py` |
+| clients review 1 | fixed | [copies-count-toward-held-out-minimum](bug-copies-count-toward-held-out-minimum.md) | `logs/test_duplicate_logs.py` |
+| clients review 2 | fixed | [camera-rename-ignores-default-camera](bug-camera-rename-ignores-default-camera.md) | `logs/test_camera_rename.py` |
+| clients review 3 | open in part | [reencoded-training-episode-held-out](bug-reencoded-training-episode-held-out.md) | `logs/test_reencoded_copies.py` |
 | clients-c 1 | fixed | [moved-logs-permute-export](bug-moved-logs-permute-export.md) | `site/test_exports.py` |
 | clients-c 2 | fixed | [stale-action-rotation](bug-stale-action-rotation.md) | `site/test_exports.py` |
 | clients-c 3 | fixed | [extra-column-drops-recordings](bug-extra-column-drops-recordings.md) | `logs/test_mixed_logs.py` |
@@ -105,7 +107,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | core-d 3 | fixed in format 4 | [cancelled-revert-replaces-best](bug-cancelled-revert-replaces-best.md) | `administration/test_pending_revert.py`, `node/test_ledger_catalog.py`, `administration/test_revert_records.py` |
 | core-d 4 | open in part | [wrong-monotonic-clock](bug-wrong-monotonic-clock.md) | `deterministic/test_clock_rates.py`, `node/test_clock_rates.py` |
 | core-d lead: stale revert target | fixed in format 4 | [revert-target-counts-as-stale](bug-revert-target-counts-as-stale.md) | `aggregation/test_version4_rounds.py` |
-| core-e 1 | open in part | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
+| core-e 1 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
 | core-e 2 | fixed | [downloads-use-the-reserve](bug-downloads-use-the-reserve.md) | `node/test_download_copies.py`, `storage/blobs/test_uploads.py` |
 | core-e 3 | open in part | [margin-ignores-cut-links](bug-margin-ignores-cut-links.md) | `node/test_links.py`, `node/cluster/test_failure_margin.py` |
 | core-e 4 | fixed | [outage-evicts-local-rounds](bug-outage-evicts-local-rounds.md) | `storage/blobs/test_uploads.py` |
@@ -176,6 +178,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | lead: `whitening` and `validation_limit` | no bug | [whitening-refuses-small-site](bug-whitening-refuses-small-site.md) | None |
 | lead: a bad read-back deletes an archive object | fixed | [archive-object-deleted](bug-archive-object-deleted.md) | `storage/blobs/test_archive_faults.py` |
 | lead: a pending revert's weights | fixed | [archive-reads-fill-disks](bug-archive-reads-fill-disks.md) | `storage/blobs/test_archive_faults.py` |
+| lead: concurrent working copies | open | [concurrent-working-copies](bug-concurrent-working-copies.md) | `storage/blobs/test_round_capacity.py` |
 | lead: disk gauges | fixed | [disk-gauges-ignore-capacity](bug-disk-gauges-ignore-capacity.md) | `node/test_disk_usage.py` |
 | lead: emptied volume | fixed | [false-failure-margin](bug-false-failure-margin.md) | `storage/blobs/test_margin.py`, `node/cluster/test_failure_margin.py`, `administration/test_full_node.py` |
 | lead: eviction during an upgrade | fixed | [reports-evicted-during-upgrade](bug-reports-evicted-during-upgrade.md) | `node/test_ledger_catalog.py` |
@@ -196,6 +199,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | logs 13 | fixed | [slow-download-advice](bug-slow-download-advice.md) | `site/test_local_faults.py` |
 | logs review 1 | fixed | [copy-of-provisional-episode](bug-copy-of-provisional-episode.md) | `logs/test_site_logs.py` |
 | logs review 2 | fixed | [hdf5-checks-refuse-ordinary-files](bug-hdf5-checks-refuse-ordinary-files.md) | `logs/test_recording_selection.py` |
+| logs review 3 | open in part | [frames-logged-in-bursts](bug-frames-logged-in-bursts.md) | `logs/test_frame_bursts.py` |
 | memory error in a stripe's encoding | open in part | [stripe-encoding-error](bug-stripe-encoding-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_version3_rounds.py` |
 | memory error in an evaluation | fixed | [evaluation-memory-error](bug-evaluation-memory-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_confirmed_verdicts.py`, `aggregation/test_changed_loader_inputs.py` |
 | model 1, 4, 14 | open | [audit-sampling](bug-audit-sampling.md) | `known_issues/test_audit_sampling.py`, `audit/test_bounds.py` |
@@ -251,6 +255,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator review 2 | fixed | [repeated-reinstatement](bug-repeated-reinstatement.md) | `administration/test_repeated_commands.py` |
 | operator review 3 | fixed | [round-age-after-restore](bug-round-age-after-restore.md) | `node/cluster/test_restore.py` |
 | operator review 4 | open in part | [wrong-archive-answers-not-found](bug-wrong-archive-answers-not-found.md) | `node/cluster/test_mixed_archives.py` |
+| operator review: false loss | fixed | [wrong-archive-counts-loss](bug-wrong-archive-counts-loss.md) | `node/cluster/test_mixed_archives.py`, `storage/blobs/test_archive_markers.py` |
 | operator-c 1 | fixed | [margin-after-replace-node](bug-margin-after-replace-node.md) | `administration/test_node_replacement.py` |
 | operator-c 2 | fixed | [new-node-has-stale-storage-settings](bug-new-node-has-stale-storage-settings.md) | `administration/test_node_replacement.py`, `node/cluster/test_backup.py` |
 | operator-c 3 | fixed | [repeated-configure-restores-gates](bug-repeated-configure-restores-gates.md) | `administration/test_recipe_change.py` |
