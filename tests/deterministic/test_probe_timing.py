@@ -62,6 +62,10 @@ def test_recovery_probe_does_not_wait_for_a_reference_that_has_become_slow(passe
     assert measure_detection_time(passed_probe_count, queueing_delay_s=0) <= MAX_DETECTION_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three probes of a saturated link each run to a timeout")
 def test_saturated_link_replaces_a_recovered_one_within_a_third_of_the_publication_budget():
     assert measure_detection_time(0, queueing_delay_s=3) <= MAX_DETECTION_S
+
+
+@pytest.mark.parametrize("queueing_delay_s", [0.5, 0.9, 1.5])
+def test_queue_below_the_probe_timeout_delays_no_detection(queueing_delay_s):
+    assert measure_detection_time(0, queueing_delay_s) <= MAX_DETECTION_S

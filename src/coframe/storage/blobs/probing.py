@@ -85,8 +85,10 @@ class PeerProber:
         async def check_node(node_index: int) -> None:
             reference_index = ranking[reference_count - 1]
             first = self._build_comparison(node_index, times[node_index], times[reference_index])
+            # In a bare majority no stripe has a reference, so a publication waits for this result.
+            is_urgent = reference_index in peers.health.get_suspected_nodes()
             with suppress(RefusalError):
-                if await self._confirm_slowness(node_index, reference_index, size_index, first):
+                if await self._confirm_slowness(node_index, reference_index, size_index, first, is_urgent):
                     peers.health.mark_slow(node_index)
                     await recover_references()
 
@@ -124,8 +126,9 @@ class PeerProber:
         return [node_index for node_index in self._peers.list_live_nodes() if node_index not in excluded_nodes]
 
     async def _confirm_slowness(
-        self, node_index: int, reference_index: int, size_index: int, result: Comparison
+        self, node_index: int, reference_index: int, size_index: int, result: Comparison, is_urgent: bool
     ) -> bool:
+        """With ``is_urgent``, a repetition ends once it has failed. The first probe still outlasts a short pause."""
         failure_count = 0
         while (excess_s := result.get_excess(SLOW_TIME_FACTOR)) > UNCLEAR_EXCESS_S:
             if excess_s > CLEAR_EXCESS_S:
@@ -134,10 +137,19 @@ class PeerProber:
                 await asyncio.sleep(CLEAR_EXCESS_S)  # One pause of the peer's process must not fail all repetitions.
             elif (size_index := size_index + 1) == len(PROBE_SIZES):
                 break
-            result = await self._compare_nodes(node_index, reference_index, size_index)
+            result = await self._compare_nodes(node_index, reference_index, size_index, is_urgent)
         return False
 
-    async def _compare_nodes(self, node_index: int, reference_index: int, size_index: int) -> Comparison:
+    async def _compare_nodes(
+        self, node_index: int, reference_index: int, size_index: int, is_urgent: bool
+    ) -> Comparison:
+        if is_urgent:
+            reference_s = await self._measure_probe(reference_index, size_index)
+            max_time_s = MIN_REQUEST_LAG_S - self._build_comparison(node_index, 0, reference_s).get_excess(
+                SLOW_TIME_FACTOR
+            )
+            time_s = await self._measure_probe(node_index, size_index, max_time_s)
+            return self._build_comparison(node_index, time_s, reference_s)
         time_s = await self._measure_probe(node_index, size_index)
         return self._build_comparison(node_index, time_s, await self._measure_probe(reference_index, size_index))
 
