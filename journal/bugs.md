@@ -56,7 +56,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | cluster 7, model 26 | open in part | [restore-limits](bug-restore-limits.md) | `node/cluster/test_reconciliation.py` |
 | cluster 8 | open in part | [old-state-under-restored-node](bug-old-state-under-restored-node.md) | `node/cluster/test_start_state.py` |
 | cluster 9 | open | [running-majority-stays-down](bug-running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
-| cluster 10 | open in part | [slow-minorities](bug-slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
+| cluster 10 | fixed | [slow-minorities](bug-slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
 | cluster 11 | fixed | [slow-minorities](bug-slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
 | cluster 12 | fixed | [slow-minorities](bug-slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
 | cluster 13 | no bug | [slow-minorities](bug-slow-minorities.md) | `deterministic/test_node_faults.py`, `node/test_step_down_rule.py`, `deterministic/test_probe_timing.py` |
@@ -234,7 +234,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | model 39 (mixture entry) | fixed | [eased-tests](bug-eased-tests.md) | In the entry |
 | model 40 (version 1 forgers) | not restored | [eased-tests](bug-eased-tests.md) | In the entry |
 | node-changes 1 | fixed | [move-abandons-needed-disk](bug-move-abandons-needed-disk.md) | `node/cluster/test_failure_margin.py`, `storage/blobs/test_margin.py` |
-| node-changes 2 | fixed | [sites-miss-new-addresses](bug-sites-miss-new-addresses.md) | `node/cluster/test_node_addresses.py` |
+| node-changes 2 | open in part | [sites-miss-new-addresses](bug-sites-miss-new-addresses.md) | `node/cluster/test_node_addresses.py` |
 | node-changes 3 | fixed | [administrators-revoke-each-other](bug-administrators-revoke-each-other.md) | `node/test_member_writes.py` |
 | node-changes 5 | fixed | [late-write-into-recycled-file](bug-late-write-into-recycled-file.md) | `storage/blobs/test_damage.py` |
 | node-changes 7 | fixed | [damaged-update-stripe](bug-damaged-update-stripe.md) | `deterministic/test_node_faults.py` |
@@ -290,6 +290,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
 | repeated commands: enroll | fixed | [overlapping-enrollments](bug-overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
+| restore review: trusted disks | fixed | [trusted-disks-from-before-restore](bug-trusted-disks-from-before-restore.md) | `node/cluster/test_old_disks.py` |
 | revert review 1 | fixed | [cancelled-revert-replaces-best-copy](bug-cancelled-revert-replaces-best-copy.md) | `node/cluster/test_reconciliation.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
 | rounds 3, lead 4 | fixed | [full-disks-upload-limit](bug-full-disks-upload-limit.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
