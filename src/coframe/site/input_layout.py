@@ -16,6 +16,7 @@ from coframe.protocol.encoding import Digest, Message, PositiveCount, encode_mes
 from coframe.protocol.errors import IntegrityError
 from coframe.site.logs import LogOptions, Logs, LogSource
 from coframe.site.logs.logs import get_column_factor
+from coframe.site.logs.naming import find_counterparts
 from coframe.site.logs.reader import Columns
 from coframe.storage.files import PRIVATE_FILE_MODE, read_message_file, write_file_atomically
 
@@ -112,6 +113,23 @@ def load_input_layout(directory: Path, data: Path | None, options: LogOptions, s
     return None
 
 
+def _keep_vector_order(old: VectorLayout, new: VectorLayout, factors: Mapping[str, float]) -> VectorLayout:
+    """Return the columns of ``old`` if each used column of ``new`` is among them in any spelling, or else ``new``."""
+    stored_names = tuple(filter(None, find_counterparts(new.used_names, old.logged_names)))
+    if not new.used_names or len(set(stored_names)) < len(new.used_names):
+        return new
+    # Training selects a factor by the new spelling, and the export must apply the same one.
+    spellings = {
+        stored: name
+        for stored, name in zip(stored_names, new.used_names, strict=True)
+        if get_column_factor(stored, factors) != get_column_factor(name, factors)
+    }
+    logged_names, used_names = (
+        tuple(spellings.get(name, name) for name in names) for names in (old.logged_names, stored_names)
+    )
+    return VectorLayout(logged_names, used_names)
+
+
 def keep_column_order(directory: Path, options: LogOptions, layout: InputLayout) -> InputLayout:
     """Return ``layout`` with the stored columns, so that no rescan, move or unrelated option permutes an export.
 
@@ -121,11 +139,10 @@ def keep_column_order(directory: Path, options: LogOptions, layout: InputLayout)
         return layout
     vectors = (stored.layout.actions, stored.layout.states), (layout.actions, layout.states)
     hashes = stored.naming_hashes, _hash_naming(options, stored.layout)
+    scales = options.action_scale, options.state_scale
     actions, states = (
-        VectorLayout(old.logged_names, new.used_names)
-        if old_hash == new_hash and new.used_names and set(new.used_names) <= set(old.logged_names)
-        else new
-        for old, new, old_hash, new_hash in zip(*vectors, *hashes, strict=True)
+        _keep_vector_order(old, new, factors) if old_hash == new_hash else new
+        for old, new, old_hash, new_hash, factors in zip(*vectors, *hashes, scales, strict=True)
     )
     return InputLayout(layout.cameras, actions, states, layout.frame_stride)
 
@@ -134,9 +151,11 @@ def keep_action_positions(directory: Path, logs: Logs, stem: Stem) -> Logs:
     """Return ``logs`` with the stored order of the action columns, if the pool reads them by position."""
     with suppress(IntegrityError):
         if stem.inputs is None and (stored := _read_stored_layout(directory)) is not None:
-            actions, names = logs.actions, stored.layout.actions.used_names
+            actions, stored_names = logs.actions, stored.layout.actions.used_names
+            names = tuple(dict.fromkeys(filter(None, find_counterparts(stored_names, actions.names))))
             has_same_naming = stored.naming_hashes[0] == _hash_naming(logs.options, stored.layout)[0]
-            if has_same_naming and set(names) in (set(actions.names), set(actions.stored_order)):
+            has_same_columns = set(names) in (set(actions.names), set(actions.stored_order))
+            if has_same_naming and has_same_columns and len(names) == len(stored_names):
                 return replace(logs, actions=actions._replace(names=names, stored_order=actions.stored_order and names))
     return logs
 

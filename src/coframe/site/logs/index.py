@@ -279,11 +279,15 @@ class _IndexBuilder:
                 frozenset(map(normalize_name, item.names)) for item in (recording.actions, recording.states)
             )
 
+        def get_rank(recording: Recording) -> tuple[int, bool]:
+            """Of several spellings of the same columns, prefer one that the scales' patterns match."""
+            return counts[get_inputs(recording)], self._describe_unmatched_scale(recording) is None
+
         counts: Counter[object] = Counter()
         for group in self._groups.values():
             counts[get_inputs(group.example)] += group.recording_count
         examples = (group.example for group in self._groups.values())
-        return max(examples, key=lambda example: (not example.has_measured_action, counts[get_inputs(example)]))
+        return max(examples, key=lambda example: (not example.has_measured_action, *get_rank(example)))
 
     def _check_selection(self) -> None:
         path, findings = self._path, self.findings
@@ -300,7 +304,7 @@ class _IndexBuilder:
                 raise LogError(f"{path} has no readable episode: {cause}")
             raise LogError(f"{path} has no logs, expected {EXPECTED_LOGS}")
 
-    def _check_column_options(self, reference: Recording) -> None:
+    def _describe_unmatched_scale(self, reference: Recording) -> str | None:
         """An option that applies to no column is a typing error."""
         options = self._options
         for option, patterns, candidates in (
@@ -309,12 +313,14 @@ class _IndexBuilder:
         ):
             for pattern in patterns:
                 if not any(is_match(name, pattern) for name in candidates):
-                    raise LogError(f"`{option}` has {pattern!r}, which matches none of: {format_names(candidates)}")
+                    return f"`{option}` has {pattern!r}, which matches none of: {format_names(candidates)}"
+        return None
 
     def build_logs(self) -> Logs:
         self._check_selection()
         reference, findings, rows, formats = self._choose_reference(), self.findings, bytearray(), set()
-        self._check_column_options(reference)
+        if message := self._describe_unmatched_scale(reference):
+            raise LogError(message)
         has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
         has_column_choice = False
         for group in self._groups.values():

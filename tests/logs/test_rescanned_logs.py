@@ -1,0 +1,60 @@
+"""A new, growing or temporarily unreadable recording does not cost a site its other logs or its exports' layout."""
+
+from contextlib import closing
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site.input_layout import adapt_stem
+from coframe.site.logs import LogOptions, open_logs, read_public_data
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import SiteLogs
+from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
+from tests.logs.test_mixed_logs import POOL_CAMERA, write_bag
+
+
+@pytest.fixture(scope="module")
+def stem(tmp_path_factory):
+    write_bag(path := tmp_path_factory.mktemp("public"), "a")
+    return read_public_data(open_logs(path, LogOptions(frame_stride=1)), MODEL_PRESETS["small"])[1]
+
+
+def write_joint_bag(path, joints):
+    generator = np.random.default_rng(1)
+    messages = list_images(generator.integers(1, 256, (60, 4, 4, 3), np.uint8), POOL_CAMERA)
+    for index, values in enumerate(generator.uniform(-1, 1, (60, len(joints)))):
+        messages.append(build_joint_state(100 * index, dict(zip(joints, values, strict=True)), "/arm/commands"))
+    write_mcap(path, messages)
+
+
+def build_export_stem(directory, stem, **options):
+    settings = SiteSettings(directory / "logs", logs=LogOptions(**options))
+    with closing(SiteLogs(directory, settings, is_daemon=True)) as logs:
+        source = logs.select_stem(stem)
+        return adapt_stem(stem, logs.resolve_layout(stem), settings.logs), source.logs.actions.names
+
+
+@pytest.mark.parametrize("action_scale", [{}, {"lift": 2.0}])
+@pytest.mark.parametrize("has_inputs", [True, False])
+def test_recording_with_another_spelling_does_not_permute_the_export(tmp_path, stem, has_inputs, action_scale):
+    stem = stem if has_inputs else replace(stem, inputs=None)
+    write_joint_bag(tmp_path / "logs/b", ("lift", "tilt"))
+    expected, _ = build_export_stem(tmp_path, stem, action_scale=action_scale)
+    write_joint_bag(tmp_path / "logs/a", ("Tilt", "lift_pos"))
+    actual, trained_names = build_export_stem(tmp_path, stem, action_scale=action_scale)
+    assert [name[:4].lower() for name in trained_names] == ["lift", "tilt"]
+    assert actual.inputs == expected.inputs
+    np.testing.assert_array_equal(actual.action_projection, expected.action_projection)
+    np.testing.assert_array_equal(actual.action_scale, expected.action_scale)
+
+
+def test_export_applies_the_scale_of_a_new_spelling_at_the_stored_index(tmp_path, stem):
+    write_joint_bag(tmp_path / "logs/a", ("lift", "tilt"))
+    expected, _ = build_export_stem(tmp_path, stem, action_scale={"lift": 2.0})
+    (tmp_path / "logs/a").rename(tmp_path / "archived")
+    write_joint_bag(tmp_path / "logs/a", ("Tilt", "lift_pos"))
+    actual, _ = build_export_stem(tmp_path, stem, action_scale={"lift_pos": 2.0})
+    np.testing.assert_array_equal(actual.action_projection, expected.action_projection)
+    np.testing.assert_array_equal(actual.action_scale, expected.action_scale)
