@@ -1,8 +1,12 @@
-"""The choice of a socket's congestion control."""
+"""The choice of a socket's congestion control, and the reset of a connection."""
+
+import asyncio
+import socket
 
 import pytest
+import uvloop
 
-from coframe.storage.congestion import replace_bbr
+from coframe.storage.congestion import replace_bbr, reset_connection
 
 
 class FakeSocket:
@@ -32,3 +36,24 @@ def test_only_bbr_is_replaced_by_the_first_allowed_algorithm(default, allowed, e
     connection = FakeSocket(default, allowed)
     replace_bbr(connection)
     assert connection.algorithm == expected
+
+
+def test_a_connection_whose_setup_was_cancelled_can_be_reset():
+    """uvloop then closes the socket, but neither calls ``connection_lost`` nor marks the transport as closing."""
+    transports = []
+
+    async def cancel_setup_and_reset(address):
+        class CancellingProtocol(asyncio.Protocol):
+            def connection_made(self, transport):
+                transport.get_extra_info("socket")
+                transports.append(transport)
+                task.cancel()
+
+        task = asyncio.create_task(asyncio.get_running_loop().create_connection(CancellingProtocol, *address))
+        with pytest.raises(asyncio.CancelledError):
+            await task
+        reset_connection(transports[0])
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uvloop.run(cancel_setup_and_reset(listener.getsockname()))
+    assert transports[0].get_extra_info("socket").fileno() == -1

@@ -34,6 +34,6 @@ def replace_bbr(connection: SocketOptions) -> None:
 def reset_connection(transport: asyncio.Transport) -> None:
     """Close and drop the unsent bytes, which the kernel would otherwise still push through a slow link."""
     if not transport.is_closing():
-        with suppress(OSError):
+        with suppress(OSError, ValueError):  # uvloop raises ValueError after a cancelled create_connection.
             transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
     transport.abort()
