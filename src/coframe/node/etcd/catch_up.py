@@ -36,9 +36,17 @@ async def limit_catch_up_stall(state_directory: Path, timeout_s: float) -> Async
                 timeout.reschedule(loop.time() + timeout_s + 2 * (loop.time() - started_at))
             await asyncio.sleep(timeout_s / POLLS_PER_TIMEOUT)
 
-    async with asyncio.timeout(timeout_s) as timeout:
-        task = asyncio.create_task(extend_timeout())
-        try:
-            yield
-        finally:
-            task.cancel()
+    try:
+        async with asyncio.timeout(timeout_s) as timeout:
+            task = asyncio.create_task(extend_timeout())
+            try:
+                yield
+            finally:
+                task.cancel()
+    except TimeoutError:
+        if not timeout.expired():
+            raise
+        raise TimeoutError(
+            f"this node's new member made no progress for at least {timeout_s:g} s; check the speed of its disk, and "
+            "that each etcd_peer_port is reachable"
+        ) from None

@@ -6,7 +6,8 @@ recovery before the first new write, and the new logs decide any after it.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import NamedTuple, NoReturn
 
 from coframe.node.etcd.guard import Statuses
@@ -23,12 +24,31 @@ from coframe.storage.metadata.gateway import EtcdGateway
 BARRIER_KEY = f"{SUPERVISOR_PREFIX}barrier"
 FOUNDER_PREFIX = f"{SUPERVISOR_PREFIX}founders/"
 NEEDED_FOUNDER_TIMEOUT_S = 4 * MAX_STALL_S
+# Below MAX_STALL_S, since the other founders measure the silence from their last successful poll.
+SLOW_LOG_START_S = MAX_STALL_S / 2
 
 
 class Founding(NamedTuple):
     epoch: int
     run_ids: tuple[str, ...]  # By node. A run takes part in at most one founding.
     records: Mapping[str, bytes] | None = None  # None on all founders but the one that imports them.
+
+
+@contextmanager
+def attribute_failure_to_disk(log_start_s: float) -> Iterator[None]:
+    """Make a failed founding a local failure if ``start_log`` took long, so that the next one does without this node.
+
+    The supervisor answers no status request during ``start_log``, so the other founders may have given up on it.
+    """
+    try:
+        yield
+    except (UnavailableError, TimeoutError) as error:
+        if log_start_s <= SLOW_LOG_START_S:
+            raise
+        raise CoframeError(
+            f"the founding failed after this node took {log_start_s:.0f} s to create its etcd log; check the speed of "
+            f"its disk: {str(error) or repr(error)}"
+        ) from error
 
 
 async def complete_founding(

@@ -3,8 +3,8 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 from typing import NoReturn
 
@@ -16,9 +16,9 @@ from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.agreement import check_agreement, check_evidence, fetch_evidence
 from coframe.node.etcd.catch_up import limit_catch_up_stall
 from coframe.node.etcd.checksum_rollout import can_all_nodes_read_checksums
-from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S
+from coframe.node.etcd.cluster_lock import TAKEOVER_TIMEOUT_S, ClusterLock
 from coframe.node.etcd.defragmentation import defragment_periodically
-from coframe.node.etcd.founding import Founding, complete_founding, raise_on_lost_founder
+from coframe.node.etcd.founding import Founding, attribute_failure_to_disk, complete_founding, raise_on_lost_founder
 from coframe.node.etcd.guard import (
     Action,
     MemberStatus,
@@ -113,6 +113,7 @@ class EtcdMember:
         self._epoch = 0
         self._has_failed = False
         self._retry_delay_s = MIN_RETRY_DELAY_S
+        self._next_rejoin_at = 0.0
 
     async def run(self) -> None:
         await self._start_waiting()
@@ -181,6 +182,8 @@ class EtcdMember:
             problem = self._state.describe_certificate_problem() if action is Action.WAIT else None
             if self._state.has_duplicate:
                 action, problem = Action.WAIT, DUPLICATE_NODE_MESSAGE
+            if action is Action.REJOIN and time.monotonic() < self._next_rejoin_at:
+                action, reason = Action.WAIT, "the last rejoin failed, so other nodes may take the cluster lock first"
             if previous_reason != (previous_reason := problem or reason):
                 (log.error if problem else log.info)("etcd_guard", action=action, reason=problem or reason)
             if action is not Action.WAIT:
@@ -283,13 +286,15 @@ class EtcdMember:
             "joining", state.member.run_id, founder_run_ids=founding.run_ids, last_epoch=founding.epoch
         )
         peer_urls = [state.node_set.nodes[index].etcd_peer_url for index in members]
+        started_at = time.monotonic()
         self._start_log(EpochFile(founding.epoch, is_complete=False))
-        process = await stack.enter_async_context(self._start_etcd(peer_urls, "".join(founding.run_ids)))
-        reach_crash_point(FoundingStep.AFTER_FOUNDER_STARTED)
-        await process.run_while_alive(
-            complete_founding(self._gateway, self._logs, founding, self._settings.node_index, self._has_failed),
-            raise_on_lost_founder(founding, state.poll_nodes),
-        )
+        with attribute_failure_to_disk(time.monotonic() - started_at):
+            process = await stack.enter_async_context(self._start_etcd(peer_urls, "".join(founding.run_ids)))
+            reach_crash_point(FoundingStep.AFTER_FOUNDER_STARTED)
+            await process.run_while_alive(
+                complete_founding(self._gateway, self._logs, founding, self._settings.node_index, self._has_failed),
+                raise_on_lost_founder(founding, state.poll_nodes),
+            )
         log.info("etcd_cluster_founded", epoch=founding.epoch)
         return process
 
@@ -304,6 +309,18 @@ class EtcdMember:
         verification = request_verification(self._state.node_set.nodes[peer_index], self._state.ssl_context)
         if not await run_until_first(verification, raise_on_lost_quorum()):
             raise UnavailableError(f"the database of node {peer_index} is damaged")
+
+    @asynccontextmanager
+    async def _hold_rejoin_lock(self, lock: ClusterLock) -> AsyncIterator[None]:
+        """After an error, the next rejoin is deferred for as long as the lock was held, up to ``MAX_RETRY_DELAY_S``."""
+        # A member change that has timed out can still commit, so after an error the others wait for the expiry.
+        async with lock.hold(releases_after_error=False):
+            acquired_at = time.monotonic()
+            try:
+                yield
+            except Exception:
+                self._next_rejoin_at = time.monotonic() + min(time.monotonic() - acquired_at, MAX_RETRY_DELAY_S)
+                raise
 
     async def _rejoin_cluster(self, stack: AsyncExitStack, statuses: Statuses) -> EtcdProcess:
         state, node_set, own_url = self._state, self._state.node_set, self._settings.address.etcd_peer_url
@@ -321,8 +338,7 @@ class EtcdMember:
             if not state.adopt_node_set(await fetch_node_set(store)):
                 plan_changes(await fetch_voter_urls(gateway), statuses)  # A node that cannot join takes no lock.
                 await pad_log(gateway)
-            # A member change that has timed out can still commit, so after an error the others wait for the expiry.
-            await resources.enter_async_context(changes.lock.hold(releases_after_error=False))
+            await resources.enter_async_context(self._hold_rejoin_lock(changes.lock))
             if state.adopt_node_set(await fetch_node_set(store)) or state.node_set != node_set:
                 raise UnavailableError(f"generation {node_set.generation} of the node set is no longer current")
             epoch = await fetch_epoch(store)
