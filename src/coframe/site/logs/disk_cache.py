@@ -10,6 +10,7 @@ import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -32,6 +33,12 @@ CREATE TABLE IF NOT EXISTS entries (key BLOB NOT NULL UNIQUE, value BLOB NOT NUL
 """
 
 _logger = structlog.get_logger()
+_uncacheable_read_count = ContextVar("uncacheable_read_count", default=0)
+
+
+def mark_read_uncacheable() -> None:
+    """Keep the value that this thread is computing out of the cache, because a read failed for a transient cause."""
+    _uncacheable_read_count.set(_uncacheable_read_count.get() + 1)
 
 
 def derive_key(*parts: object) -> bytes:
@@ -113,8 +120,10 @@ class DiskCache:
                     value: T = pickle.loads(zlib.decompress(entry[KEY_SIZE:]))
                     if is_current(value):
                         return value
+        uncacheable_read_count = _uncacheable_read_count.get()
         value = compute()
-        self._store_value(key, version, value)
+        if _uncacheable_read_count.get() == uncacheable_read_count:
+            self._store_value(key, version, value)
         return value
 
     def _store_value(self, key: bytes, version: bytes, value: Any) -> None:
@@ -175,7 +184,7 @@ def load_or_read(
 ) -> T:
     """Call `read` for `path` and `arguments` again only if one of `files` or of the result's linked files changed.
 
-    An exception is not stored.
+    An exception is not stored, nor is a result during which `mark_read_uncacheable` was called.
     """
     if cache is None:
         return read()

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import h5py
 import numpy as np
 
-from coframe.site.logs.disk_cache import describe_files
+from coframe.site.logs.disk_cache import describe_files, mark_read_uncacheable
 from coframe.site.logs.hdf5_links import iterate_source_files, lacks_storage, list_linked_files, open_file
 from coframe.site.logs.images import convert_to_rgb, decode_image
 from coframe.site.logs.naming import VectorKind, build_sort_key, choose_action_keys, choose_cameras, choose_state_keys
@@ -309,6 +309,8 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
                     linked_paths, problem = list_linked_files(file, keys)
                     recording.linked_paths |= linked_paths
                     if problem:
+                        if linked_paths:  # HDF5 does not report why it cannot open a linked file.
+                            mark_read_uncacheable()
                         raise LogError(f"{path}: episode {name}: {problem}")
                     frame_count = reader.count_frames(group := file[group_name])
                     if recording.linked_paths and (other := read_conventions(group)) != conventions:

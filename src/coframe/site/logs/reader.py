@@ -1,5 +1,7 @@
 """The interface between the index and the reader of each log format."""
 
+import errno
+import sqlite3
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -11,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coframe.protocol.errors import CoframeError
+from coframe.site.logs.disk_cache import mark_read_uncacheable
 
 Frame = NDArray[np.uint8]  # [height, width, 3], RGB
 Values = NDArray[np.float64]
@@ -100,6 +103,14 @@ def describe_lfs_pointer(path: Path) -> str | None:
     return None
 
 
+def _is_system_error(error: Exception) -> bool:
+    """Whether `error` can end without a change of the file, as EACCES, EIO and ESTALE can."""
+    if isinstance(error, OSError) and error.errno is not None:
+        return error.errno != errno.ENOENT
+    # h5py also raises KeyError and RuntimeError for a failed system call.
+    return isinstance(error, MemoryError | sqlite3.OperationalError) or "errno = " in str(error)
+
+
 @contextmanager
 def attribute_errors(path: Path | str) -> Iterator[None]:
     """Report a failure to read `path` as a LogError. The format libraries raise many types on corrupt input."""
@@ -108,4 +119,6 @@ def attribute_errors(path: Path | str) -> Iterator[None]:
     except LogError:
         raise
     except Exception as error:
+        if _is_system_error(error):
+            mark_read_uncacheable()
         raise LogError(describe_lfs_pointer(Path(path)) or f"{path}: {type(error).__name__}: {error}") from error
