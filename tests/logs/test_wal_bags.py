@@ -1,0 +1,73 @@
+"""SQLite bags in WAL mode, whose recorder is another process."""
+
+import subprocess
+import sys
+
+import pytest
+
+from coframe.site.logs import LogError, open_logs
+from coframe.site.logs.ros import sqlite_container
+from tests.logs.bag_writers import build_twist, list_images, write_humble_sqlite
+from tests.logs.writers import create_frames
+
+# Appends the last 10 of 30 frames to the write-ahead log, and closes the file at the end of its input.
+RECORDER = """
+import sqlite3, sys
+database = sqlite3.connect(sys.argv[1])
+rows = database.execute("SELECT * FROM messages WHERE id > 21").fetchall()
+with database:
+    database.execute("DELETE FROM messages WHERE id > 21")
+database.execute("PRAGMA journal_mode = WAL")
+with database:
+    database.executemany("INSERT INTO messages VALUES (?, ?, ?, ?)", rows)
+print(flush=True)
+sys.stdin.read()
+database.close()
+"""
+READER = """
+import sqlite3, sys
+database = sqlite3.connect(f"file:{sys.argv[1]}?mode=ro", uri=True)
+database.execute("SELECT * FROM topics").fetchall()
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def start_script(script, path):
+    process = subprocess.Popen([sys.executable, "-c", script, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert process.stdout.readline() == b"\n"
+    return process
+
+
+@pytest.fixture
+def recorder(tmp_path):
+    path = write_humble_sqlite(tmp_path, [*list_images(create_frames(0, 30)), build_twist(0, 1)])
+    with start_script(RECORDER, path) as process:
+        yield process
+
+
+def test_recorder_checkpoints_when_it_closes_during_a_read(tmp_path, recorder, monkeypatch):
+    def close_recorder(builder, *row, add_message=sqlite_container.BlockBuilder.add_message):
+        if recorder.poll() is None:
+            recorder.communicate()
+        add_message(builder, *row)
+
+    monkeypatch.setattr(sqlite_container.BlockBuilder, "add_message", close_recorder)
+    open_logs(tmp_path)
+    assert [path.name for path in tmp_path.iterdir()] == ["run_0.db3"]
+    assert open_logs(tmp_path).episodes.frame_counts.tolist() == [30]
+
+
+def test_open_bag_is_read_up_to_its_checkpoint(tmp_path, recorder):
+    logs = open_logs(tmp_path)
+    assert len(logs.read_frames(logs.episodes[0], 0, 20, (1, 1))[0]) == logs.episodes[0].frame_count == 20
+    assert any("write-ahead log is not read" in note for note in logs.findings.notes)
+
+
+def test_write_ahead_log_of_a_killed_recorder_is_read_whole_or_not_at_all(tmp_path, recorder):
+    recorder.kill()
+    recorder.wait()
+    logs = open_logs(tmp_path)
+    assert len(logs.read_frames(logs.episodes[0], 0, 30, (1, 1))[0]) == 30
+    with start_script(READER, tmp_path / "run_0.db3"), pytest.raises(LogError, match="write-ahead log of another"):
+        logs.read_frames(logs.episodes[0], 0, 30, (1, 1))
