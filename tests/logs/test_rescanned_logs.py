@@ -1,18 +1,24 @@
 """A new, growing or temporarily unreadable recording does not cost a site its other logs or its exports' layout."""
 
+import errno
+import os
 from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from coframe.audit.disclosure import DisclosureError
 from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.input_layout import adapt_stem
-from coframe.site.logs import LogOptions, open_logs, read_public_data
+from coframe.site.logs import LogOptions, hdf5, lerobot, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
-from coframe.site.site_logs import SiteLogs
+from coframe.site.site_logs import SiteLogs, open_site_logs
+from tests.logs import writers
 from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
 from tests.logs.test_mixed_logs import POOL_CAMERA, write_bag
+from tests.logs.test_site_logs import STEM
 
 
 @pytest.fixture(scope="module")
@@ -58,3 +64,36 @@ def test_export_applies_the_scale_of_a_new_spelling_at_the_stored_index(tmp_path
     actual, _ = build_export_stem(tmp_path, stem, action_scale={"lift_pos": 2.0})
     np.testing.assert_array_equal(actual.action_projection, expected.action_projection)
     np.testing.assert_array_equal(actual.action_scale, expected.action_scale)
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EIO])
+@pytest.mark.parametrize(
+    ("write_logs", "owner", "function_name"),
+    [(writers.write_lerobot_v2, lerobot, "index_video"), (writers.write_robomimic, hdf5._Reader, "count_frames")],
+)
+def test_read_error_is_not_cached(tmp_path, monkeypatch, write_logs, owner, function_name, error_number):
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise OSError(error_number, os.strerror(error_number))
+
+    (settings := SiteSettings(tmp_path / "logs")).data.mkdir()
+    write_logs(settings.data)
+    monkeypatch.setattr(owner, function_name, fail_once)
+    [problem] = open_site_logs(tmp_path, settings).unreadable
+    assert os.strerror(error_number) in problem
+    logs = open_site_logs(tmp_path, settings)
+    assert (logs.unreadable, logs.episode_count) == ([], len(writers.LENGTHS))
+
+
+def test_logs_below_the_minimum_are_indexed_again_for_the_next_round(tmp_path):
+    writers.write_random_logs(tmp_path / "logs/a.hdf5", 1)
+    writers.write_random_logs(path := tmp_path / "logs/b.hdf5", 6, 300, seed=1)
+    content = path.read_bytes()
+    path.write_bytes(content[: len(content) // 2])
+    settings = SiteSettings(path.parent, disclosure=DisclosurePolicy(min_transition_count=1000))
+    with closing(SiteLogs(tmp_path, settings)) as logs:
+        logs.reference = logs.select_stem(STEM).sample_episodes(10, 1, b"")
+        with pytest.raises(DisclosureError, match=r"b\.hdf5.*the logs are too small"):
+            logs.sample_transitions(64, b"")
+        path.write_bytes(content)
+        assert logs.select_stem(STEM).transition_count == 29 + 6 * 299

@@ -232,9 +232,12 @@ class SiteLogs:
         policy = self._settings.disclosure
         try:
             check_transition_count(self._source.transition_count, count, policy)  # Before any decoding.
-        except DisclosureError:
-            if self._source.unassigned_episode_count:  # They may be readable by the next round.
-                self._discard_index()
+        except DisclosureError as error:
+            problems = self._source.logs.unreadable + self._source.logs.findings.missing
+            self._discard_index()  # A file that is unreadable, absent or cut short may be complete by the next round.
+            if problems:
+                cause = f"unreadable or missing episodes or files: {len(problems):,}, such as: {problems[0]}"
+                raise DisclosureError(f"{cause}; without them, {error}") from error
             raise
         cached_count = self._source.fill_cache(get_required_transition_count(policy, count), seed)
         source = self._source

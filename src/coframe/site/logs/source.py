@@ -100,10 +100,6 @@ class LogSource:
         return int(self._is_held_out.sum())
 
     @property
-    def unassigned_episode_count(self) -> int:
-        return int((~self._is_assigned).sum())
-
-    @property
     def cached_bytes(self) -> int:
         return self._buffer.size
 
