@@ -12,12 +12,12 @@ from coframe.audit.disclosure import DisclosureError
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.input_layout import adapt_stem
-from coframe.site.logs import LogOptions, hdf5, lerobot, open_logs, read_public_data
+from coframe.site.logs import LogOptions, MismatchError, hdf5, lerobot, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import SiteLogs, open_site_logs
 from tests.logs import writers
-from tests.logs.bag_writers import build_joint_state, list_images, write_mcap
-from tests.logs.test_mixed_logs import POOL_CAMERA, write_bag
+from tests.logs.bag_writers import build_joint_state, build_twist, list_images, write_mcap
+from tests.logs.test_mixed_logs import POOL_CAMERA, match_site_logs, write_bag
 from tests.logs.test_site_logs import STEM
 
 
@@ -97,3 +97,47 @@ def test_logs_below_the_minimum_are_indexed_again_for_the_next_round(tmp_path):
             logs.sample_transitions(64, b"")
         path.write_bytes(content)
         assert logs.select_stem(STEM).transition_count == 29 + 6 * 299
+
+
+@pytest.mark.parametrize("action_scale", [{}, {"lift": 2.0}])
+@pytest.mark.parametrize("joints", [("lift", "tilt"), ("lift", "tilt", "gripper")])
+def test_bag_with_a_command_that_the_pool_lacks_does_not_cost_the_others(tmp_path, stem, joints, action_scale):
+    write_bag(tmp_path, "a", topics=["/joint_states"], joints=joints)
+    write_mcap(tmp_path / "c", [*list_images(writers.create_frames(0, 20), POOL_CAMERA), build_twist(0, 1)])
+    write_bag(tmp_path, "b", topics=["/joint_states"], joints=joints)
+    logs = match_site_logs(tmp_path, stem, action_scale=action_scale).logs
+    assert (logs.episode_count, logs.actions.keys) == (2, ("/joint_states",))
+    assert "c/run_0.mcap has" in logs.unreadable[0]
+
+
+def test_few_bags_with_joint_states_do_not_replace_commands_with_other_names(tmp_path, stem):
+    write_bag(tmp_path, "a", topics=["/joint_states"])
+    for name in ("b", "c"):
+        write_bag(tmp_path, name, joints=("first", "second"))
+    with pytest.raises(MismatchError, match="set `rename`"):
+        match_site_logs(tmp_path, stem)
+
+
+@pytest.mark.parametrize(("pattern", "expected_names"), [("run_0", ["run_0:0", "run_0:1"]), ("run_0:1", ["run_0:1"])])
+def test_name_of_a_bag_selects_its_episodes_after_a_pause(tmp_path, pattern, expected_names):
+    frames = writers.create_frames(0, 20)
+    messages = [*list_images(frames), *list_images(frames, start_ms=5000), build_twist(0, 1)]
+    for name in ("run_0", "other_0"):
+        write_mcap(tmp_path, messages, name)
+    logs = open_logs(tmp_path, LogOptions(episodes=(pattern,)))
+    assert [episode.name for episode in logs.episodes] == expected_names
+
+
+def test_one_episode_in_a_larger_unit_is_left_out_and_named(tmp_path, stem):
+    for index in range(21):
+        write_bag(tmp_path, str(index), scale=1000 if index == 20 else 1)
+    logs, _, adjustments = match_site_logs(tmp_path, stem)
+    assert logs.episode_count == 20 and "20/run_0.mcap: the action values" in adjustments[-1]
+
+
+@pytest.mark.parametrize("scales", [(57, 8, 6), (57, 57, 1), (57, 1)])
+def test_larger_unit_is_refused_unless_most_episodes_clearly_have_the_unit_of_the_pool(tmp_path, stem, scales):
+    for index, scale in enumerate(scales):
+        write_bag(tmp_path, str(index), scale=scale)
+    with pytest.raises(MismatchError, match="converts degrees to radians"):
+        match_site_logs(tmp_path, stem)

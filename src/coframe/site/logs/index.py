@@ -1,6 +1,7 @@
 """Index the recordings below a path, and reduce them to one set of named columns."""
 
 import importlib
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -198,16 +199,18 @@ class _IndexBuilder:
         self._unselected_count = 0
         self._uses_swap_red_blue = False
 
-    def _is_selected(self, name: str) -> bool:
-        patterns = {pattern for pattern in self._options.episodes if is_match(name, str(pattern))}
+    def _is_selected(self, recording: Recording, name: str) -> bool:
+        """A bag's name selects all of its episodes, which get the suffix :N when the bag gains a second one."""
+        names = {name, re.sub(r":\d+$", "", name)} if recording.format in _BAG_FORMATS else {name}
+        patterns = {pattern for pattern in self._options.episodes if any(is_match(key, str(pattern)) for key in names)}
         self._matched_patterns |= patterns
         return bool(patterns) or not self._options.episodes
 
     def add_recording(self, recording: Recording) -> None:
         findings = self.findings
-        findings.missing += [message for name, message in recording.missing if self._is_selected(name)]
+        findings.missing += [message for name, message in recording.missing if self._is_selected(recording, name)]
         findings.unreadable += [
-            message for name, message in recording.unreadable if not name or self._is_selected(name)
+            message for name, message in recording.unreadable if not name or self._is_selected(recording, name)
         ]
         self._named_problems.update(message for name, message in recording.unreadable if name)
         self._uses_swap_red_blue |= recording.uses_swap_red_blue
@@ -216,7 +219,7 @@ class _IndexBuilder:
         self._cameras |= dict.fromkeys(recording.available_cameras)
         listed_episodes = recording.episodes[: _LISTED_EPISODE_COUNT - len(self._first_names)]
         self._first_names += [episode.name for episode in listed_episodes]
-        episodes = [episode for episode in recording.episodes if self._is_selected(episode.name)]
+        episodes = [episode for episode in recording.episodes if self._is_selected(recording, episode.name)]
         self._unselected_count += len(recording.episodes) - len(episodes)
         if episodes and recording.reader is not None:
             key = (
@@ -271,7 +274,7 @@ class _IndexBuilder:
         used_columns = self._used_columns or (reference.actions, reference.states)
         return all(map(_has_columns, (recording.actions, recording.states), used_columns))
 
-    def _choose_reference(self) -> Recording:
+    def _choose_reference(self, prefer_commands: bool) -> Recording:
         """Prefer commands to joint states, and then the inputs of the most recordings."""
 
         def get_inputs(recording: Recording) -> object:
@@ -286,8 +289,15 @@ class _IndexBuilder:
         counts: Counter[object] = Counter()
         for group in self._groups.values():
             counts[get_inputs(group.example)] += group.recording_count
-        examples = (group.example for group in self._groups.values())
-        return max(examples, key=lambda example: (not example.has_measured_action, *get_rank(example)))
+        examples = [group.example for group in self._groups.values()]
+        preferred = max(examples, key=lambda example: (not example.has_measured_action, *get_rank(example)))
+        common = max(examples, key=lambda example: (*get_rank(example), not example.has_measured_action))
+        # Scales that name only the joints show that the joint states are the intended action.
+        if not prefer_commands or (
+            self._describe_unmatched_scale(preferred) and not self._describe_unmatched_scale(common)
+        ):
+            return common
+        return preferred
 
     def _check_selection(self) -> None:
         path, findings = self._path, self.findings
@@ -316,9 +326,9 @@ class _IndexBuilder:
                     return f"`{option}` has {pattern!r}, which matches none of: {format_names(candidates)}"
         return None
 
-    def build_logs(self) -> Logs:
+    def build_logs(self, prefer_commands: bool) -> Logs:
         self._check_selection()
-        reference, findings, rows, formats = self._choose_reference(), self.findings, bytearray(), set()
+        reference, findings, rows, formats = self._choose_reference(prefer_commands), self.findings, bytearray(), set()
         if message := self._describe_unmatched_scale(reference):
             raise LogError(message)
         has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
@@ -374,8 +384,10 @@ class _IndexBuilder:
             listed_rates = format_names(dict.fromkeys(f"{rate:.3g}" for rate in np.unique(rates.round(1))))
             self.findings.add_note(f"the frame rates differ: fps ({listed_rates}); model steps are cut by time")
         if reference.has_measured_action:
+            has_commands = not all(group.example.has_measured_action for group in self._groups.values())
+            subject = "most recordings" if has_commands else "the logs"
             self.findings.add_note(
-                f"the logs have no command topic, so the action is the measured {reference.actions.keys[0]}"
+                f"{subject} have no command topic, so the action is the measured {reference.actions.keys[0]}"
             )
         if self._options.swap_red_blue is not None and not self._uses_swap_red_blue:
             self.findings.add_note("`swap_red_blue` has no effect, because each camera's format has a channel order")
@@ -391,12 +403,14 @@ def open_logs(
     workers: Workers | None = None,
     index_cache: DiskCache | None = None,
     used_columns: tuple[Columns, Columns] | None = None,
+    prefer_commands: bool = True,
 ) -> Logs:
     """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
 
     Raises LogError if no episode is readable. With `allow_any_camera`, the first of several cameras is the default.
     With `index_cache`, unchanged recordings are not read, and `workers` are not used.
     With `used_columns`, a recording needs only those action and state columns, and not all that most recordings have.
+    Without `prefer_commands`, the default action is that of most recordings, also if it is a joint state.
     """
     options, workers = options or LogOptions(), workers if workers and not index_cache else Workers()
     if not path.exists():
@@ -414,4 +428,4 @@ def open_logs(
             recording_count += bool(result.episodes)
     if choice_errors and len(choice_errors) >= recording_count:  # A few ambiguous recordings do not cost the others.
         raise choice_errors[0]
-    return replace(builder.build_logs(), index_cache=index_cache)
+    return replace(builder.build_logs(prefer_commands), index_cache=index_cache)

@@ -1,6 +1,7 @@
 """Make a site's logs mean what the pool's public logs mean, or name each mismatch and the setting that fixes it."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -21,13 +22,14 @@ from coframe.site.logs.naming import (
     is_equivalent_camera,
     is_same_camera,
 )
-from coframe.site.logs.ranges import describe_flipped_signs, describe_range_mismatch
+from coframe.site.logs.ranges import describe_flipped_signs, describe_range_mismatch, find_unit_ratio
 from coframe.site.logs.reader import Columns, LogError, Values
 from coframe.site.logs.steps import Step
 
 _SAMPLED_SEGMENT_COUNT = 64
 _FRAMES_PER_SEGMENT = 64
 _MAX_LISTED_EPISODE_COUNT = 20
+_UNIT_MARGIN = 4  # Reduces the accepted ratio to the pool's magnitudes from 12 to 3.
 
 
 class MismatchError(LogError):
@@ -67,11 +69,31 @@ def _sample_vectors(logs: Logs) -> tuple[Values, Values]:
     return np.concatenate([item.actions for item in samples]), np.concatenate([item.states for item in samples])
 
 
+def _list_range_mismatches(logs: Logs, inputs: InputSpecification, actions: Values, states: Values) -> list[str]:
+    mismatches = (
+        describe_range_mismatch("action", logs.actions.names, actions, inputs.actions),
+        describe_range_mismatch("state", logs.states.names, states, inputs.states),
+        describe_flipped_signs(logs.actions.names, actions, states, inputs),
+    )
+    return list(filter(None, mismatches))
+
+
+def _has_pool_unit(logs: Logs, inputs: InputSpecification) -> bool:
+    """Whether the values match with a margin, which the slower episodes of logs in a larger unit do not leave."""
+    with suppress(LogError):
+        actions, states = _sample_vectors(logs)
+        vectors = (actions, inputs.actions), (states, inputs.states)
+        ratios = (find_unit_ratio(_UNIT_MARGIN * values, columns) for values, columns in vectors if columns)
+        return all((ratio or 0) < 1 for ratio in ratios) and not _list_range_mismatches(logs, inputs, actions, states)
+    return False
+
+
 class _Matcher:
     def __init__(self, logs: Logs, stem: Stem) -> None:
         self.logs, self._stem = logs, stem
         self.mismatches: list[str] = []
         self.adjustments: list[str] = []
+        self._prefer_commands = True
 
     def select_pool_keys(self, inputs: InputSpecification) -> None:
         """Index the logs again if the pool's cameras or state keys select other data than the options do."""
@@ -95,6 +117,21 @@ class _Matcher:
             self.logs = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
+
+    def select_pool_action(self, inputs: InputSpecification) -> None:
+        """Use the joint states of most recordings if they have the pool's columns, which the others' commands lack."""
+        logs, names = self.logs, tuple(column.name for column in inputs.actions)
+        if (
+            logs.has_column_choice
+            and logs.options.action is None
+            and None in find_counterparts(names, logs.actions.names)
+        ):
+            with suppress(LogError):  # `match_columns` reports the mismatch.
+                indexed = open_logs(
+                    logs.path, logs.options, allow_any_camera=True, index_cache=logs.index_cache, prefer_commands=False
+                )
+                if None not in find_counterparts(names, indexed.actions.names):
+                    self.logs, self._prefer_commands = indexed, False
 
     def check_cameras(self) -> None:
         logs, stem = self.logs, self._stem
@@ -139,7 +176,12 @@ class _Matcher:
         logs, used_columns = self.logs, (self.logs.actions, self.logs.states)
         if logs.has_column_choice and any(len(item.names) < len(item.logged_names) for item in used_columns):
             indexed = open_logs(
-                logs.path, logs.options, allow_any_camera=True, index_cache=logs.index_cache, used_columns=used_columns
+                logs.path,
+                logs.options,
+                allow_any_camera=True,
+                index_cache=logs.index_cache,
+                used_columns=used_columns,
+                prefer_commands=self._prefer_commands,
             )
             self.logs = replace(indexed, actions=logs.actions, states=logs.states)
 
@@ -185,15 +227,10 @@ class _Matcher:
         return step if stride is None else Step.from_stride(stride, period_s)
 
     def check_ranges(self, inputs: InputSpecification) -> None:
-        actions, states = _sample_vectors(self.logs)
-        for mismatch in (
-            describe_range_mismatch("action", self.logs.actions.names, actions, inputs.actions),
-            describe_range_mismatch("state", self.logs.states.names, states, inputs.states),
-            describe_flipped_signs(self.logs.actions.names, actions, states, inputs),
-        ):
-            if mismatch and self.logs.options.check_ranges:
+        for mismatch in _list_range_mismatches(self.logs, inputs, *_sample_vectors(self.logs)):
+            if self.logs.options.check_ranges:
                 self.mismatches.append(f"{mismatch}. If the values are right, set `check_ranges` to false")
-            elif mismatch:
+            else:
                 self.adjustments.append(f"`check_ranges` is false, but {mismatch}")
 
     def exclude_other_units(self, inputs: InputSpecification) -> None:
@@ -208,6 +245,9 @@ class _Matcher:
         messages = [problem.message for problem in problems.values()]
         has_scale = bool(logs.options.action_scale or logs.options.state_scale)
         mismatch_count = sum(has_scale or problem.ratio > 1 for problem in problems.values())
+        remaining = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
+        if self.mismatches and mismatch_count < remaining.episode_count and _has_pool_unit(remaining, inputs):
+            self.mismatches.clear()  # `check_ranges` sampled the episodes that are left out too.
         if self.mismatches or 2 * mismatch_count > logs.episode_count or len(problems) == logs.episode_count:
             self.mismatches.append(
                 f"{summary}, and no scale converts both; select one kind with `data` or `episodes`. "
@@ -216,7 +256,7 @@ class _Matcher:
             return
         self.adjustments.append(f"{summary} or an idle robot, and are left out unless `check_ranges` is false")
         self.adjustments += messages[:_MAX_LISTED_EPISODE_COUNT]
-        self.logs = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
+        self.logs = remaining
 
 
 def exclude_unfit_episodes(logs: Logs, step: Step) -> tuple[Logs, list[str]]:
@@ -247,6 +287,7 @@ def match_logs(logs: Logs, stem: Stem) -> MatchedLogs:
         matcher.logs = replace(matcher.logs, states=matcher.match_columns("state", logs.states, ()))
     else:
         matcher.select_pool_keys(inputs)
+        matcher.select_pool_action(inputs)
         actions = matcher.match_columns("action", matcher.logs.actions, inputs.actions)
         states = matcher.match_columns("state", matcher.logs.states, inputs.states)
         matcher.logs = replace(matcher.logs, actions=actions, states=states)
