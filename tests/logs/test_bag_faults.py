@@ -293,3 +293,16 @@ def test_zero_padding_selects_among_nv12_layouts_of_equal_size(height, row_count
     planes = np.split(np.random.default_rng(0).integers(16, 236, (height * 3 // 2, 8), np.uint8), [height])
     padded = [np.pad(plane, ((0, count - len(plane)), (0, 0))) for plane, count in zip(planes, row_counts, strict=True)]
     np.testing.assert_array_equal(convert_planes(padded), convert_planes(planes))
+
+
+@pytest.mark.parametrize(("chroma_range", "row_counts"), [((128, 129), (736, 368)), ((120, 124), (720, 384))])
+def test_plane_boundary_selects_among_nv12_layouts_with_nonuniform_padding(chroma_range, row_counts):
+    """The first case is a gray image from a decoder: its last chroma rows pass for the other layout's padding."""
+
+    def convert_planes(planes):
+        return convert_raw_image({"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"})
+
+    generator = np.random.default_rng(0)
+    luma = generator.integers(40, 44, (row_counts[0], 8), np.uint8)
+    chroma = generator.integers(*chroma_range, (row_counts[1], 8), np.uint8)
+    np.testing.assert_array_equal(convert_planes([luma, chroma]), convert_planes([luma[:720], chroma[:360]]))

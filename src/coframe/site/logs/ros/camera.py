@@ -23,6 +23,7 @@ _INTERLEAVED_ENCODING = re.compile(r"(rgba?|bgra?|mono(?=8)|bayer_(?:rggb|bggr|g
 # image_transport's subscribers disagree on "compressed rgb8"; see journal/dependency-review.md.
 _UNSETTLED_ORDER = re.compile(r"compressed rgb|^8uc[34]")
 _ALIGNMENTS = (2, 4, 8, 16, 32, 64, 128)
+_MIN_BOUNDARY_RATIO = 4  # The row difference at a chroma plane's start, relative to the largest within the plane.
 _MAX_UNSET_CHROMA = 16
 _YUV_FORMATS = {"uyvy": "uyvy422", "yuyv": "yuyv422", "nv12": "nv12", "nv21": "nv21"}
 
@@ -68,7 +69,13 @@ def _find_chroma_start(rows: NDArray[np.uint8], height: int) -> int:
         """Drivers fill the padding with one value, or repeat the plane's last row."""
         return all((padding == padding[:1]).all() for padding in (rows[height:start], rows[start + chroma_height :]))
 
-    starts = list(filter(has_uniform_padding, starts)) or starts
+    def is_plane_boundary(start: int) -> bool:
+        """A decoder's padding is not uniform, and the last chroma rows of a gray image are."""
+        differences = np.abs(np.diff(rows[start - 1 : start + chroma_height].astype(np.int16), axis=0)).sum(axis=1)
+        return bool(differences[0] > _MIN_BOUNDARY_RATIO * differences[1:].max(initial=0))
+
+    if len(starts) > 1:
+        starts = [start for start in starts if has_uniform_padding(start) or is_plane_boundary(start)] or starts
     if row_count * 2 / 3 in starts:
         return row_count * 2 // 3
     if len(starts) != 1:
