@@ -87,3 +87,12 @@ def test_new_name_of_another_camera_in_the_recording_is_rejected(tmp_path, forma
     write_recording(tmp_path / "a", format_name, high=1, top=2)
     with pytest.raises(LogError, match="expected distinct names"):
         read_pixel_values(tmp_path, {"high": "top"})
+
+
+@pytest.mark.parametrize("new_key", ["left", "top"])
+@pytest.mark.parametrize("format_name", KEY_PATTERNS)
+def test_one_of_two_streams_of_a_camera_is_renamed(tmp_path, format_name, new_key):
+    write_recording(tmp_path / "a", format_name, left_raw=1, left_rect=2)
+    old_key = "/left_rect/image_raw" if format_name == "bag" else "left_rect"
+    logs = open_logs(tmp_path, LogOptions(camera=new_key, camera_rename={old_key: new_key}))
+    assert logs.read_frames(logs.episodes[0], 0, 1, (4, 4))[0].max() == 2

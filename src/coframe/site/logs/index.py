@@ -55,10 +55,11 @@ def _index_usable_camera(
     if first.episodes or first.reader is None or not allow_any_camera or options.camera is not None:
         return first
     for camera in first.available_cameras:
-        if camera in first.cameras or "depth" in split_words(rename_camera(camera, options)):
+        name = rename_camera(camera, first.available_cameras, options)
+        if camera in first.cameras or "depth" in split_words(name):
             continue
         with suppress(LogError):
-            camera_options = msgspec.structs.replace(options, camera=rename_camera(camera, options))
+            camera_options = msgspec.structs.replace(options, camera=name)
             recording: Recording = module.index_recording(paths, camera_options, False)
             first.linked_paths |= recording.linked_paths
             if recording.episodes:
@@ -90,8 +91,9 @@ def _index_recording(
         )
     except LogError as error:
         return error
-    available_cameras = [rename_camera(camera, options) for camera in recording.available_cameras]
-    cameras = tuple(rename_camera(camera, options) for camera in recording.cameras)
+    keys = recording.available_cameras
+    available_cameras = [rename_camera(camera, keys, options) for camera in keys]
+    cameras = tuple(rename_camera(camera, keys, options) for camera in recording.cameras)
     return replace(recording, available_cameras=available_cameras, cameras=cameras)
 
 

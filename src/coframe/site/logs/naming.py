@@ -138,11 +138,16 @@ def _is_camera_named(camera: str, name: str) -> bool:
     return _is_named(camera, name) or (bool(words) and words == list_camera_words(camera))
 
 
-def rename_camera(camera: str, options: LogOptions) -> str:
-    """Return the new key from the entry of `camera_rename` that names `camera`, or else `camera`."""
+def rename_camera(camera: str, cameras: Sequence[str], options: LogOptions) -> str:
+    """Return the new key from the entry of `camera_rename` that names `camera`, or else `camera`.
+
+    An old key matches by its words only if it names none of the recording's `cameras` in full or by its last parts.
+    """
     entries = options.camera_rename.items()
-    matches = (new for is_match in (_is_named, _is_camera_named) for old, new in entries if is_match(camera, old))
-    return next(matches, camera)
+    matches = [new for old, new in entries if _is_named(camera, old)] or [
+        new for old, new in entries if _is_camera_named(camera, old) and not any(_is_named(key, old) for key in cameras)
+    ]
+    return matches[0] if matches else camera
 
 
 def is_renamed_to(name: str, camera: str, options: LogOptions) -> bool:
@@ -168,9 +173,14 @@ def choose_cameras(
     Without `has_stored_order`, the format lists its cameras by name, so renamed cameras are sorted again.
     """
     cameras = list(dict.fromkeys(cameras))
-    names = [rename_camera(camera, options) for camera in cameras]
-    new_names = [name for name, camera in zip(names, cameras, strict=True) if name != camera]
-    if any(sum(_is_camera_named(other, name) for other in names) > 1 for name in new_names):
+    names = [rename_camera(camera, cameras, options) for camera in cameras]
+    new_names = {camera: name for camera, name in zip(cameras, names, strict=True) if name != camera}
+    # Keys with equal words are streams of one camera, such as /top/image_raw and /top/image_raw/compressed.
+    if len(set(names)) != len(names) or any(
+        _is_camera_named(other_name, name) and list_camera_words(other_camera) != list_camera_words(camera)
+        for camera, name in new_names.items()
+        for other_camera, other_name in zip(cameras, names, strict=True)
+    ):
         raise LogError(f"{path}: `camera_rename` gives the cameras {format_names(names)}, expected distinct names")
     if options.camera is None:
         ordered = sorted(names, key=lambda name: name.lstrip("/")) if new_names and not has_stored_order else names
