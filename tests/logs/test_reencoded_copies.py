@@ -3,7 +3,10 @@
 import h5py
 import numpy as np
 import pytest
+import safetensors.numpy
 
+from coframe.site.logs import episode_keys, open_logs
+from coframe.site.site_logs import HELD_OUT_FILE_NAME
 from tests.logs.test_changed_logs import list_held_out_names, write_legacy_sides
 
 
@@ -74,3 +77,43 @@ def test_copy_of_a_held_out_episode_with_discrete_actions_is_held_out(tmp_path):
     seeds = list_held_out_seeds(tmp_path)
     write_episodes(tmp_path, range(10), 1, has_discrete_actions=True)
     assert len(seeds) == 2 and list_held_out_seeds(tmp_path) == sorted(2 * seeds)
+
+
+def write_legacy_site(directory, **options):
+    """Store the ids and the content keys as release 0.3.0 does, for 10 episodes of which 3_0 is held out."""
+    write_episodes(directory, range(10), **options)
+    episodes = open_logs(directory / "logs").episodes
+    keys = np.stack([episodes.ids, episode_keys.compute_content_keys(episodes, 1)[0]["start"]], 1)
+    is_held_out = np.array([episode.name == "3_0" for episode in episodes])
+    sides = {"training": keys[~is_held_out].ravel(), "held_out": keys[is_held_out].ravel()}
+    (directory / HELD_OUT_FILE_NAME).write_bytes(safetensors.numpy.save(sides))
+
+
+def renumber_episodes(directory):
+    """Rename each original to old_N, and give its re-encoded copy the name of episode N - 1."""
+    for seed in range(10):
+        (directory / f"logs/{seed}_0.hdf5").rename(directory / f"logs/old_{seed}.hdf5")
+    write_episodes(directory, range(1, 10), 1)
+    for seed in range(1, 10):
+        (directory / f"logs/{seed}_1.hdf5").rename(directory / f"logs/{seed - 1}_0.hdf5")
+
+
+def test_copy_of_a_held_out_episode_under_a_training_name_is_held_out_after_an_upgrade(tmp_path):
+    write_legacy_site(tmp_path)
+    renumber_episodes(tmp_path)
+    assert list_held_out_names(tmp_path) - {"3_0"} == {"old_3", "2_0"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can be a held-out run of the same script")
+def test_copy_of_a_training_episode_under_a_held_out_name_is_not_held_out_after_an_upgrade(tmp_path):
+    write_legacy_site(tmp_path)
+    renumber_episodes(tmp_path)
+    assert "3_0" not in list_held_out_names(tmp_path)
+
+
+def test_reencoded_runs_of_a_script_keep_the_sides_of_their_names_after_an_upgrade(tmp_path):
+    write_legacy_site(tmp_path, script_seed=0)
+    for path in set((tmp_path / "logs").iterdir()) - {tmp_path / "logs/3_0.hdf5"}:
+        with h5py.File(path, "a") as file:
+            file["observations/images/top"][:] ^= 1
+    assert list_held_out_names(tmp_path) == {"3_0"}

@@ -139,6 +139,11 @@ class HeldOutSplit:
                 is_training = is_valid & np.isin(keys, training_keys)  # A reused name can be on both sides.
                 assign_sides(is_training, is_valid & ~is_training & np.isin(keys, held_out_keys))
 
+            def hold_out_copies(keys: EpisodeKeys) -> None:
+                """Compare with the episodes that have a side, because the file of release 0.3.0 has no such keys."""
+                known_keys = np.concatenate([training_keys, keys[is_assigned & ~is_new & ~is_held_out]])
+                assign_sides(False, np.isin(keys, keys[is_held_out]) & ~np.isin(keys, known_keys))
+
             look_up_sides(version_keys := compute_version_keys(episodes))
             read_version_keys = combine_keys("version as read", version_keys, reading_key)
             is_unread = is_new | ~np.isin(read_version_keys, stored_keys)
@@ -168,6 +173,8 @@ class HeldOutSplit:
             named_keys = [combine_keys("named content", ids, keys) for keys in parts]
             for keys in named_keys:
                 look_up_sides(keys)
+            for keys in action_keys:  # A renumbered copy of a held-out episode can have a training episode's name.
+                hold_out_copies(_replace_scripted_keys(keys, content_keys))
             # The name alone decides only if its content was last read in another way, or if it is held out.
             read_ids, is_unrecognized = combine_keys("id as read", ids, reading_key), is_new.copy()
             is_read_anew, is_training_id = ~np.isin(read_ids, stored_keys), np.isin(ids, training_keys)
@@ -181,10 +188,9 @@ class HeldOutSplit:
             is_new_part = (first_ids != ids) & ~np.isin(combine_keys("id as read", first_ids, reading_key), stored_keys)
             assign_sides(*(is_new_part & np.isin(first_ids, keys) for keys in (training_keys, held_out_keys)))
             assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
+            for keys in action_keys:
+                hold_out_copies(keys)
             is_training = is_assigned & ~is_new & ~is_held_out
-            for keys in action_keys:  # The file of release 0.3.0 has none of these keys.
-                known_keys = np.concatenate([training_keys, keys[is_training]])
-                assign_sides(False, np.isin(keys, keys[is_held_out]) & ~np.isin(keys, known_keys))
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
             is_provisional = bool(transition_counts[~is_held_out].sum() < self._min_transition_count)
