@@ -19,4 +19,4 @@
 
 **Test.** `tests/logs/test_bag_faults.py::test_plane_boundary_selects_among_nv12_layouts_with_nonuniform_padding`
 
-**Cost.** One more pass over the chroma plane for each of several layouts. 26 images that one of the first two rules read are wrong or refused; 21 of them are gray but for a colored banner of 32 rows.
+**Cost.** One more pass over the chroma plane for each of several layouts. 30 images that one of the first two rules read are wrong or refused; 25 of them are gray but for a colored banner of 32 rows.
