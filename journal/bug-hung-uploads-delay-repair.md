@@ -12,6 +12,8 @@ The reads that a check needs also run as tasks: an evicted report, weights for a
 
 **Failed fix.** At first each check of an expired round started its deletions again. A model testing that found that with listings of 1.2 s, each such task outlasted the wait and caused another check: the rounds stayed pending, and the nodes listed the archive without end. A node now repeats a round's deletions only if the check's listing shows an expired submission.
 
+The first version of the background reads skipped a round while any read of its kind ran, also after its own had ended. A model testing that found it in the code: if every report took over 1 s, the results stayed in memory, and their rounds unchecked, until the last report had been read. A round now waits only for its own read, or for its turn to start it. `::test_ended_read_of_a_report_is_used_while_the_next_read_runs` shows that; it was not run on real nodes.
+
 **Test.** `tests/storage/blobs/test_archive_faults.py::test_blocked_uploads_delay_no_repair` and `::test_weights_that_a_slow_transfer_evicts_return_for_a_revert`, and `::test_deletions_that_outlast_the_wait_for_a_transfer_are_not_repeated`. For the reads, `::test_blocked_read_of_evicted_weights_delays_no_repair` and `::test_blocked_read_of_a_report_or_a_suspect_object_delays_no_repair`.
 
 **Cost.** During a long transfer the pending rounds are listed repeatedly, also in the archive, and the next transfer can start a second or more after the last has ended. The same gap follows each read that takes over 1 s. A check still waits for its listing of the archive.

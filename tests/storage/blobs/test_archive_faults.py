@@ -618,6 +618,32 @@ async def test_blocked_read_of_a_report_or_a_suspect_object_delays_no_repair(
     assert not store.unreadable_blobs.list_blobs()
 
 
+async def test_ended_read_of_a_report_is_used_while_the_next_read_runs(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, local_round_count=0)
+    for _ in range(4):
+        await pool.save_blob(SIZE)
+        await pool.end_round()
+    await pool.cluster.wipe_node(2)
+    list_round_blobs, read_events = pool.list_round_blobs, []
+
+    async def block_read(round_number):
+        read_events.append(event := asyncio.Event())
+        await event.wait()
+        return await list_round_blobs(round_number)
+
+    monkeypatch.setattr(pool, "list_round_blobs", block_read)
+    monkeypatch.setattr(maintenance, "TRANSFER_WAIT_S", 0.01)
+    monkeypatch.setattr(maintenance, "PASS_DURATION_S", 60.0)
+    pending_counts = []
+    async with asyncio.timeout(30):
+        for read_count in range(1, 5):
+            while len(read_events) < read_count:
+                await pool.get_maintenance(2).run_pass()
+            pending_counts.append((await pool.get_maintenance(2).run_pass()).pending_round_count)
+            read_events[-1].set()
+    assert pending_counts == [4, 3, 2, 1]
+
+
 async def test_archived_blob_that_only_the_other_nodes_evict_is_not_missing(start_cluster, root, monkeypatch):
     """During an upgrade, nodes of 0.3.0 evict while a restarted node of this release keeps its pieces."""
     pool = await start_pool(start_cluster, root, local_round_count=1)

@@ -28,7 +28,7 @@ class ReadPendingError(Exception):
 @dataclass
 class _RoundReads:
     tasks: dict[tuple[ReadKind, BlobRef | None], asyncio.Task[Any]] = field(default_factory=dict)
-    pending_kind: ReadKind | None = None  # Of the read whose result the latest check lacked.
+    pending_key: tuple[ReadKind, BlobRef | None] | None = None  # Of the read whose result the latest check lacked.
     duration_s: float = 0.0  # Of the reads that have ended.
 
 
@@ -59,23 +59,25 @@ class BackgroundReads:
             task = reads.tasks[kind, blob] = self._newest_tasks[kind] = start_task(measure_read())
             await asyncio.wait([task], timeout=timeout_s)
         if task is None or not task.done():
-            reads.pending_kind = kind
+            reads.pending_key = kind, blob
             raise ReadPendingError
         result: Result = task.result()
         return result
 
     def is_round_blocked(self, round_number: int) -> bool:
         """Return whether another check would stop at the same read. A check continues without weights."""
-        kind = self._rounds[round_number].pending_kind if round_number in self._rounds else None
-        return kind is not None and kind is not ReadKind.WEIGHTS and self._is_running(kind)
+        if (reads := self._rounds.get(round_number)) is None or reads.pending_key is None:
+            return False
+        kind, task = reads.pending_key[0], reads.tasks.get(reads.pending_key)
+        return kind is not ReadKind.WEIGHTS and (self._is_running(kind) if task is None else not task.done())
 
     def start_check(self, round_number: int) -> None:
         if round_number in self._rounds:
-            self._rounds[round_number].pending_kind = None
+            self._rounds[round_number].pending_key = None
 
     def finish_check(self, round_number: int) -> float:
         """Drop the round's results, unless the check lacked one. Return the duration of the dropped reads."""
-        if (reads := self._rounds.get(round_number)) is None or reads.pending_kind is not None:
+        if (reads := self._rounds.get(round_number)) is None or reads.pending_key is not None:
             return 0.0
         for task in self._rounds.pop(round_number).tasks.values():
             task.cancel()
