@@ -1,5 +1,7 @@
 """The markers keep a node from evicting into, or reporting a loss from, an archive that is not the pool's."""
 
+import asyncio
+import os
 import shutil
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -16,6 +18,7 @@ from coframe.storage.blobs.maintenance import Maintenance
 from coframe.storage.metadata.sqlite import SqliteStore, create_database
 from tests.storage.blobs.maintained_cluster import MaintainedCluster
 from tests.storage.blobs.s3_server import S3Server
+from tests.storage.blobs.store_cluster import wait_until
 
 SIZE = 100_000
 
@@ -156,6 +159,41 @@ async def test_marker_that_the_operator_creates_accepts_an_emptied_archive(pool)
     (pool.directory / "a" / MARKER_PREFIX / (await pool.metadata.get(POOL_MARKER_KEY)).decode()).touch()
     assert await pool.attempt_eviction() == set()
     assert [status.lost_count for status in await pool.run_passes()] == [1, 1, 1]
+
+
+async def test_expiry_of_old_objects_is_reported_and_stops_no_eviction(pool, monkeypatch):
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    await pool.restart_nodes("aaa")
+    monkeypatch.setattr("coframe.storage.blobs.maintenance.MARKER_RENEWAL_INTERVAL_S", 0.01)
+    marker_directory = pool.directory / "a" / MARKER_PREFIX
+    pool_marker = (await pool.metadata.get(POOL_MARKER_KEY)).decode()  # Concurrent first evictions leave others.
+    marker_paths = [marker_directory / pool_marker, *marker_directory.glob("node-*")]
+    paths = [path for path in (pool.directory / "a").rglob("*") if path.is_file()]
+    tasks = [asyncio.create_task(pool.get_maintenance(node).run()) for node in range(3)]
+    try:
+        for _ in range(2):  # The first renewal may be the one at the start.
+            for path in paths:
+                os.utime(path, (0, 0))
+            await wait_until(lambda: all(path.stat().st_mtime for path in marker_paths))
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    for path in paths:
+        if not path.stat().st_mtime:
+            path.unlink()
+    await pool.restart_nodes("aaa")
+    assert await pool.attempt_eviction() == set()
+    assert [status.lost_count for status in await pool.run_passes()] == [1, 1, 1]
+
+
+async def test_renewal_adds_no_pool_marker_to_a_wrong_archive(pool):
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    await pool.restart_nodes("bbb")
+    await pool.get_markers(0).renew_markers()
+    assert f"lacks {MARKER_PREFIX}/pool-" in await pool.get_markers(0).describe_wrong_archive()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-wrong-archive-answers-not-found.md")

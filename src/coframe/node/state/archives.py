@@ -76,6 +76,15 @@ class ArchiveMarkers:
         if record != marker.encode():
             await self._metadata.transact({key: record}, {key: marker.encode()})
 
+    async def renew_markers(self) -> None:
+        """Rewrite this node's marker and the pool's, so that no rule that deletes old objects deletes them."""
+        if (archive := self._blobs.archive) is None:
+            return
+        records = await self._metadata.get_prefix(ARCHIVE_PREFIX)
+        keys = (POOL_MARKER_KEY, f"{NODE_MARKER_PREFIX}{self._node_index}")
+        for marker in {records[key].decode() for key in keys if key in records} & await archive.list_markers():
+            await archive.write_marker(marker)
+
     async def describe_wrong_archive(self) -> str | None:
         """Return why a blob that this node's archive lacks may be in another, or None if it is gone."""
         return await self._describe_conflict(await self._metadata.get_prefix(ARCHIVE_PREFIX))

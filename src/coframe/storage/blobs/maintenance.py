@@ -45,6 +45,7 @@ EVICTED_ROUNDS_PER_SCRUB = 16  # Each costs a listing of the archive, and perhap
 MAX_REPORT_FRACTION = 0.05  # Of the capacity. With an archive, the reports that exceed it are evicted, oldest first.
 MIN_LOCAL_REPORT_COUNT = 2
 REPORT_EVICTION_DELAY_S = 10.0  # Exceeds SPACE_REQUEST_LIFETIME_S, for which a satisfied request stays in effect.
+MARKER_RENEWAL_INTERVAL_S = 3 * 3600.0  # An S3 lifecycle rule deletes an object after one day at the earliest.
 
 logger = structlog.get_logger()
 
@@ -104,6 +105,8 @@ class ArchiveIdentity(Protocol):
 
     async def publish_marker(self) -> None: ...
 
+    async def renew_markers(self) -> None: ...
+
     async def describe_wrong_archive(self) -> str | None:
         """Return why a blob that this node's archive lacks may be in another, or None if it is gone."""
 
@@ -157,7 +160,7 @@ class Maintenance:
     async def run(self) -> None:
         try:
             prober = PeerProber(self._store.peers)
-            await run_tasks([self._repeat_passes(), self._repeat_scrubs(), prober.run(), self._publish_marker()])
+            await run_tasks([self._repeat_passes(), self._repeat_scrubs(), prober.run(), self._maintain_markers()])
         finally:
             if self._transfer is not None and self._transfer[1].cancel():
                 await asyncio.wait([self._transfer[1]])
@@ -281,13 +284,17 @@ class Maintenance:
             if self._checks.pending.keys() <= self._checks.retry_times.keys() or error is not None:
                 await asyncio.sleep(PASS_INTERVAL_S)
 
-    async def _publish_marker(self) -> None:
-        """Retry until the archive answers. The checks of the rounds report its errors."""
+    async def _maintain_markers(self) -> None:
+        """The checks of the rounds report the archive's errors."""
         while self._archive_identity is not None:
-            with suppress(RefusalError):
+            try:
                 await self._archive_identity.publish_marker()
-                return
-            await asyncio.sleep(PASS_INTERVAL_S)
+            except RefusalError:
+                await asyncio.sleep(PASS_INTERVAL_S)
+                continue
+            with suppress(RefusalError):  # The archive may forbid overwriting an object.
+                await self._archive_identity.renew_markers()
+            await asyncio.sleep(MARKER_RENEWAL_INTERVAL_S)
 
     async def _repeat_scrubs(self) -> None:
         while True:
