@@ -77,7 +77,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | cluster 33, model 36 | no bug | [eased-tests](bug-eased-tests.md) | In the entry |
 | cluster 34, model 40 (upgrade) | no bug | [eased-tests](bug-eased-tests.md) | In the entry |
 | cluster 35, model 39 (checker) | no bug | [eased-tests](bug-eased-tests.md) | In the entry |
-| cluster 36, model 37 | tightened | [eased-tests](bug-eased-tests.md) | In the entry |
+| cluster 36, model 37 | open in part | [eased-tests](bug-eased-tests.md) | `release/version1/test_forgers.py`, `conftest.py`, `deployment/test_skips.py`, `logs/test_undecodable_frames.py` |
 | cluster 37 | no bug | [eased-tests](bug-eased-tests.md) | In the entry |
 | cluster 38, model 41 (skips) | fixed | [eased-tests](bug-eased-tests.md) | In the entry |
 | configurations 1, configurations 6, model 13 | fixed | [trace-outside-audit-range](bug-trace-outside-audit-range.md) | `audit/test_ranges.py` |
@@ -232,7 +232,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | model 34 | fixed | [output-replaces-similar-file](bug-output-replaces-similar-file.md) | `storage/test_output_files.py` |
 | model 38 | fixed | [eased-tests](bug-eased-tests.md) | In the entry |
 | model 39 (mixture entry) | fixed | [eased-tests](bug-eased-tests.md) | In the entry |
-| model 40 (version 1 forgers) | not restored | [eased-tests](bug-eased-tests.md) | In the entry |
+| model 40 (version 1 forgers) | restored | [eased-tests](bug-eased-tests.md) | `release/version1/test_forgers.py`, `conftest.py`, `deployment/test_skips.py`, `logs/test_undecodable_frames.py` |
 | node-changes 1 | fixed | [move-abandons-needed-disk](bug-move-abandons-needed-disk.md) | `node/cluster/test_failure_margin.py`, `storage/blobs/test_margin.py` |
 | node-changes 2 | open in part | [sites-miss-new-addresses](bug-sites-miss-new-addresses.md) | `node/cluster/test_node_addresses.py` |
 | node-changes 3 | fixed | [administrators-revoke-each-other](bug-administrators-revoke-each-other.md) | `node/test_member_writes.py` |
@@ -392,7 +392,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | third-pass site 1 (wide view declined) | open in part | [camera-variety-thresholds](bug-camera-variety-thresholds.md) | `logs/test_camera_variety.py` |
 | third-pass site 2 (black and frozen camera) | fixed | [camera-variety-thresholds](bug-camera-variety-thresholds.md) | `logs/test_camera_variety.py` |
 | trace review 1 | fixed | [gaps-in-trace-repair](bug-gaps-in-trace-repair.md) | `site/test_damaged_round_files.py` |
-| trace review 2 | open | [unrestorable-files-time-out-audit](bug-unrestorable-files-time-out-audit.md) | `site/test_damaged_round_files.py`, `site/test_damaged_trace.py` |
+| trace review 2 | open in part | [unrestorable-files-time-out-audit](bug-unrestorable-files-time-out-audit.md) | `site/test_damaged_round_files.py` |
+| trace review 3 | fixed | [trace-changes-during-answer](bug-trace-changes-during-answer.md) | `site/test_changing_trace.py` |
 | VP9 with rate changes, jitter and loss | open in part | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
 | X1 | open | [running-majority-stays-down](bug-running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
 | X2 to X12 | text corrected | [documented-limits](bug-documented-limits.md) | None |
