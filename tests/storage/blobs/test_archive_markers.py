@@ -5,11 +5,18 @@ import os
 import shutil
 from contextlib import AsyncExitStack
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from coframe.node.state.archives import ARCHIVE_PREFIX, POOL_MARKER_KEY, ArchiveMarkers, encode_archive_url
+from coframe.node.state.archives import (
+    ARCHIVE_PREFIX,
+    NODE_MARKER_PREFIX,
+    POOL_MARKER_KEY,
+    ArchiveMarkers,
+    encode_archive_url,
+)
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import UnavailableError
 from coframe.storage.blobs.archive import MARKER_PREFIX, S3Archive, format_key
@@ -139,6 +146,16 @@ async def test_only_nodes_of_earlier_releases_count_without_a_marker(pool):
     assert await pool.metadata.get(POOL_MARKER_KEY) is None
     await pool.metadata.transact({}, {f"{ARCHIVE_PREFIX}{node}": b"a directory" for node in (1, 2)})
     with pytest.raises(UnavailableError, match="1 of 3 nodes"):
+        await pool.get_markers(0).prepare_eviction()
+
+
+async def test_refused_eviction_names_the_failed_write_of_the_marker(pool, monkeypatch):
+    await pool.restart_nodes("aaa")
+    await pool.metadata.transact({}, {}, [NODE_MARKER_PREFIX])
+    shutil.rmtree(pool.directory / "a" / MARKER_PREFIX)
+    write_marker = AsyncMock(side_effect=UnavailableError("access denied"))
+    monkeypatch.setattr(pool.cluster.stores[0].archive, "write_marker", write_marker)
+    with pytest.raises(UnavailableError, match="access denied"):
         await pool.get_markers(0).prepare_eviction()
 
 

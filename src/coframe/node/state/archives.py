@@ -101,6 +101,7 @@ class ArchiveMarkers:
         markers = await archive.list_markers()
         shared_count = 1 + sum(marker in markers for marker in self._get_other_markers(records).values())
         if 2 * (shared_count + unknown_count) <= self._node_count:
+            await self.publish_marker()  # Its error is the cause if the archive is read-only.
             raise UnavailableError(
                 f"{shared_count} of {self._node_count} nodes have written to the archive "
                 f"{self._blobs.options.archive_url}, expected a majority, so no blob is evicted"
