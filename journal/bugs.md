@@ -200,6 +200,12 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | logs review 1 | fixed | [copy-of-provisional-episode](bug-copy-of-provisional-episode.md) | `logs/test_site_logs.py` |
 | logs review 2 | fixed | [hdf5-checks-refuse-ordinary-files](bug-hdf5-checks-refuse-ordinary-files.md) | `logs/test_recording_selection.py` |
 | logs review 3 | open in part | [frames-logged-in-bursts](bug-frames-logged-in-bursts.md) | `logs/test_frame_bursts.py` |
+| logs review 4 | fixed | [nv12-gray-image-passes-for-padding](bug-nv12-gray-image-passes-for-padding.md) | `logs/test_bag_faults.py` |
+| logs review 5 | fixed | [camera-rename-refuses-second-stream](bug-camera-rename-refuses-second-stream.md) | `logs/test_camera_rename.py` |
+| logs review 6 | open in part | [renumbered-copy-trained-after-upgrade](bug-renumbered-copy-trained-after-upgrade.md) | `logs/test_reencoded_copies.py` |
+| marker review 1 | fixed | [expired-marker-stops-eviction](bug-expired-marker-stops-eviction.md) | `storage/blobs/test_archive_markers.py` |
+| marker review 2 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
+| marker review 3 | fixed | [read-only-archive-hides-cause](bug-read-only-archive-hides-cause.md) | `storage/blobs/test_archive_markers.py` |
 | memory error in a stripe's encoding | open in part | [stripe-encoding-error](bug-stripe-encoding-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_version3_rounds.py` |
 | memory error in an evaluation | fixed | [evaluation-memory-error](bug-evaluation-memory-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_confirmed_verdicts.py`, `aggregation/test_changed_loader_inputs.py` |
 | model 1, 4, 14 | open | [audit-sampling](bug-audit-sampling.md) | `known_issues/test_audit_sampling.py`, `audit/test_bounds.py` |
