@@ -4,6 +4,7 @@ import errno
 import os
 from contextlib import closing
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -141,3 +142,17 @@ def test_larger_unit_is_refused_unless_most_episodes_clearly_have_the_unit_of_th
         write_bag(tmp_path, str(index), scale=scale)
     with pytest.raises(MismatchError, match="converts degrees to radians"):
         match_site_logs(tmp_path, stem)
+
+
+def test_video_directory_without_search_permission_costs_only_its_data_set(tmp_path, monkeypatch):
+    def deny_videos(path, is_file=Path.is_file):
+        if path.is_relative_to(tmp_path / "b/videos"):
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
+        return is_file(path)
+
+    for name in ("a", "b"):
+        (tmp_path / name).mkdir()
+        writers.write_lerobot_v2(tmp_path / name)
+    monkeypatch.setattr(Path, "is_file", deny_videos)
+    logs = open_logs(tmp_path)
+    assert logs.episode_count == len(writers.LENGTHS) and "Permission denied" in logs.unreadable[0]

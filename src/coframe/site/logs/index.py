@@ -91,6 +91,8 @@ def _index_recording(
         )
     except LogError as error:
         return error
+    except OSError as error:  # `Path.is_file` raises it in a directory without search permission.
+        return LogError(f"{found.paths[0]}: {error}")
     keys = recording.available_cameras
     available_cameras = [rename_camera(camera, keys, options) for camera in keys]
     cameras = tuple(rename_camera(camera, keys, options) for camera in recording.cameras)
