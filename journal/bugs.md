@@ -48,6 +48,13 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-e 7 | fixed | [encode-frames-does-not-broadcast](bug-encode-frames-does-not-broadcast.md) | `model/test_export.py` |
 | clients-e 8 | fixed | [message-follows-piped-export](bug-message-follows-piped-export.md) | `model/test_export_command.py` |
 | clients-e lead: duplicates | fixed | [duplicate-logs-never-fill-buffer](bug-duplicate-logs-never-fill-buffer.md) | `logs/test_duplicate_logs.py` |
+| clients-f 1 | fixed | [respelled-columns-permute-export](bug-respelled-columns-permute-export.md) | `logs/test_rescanned_logs.py` |
+| clients-f 2 | fixed | [site-blocks-wal-checkpoint](bug-site-blocks-wal-checkpoint.md) | `logs/test_wal_bags.py` |
+| clients-f 3 | fixed | [index-cache-keeps-read-errors](bug-index-cache-keeps-read-errors.md) | `logs/test_rescanned_logs.py` |
+| clients-f 4 | fixed | [unreadable-file-declines-for-a-day](bug-unreadable-file-declines-for-a-day.md) | `logs/test_rescanned_logs.py` |
+| clients-f 5 | fixed | [command-bag-stops-site](bug-command-bag-stops-site.md) | `logs/test_rescanned_logs.py` |
+| clients-f 6 | fixed | [growing-bag-leaves-selection](bug-growing-bag-leaves-selection.md) | `logs/test_rescanned_logs.py` |
+| clients-f 7 | fixed | [one-large-episode-stops-site](bug-one-large-episode-stops-site.md) | `logs/test_rescanned_logs.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
