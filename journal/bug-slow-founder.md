@@ -29,3 +29,22 @@ With 1.2, 3.2, 4 and 8 s for each fsync, the other two nodes were ready after 39
 **Test.** `tests/node/cluster/test_slow_founder.py`
 
 **Cost.** The first founding still fails, and the next waits until the slow node answers again, because it may have the only current log.
+
+## The slow node's log is among the most recent
+
+**Found by:** a model that varied the case above.
+
+**How it showed.** With 4 s for each fsync on node 0, whose log ended like node 1's, the pool had no quorum after 330 s. Node 0 logged `TimeoutError()` after 300 s, and started over.
+
+**Cause.** Its standalone etcd did not replay the log within `REPLAY_TIMEOUT_S`. That was no local failure, so node 0 remained the founder.
+
+**Fix.** It is a local failure now, whose message names the disk, so a node with an equally recent log takes over. The other two nodes were ready after 319 s, in one run.
+
+**Test.** `tests/node/cluster/test_slow_founder.py`
+
+**Open.** If the slow node alone has the most recent log, only it can found the cluster, and its own member must import the records. With 2 s for each fsync, the pool recovered after 151 s;
+with 4 s, not within 330 s. Nothing is lost, and no older log is used. Moving that node's data to a faster disk should end the wait, but was not run.
+A fix needs a call that passes the records to another founder. The same test file has an expected failure for the selection of the founders.
+
+**A fix that failed.** `--unsafe-no-fsync` for the standalone etcd, which works on a copy. It shortened the 319 s to 59 s. But in the open case, with 3 s and with 4 s, the slow node's new member
+then reached no quorum in 80 s, in every founding. We did not keep an option that would change every recovery and that we had run only on etcd 3.4.23.

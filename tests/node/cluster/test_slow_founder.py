@@ -4,12 +4,14 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
-from coframe.node.etcd import founding
+from coframe.node.etcd import extraction, founding
 from coframe.node.etcd import member as member_module
 from coframe.node.etcd.founding import Founding, complete_founding
-from coframe.node.etcd.guard import select_founders
+from coframe.node.etcd.guard import Action, choose_action, select_founders
 from coframe.node.etcd.member import EtcdMember
+from coframe.node.etcd.write_ahead_log import LogPosition
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeSet
@@ -66,3 +68,47 @@ async def test_a_founder_that_was_silent_while_it_created_its_log_is_left_out(
     task.cancel()
     run_ids = select_founders(0, node_set, [build_waiting_status(0), build_waiting_status(1), second])
     assert sum(map(bool, run_ids)) == expected_run_count
+
+
+async def test_a_node_that_cannot_replay_its_log_in_time_yields_to_an_equally_recent_log(tmp_path, monkeypatch):
+    process = AsyncMock(run_while_alive=lambda coroutine: coroutine)
+    monkeypatch.setattr(extraction, "REPLAY_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(extraction, "write_standalone_copy", lambda *_: None)
+    monkeypatch.setattr(extraction, "build_standalone_options", lambda *_: {})
+    monkeypatch.setattr(extraction, "run_etcd", lambda *_: nullcontext(process))
+    monkeypatch.setattr(extraction, "EtcdGateway", SimpleNamespace(connect_socket=lambda _: AsyncMock()))
+    monkeypatch.setattr(extraction, "wait_for_quorum", lambda _: asyncio.Event().wait())
+    settings = SimpleNamespace(etcd=SimpleNamespace(executable="etcd"))
+    state = SimpleNamespace(directory=NodeDirectory(tmp_path), settings=settings)
+    member = EtcdMember(state, None, lambda: None)
+    statuses = asyncio.Queue()
+
+    async def extract_database() -> None:
+        statuses.put_nowait(state.member)
+        await extraction.extract_database(state.directory, settings, state.directory.etcd_state_directory)
+
+    monkeypatch.setattr(member, "_run_once", extract_database)
+    task = asyncio.create_task(member.run())
+    async with asyncio.timeout(60):
+        first, second = await statuses.get(), await statuses.get()
+    task.cancel()
+    node_set, others = NodeSet.build_initial(ADDRESSES[:3]), [build_status_with_log(1), build_status_with_log(2)]
+    for status, expected_action in ((first, Action.WAIT), (second, Action.FOUND)):
+        slow_status = replace(status, log_position=others[0].log_position, log_epoch=others[0].log_epoch)
+        assert choose_action(1, node_set, [slow_status, *others]).action is expected_action
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot pass its log's records to another founder")
+def test_a_founding_does_not_need_the_member_of_a_failing_node_with_the_most_recent_log():
+    node_set = NodeSet.build_initial(ADDRESSES[:3])
+    statuses = [
+        build_status_with_log(0),
+        build_status_with_log(1),
+        replace(build_status_with_log(2, 8), has_failed=True),
+    ]
+    (founder,) = (index for index in range(3) if choose_action(index, node_set, statuses).action is Action.FOUND)
+    assert select_founders(founder, node_set, statuses) == ("run-0", "run-1", "")
+
+
+def build_status_with_log(node_index: int, last_index: int = 7):
+    return replace(build_waiting_status(node_index), log_position=LogPosition(2, last_index), log_epoch=1)

@@ -20,7 +20,7 @@ from coframe.node.etcd.protobuf import Fields, encode_fields, iterate_fields
 from coframe.node.etcd.quorum import fetch_revision, wait_for_quorum
 from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import NodeSettings
-from coframe.protocol.errors import IntegrityError
+from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.storage.files import PRIVATE_DIRECTORY_MODE
 from coframe.storage.metadata.etcd import EtcdStore
 from coframe.storage.metadata.gateway import EtcdGateway
@@ -110,6 +110,11 @@ async def extract_database(
 
             async with asyncio.timeout(REPLAY_TIMEOUT_S):
                 return await process.run_while_alive(read_database())
+    except TimeoutError:
+        # A local failure, so that the next founding prefers an equally recent log of another node.
+        raise CoframeError(
+            f"etcd did not replay {state_directory} in {REPLAY_TIMEOUT_S:g} s; check the speed of this node's disk"
+        ) from None
     except EtcdExitError as error:
         if "cannot be downgraded" in str(error) or "invalid downgrade" in str(error):
             message = f"a later version of etcd has written {state_directory}; install that version: {error}"
