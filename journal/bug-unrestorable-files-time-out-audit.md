@@ -27,9 +27,8 @@ Such a round has neither checksums nor copies of its seeds. The site [verifies i
 |---|---|---|
 | The newest seed is lost | The site would answer another seed, which only dishonest nodes send | The files equal those of a site that has not yet received that challenge. Refusing both gives an offense to every site that upgrades during an audit. |
 | An answered seed changes | `audit_failed` | Any 32 bytes are a valid seed. The pool repeats only the newest challenge, and the site cannot derive a seed before the round's secret is released. |
-| A check count in `trace.json` changes to another valid one | `audit_failed` | The site verifies with the parameters of that file. Comparing them with the round's configuration would find it, and was not built. |
 
-By reading, the last also holds for a change of `start_weights.bin` that is too small to alter the replayed steps. A site that upgrades between two rounds has none of these cases.
+Changed parameters in `trace.json` [are restored](bug-changed-manifest-fails-audit.md). By reading, `audit_failed` also follows from a change of `start_weights.bin` that is too small to alter the replayed steps. A site that upgrades between two rounds has none of these cases.
 
 **Test.** The strict expected failures in `tests/site/test_damaged_round_files.py`, `test_damaged_trace.py` and `test_changing_trace.py`.
 `test_parity_restores_up_to_four_damaged_ranges_at_different_offsets` and the `flip` case of `test_restarted_site_passes_the_audit_with_two_files_damaged` test the fixed part.

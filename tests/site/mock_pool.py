@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from coframe.aggregation.payload import parse_payload
 from coframe.aggregation.update import OuterStep
 from coframe.alignment.frames import fold_layers
 from coframe.alignment.procrustes import IDENTITY
@@ -164,7 +163,7 @@ class MockPool:
             config.recipe,
             config.audit,
             fold_layers(config.model, split_layers(config.model, self.get_weights(record.base_revision)), frame),
-            parse_payload(config.model, slot.payload, config.recipe).delta,
+            get_round_format(config.version).combining.parse_payload(config.model, slot.payload, config.recipe).delta,
             slot.commitment.message.trace_root,
             derive_trace_context(record, slot.commitment.message.participant),
             [self.get_seed(round_number, index) for index in range(EXCHANGE_COUNT)],

@@ -6,6 +6,8 @@ import os
 import pytest
 from msgspec.structs import replace
 
+from coframe.aggregation.assets import encode_assets
+from coframe.aggregation.version3 import config as version3_config
 from coframe.audit import commitment
 from coframe.audit.base_responder import BaseResponder
 from coframe.audit.trace_directory import DisclosureError
@@ -143,6 +145,18 @@ async def test_round_without_checksums_passes_the_audit(pool, site_directory):
     pool.verify_audit(1)
 
 
+async def test_round_without_checksums_passes_the_audit_with_the_probes_of_a_large_model(
+    pool, pool_assets, site_directory, monkeypatch
+):
+    monkeypatch.setattr(version3_config, "_LARGE_MODEL_WEIGHT_COUNT", 0)
+    assets = version3_config.convert_assets(pool.config.model, pool_assets)
+    assert len(assets.probes) < len(pool_assets.probes)
+    pool.config = replace(pool.config, assets=pool.add_blob(encode_assets(assets)))
+    await interrupt_audit_without_checksums(pool, site_directory)
+    await resume_audit(site_directory)
+    pool.verify_audit(1)
+
+
 @pytest.mark.parametrize("name", ["step_roots.bin", "delta.bin", "subtree_roots.bin"])
 async def test_damaged_round_without_checksums_is_not_answered(pool, site_directory, name):
     invert_low_bits(await interrupt_audit_without_checksums(pool, site_directory) / name)
@@ -173,16 +187,21 @@ async def test_seed_that_is_lost_before_the_upgrade_permits_no_second_seed(pool,
         await answer_second_challenge(pool, site_directory)
 
 
-def change_audit_policy(path):
-    manifest = json.loads(path.read_text())
-    manifest["policy"]["step_draw_count"] += 1
+@pytest.mark.parametrize("pool", [2, 4], indirect=True)
+@pytest.mark.parametrize(("table", "key"), [("policy", "step_draw_count"), ("recipe", "step_size")])
+async def test_manifest_that_changes_before_the_upgrade_is_restored(pool, site_directory, table, key):
+    path = await interrupt_audit_without_checksums(pool, site_directory) / "trace.json"
+    manifest = json.loads(content := path.read_bytes())
+    manifest[table][key] += 1
     path.write_text(json.dumps(manifest, separators=(",", ":")))
+    await resume_audit(site_directory)
+    pool.verify_audit(1)
+    assert path.read_bytes() == content
 
 
 @pytest.mark.xfail(strict=True, raises=AuditError, reason=JOURNAL_ENTRY)
-@pytest.mark.parametrize(("name", "damage_file"), [("seed-0", flip_bit), ("trace.json", change_audit_policy)])
-async def test_parameter_that_changes_before_the_upgrade_fails_no_audit(pool, site_directory, name, damage_file):
-    damage_file(await interrupt_audit_without_checksums(pool, site_directory) / name)
+async def test_seed_that_changes_before_the_upgrade_fails_no_audit(pool, site_directory):
+    flip_bit(await interrupt_audit_without_checksums(pool, site_directory) / "seed-0")
     try:
         await resume_audit(site_directory)
     except IntegrityError:

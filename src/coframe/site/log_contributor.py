@@ -10,7 +10,6 @@ import numpy as np
 import structlog
 
 from coframe.aggregation.assets import PoolAssets
-from coframe.aggregation.payload import parse_payload
 from coframe.audit.memory_trace import MemoryTrace
 from coframe.audit.prover import Prover
 from coframe.audit.trace_directory import TraceDirectory
@@ -39,6 +38,7 @@ from coframe.site.trace_checksums import (
     FileVersion,
     find_changed_file,
     read_file_versions,
+    restore_manifest,
     restore_seeds,
     restore_trace,
     save_seed_copy,
@@ -125,14 +125,15 @@ class _PrioritizedResponder:
     ) -> None:
         manifest = files.load_manifest()
         model, recipe, shape = manifest.model, manifest.recipe, (get_parameter_count(manifest.model),)
+        round_format = get_round_format(manifest.version)
         start_layers = split_layers(model, files.map_array("start_weights", np.int32, shape))
         if "delta.bin" in self.file_versions:
             delta = files.map_array("delta", np.int8 if recipe.has_compact_delta else np.int32, shape)
         else:  # In a round of a release up to 0.3.0, only the payload has a checksum.
-            delta = parse_payload(model, load_payload(self.directory, commitment.payload), recipe).delta
+            payload = load_payload(self.directory, commitment.payload)
+            delta = round_format.combining.parse_payload(model, payload, recipe).delta
         claim = start_layers, delta, commitment.trace_root, bytes.fromhex(manifest.context)
-        audit = get_round_format(manifest.version).audit
-        audit.verify_transcript(model, recipe, manifest.policy, *claim, seeds, answers)
+        round_format.audit.verify_transcript(model, recipe, manifest.policy, *claim, seeds, answers)
 
     def _is_file_needed(self, name: str) -> bool:
         if self.memory_trace is not None:
@@ -187,7 +188,8 @@ class LogContributor(Contributor):
         with self._suspend_background():
             save_trace_checksums(directory, self.thread_count, int(self._settings.max_disk_gb * 1e9))
 
-    def restore_files(self, directory: Path) -> None:
+    def restore_files(self, directory: Path, config: PoolConfig) -> None:
+        restore_manifest(directory, config)
         restore_seeds(directory)
         restore_trace(directory, self.thread_count, lambda name: name == PAYLOAD_FILE_NAME)
 

@@ -15,11 +15,14 @@ from typing import Literal, NamedTuple
 import numpy as np
 import structlog
 from blake3 import blake3
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from coframe.audit.trace_directory import TraceDirectory
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.encoding import Count, Digest, Message, encode_message, hash_bytes
 from coframe.protocol.errors import IntegrityError
+from coframe.protocol.pool_config import PoolConfig
 from coframe.storage.files import PRIVATE_FILE_MODE, fsync_directory, read_message_file, write_file_atomically
 
 CHECKSUMS_FILE_NAMES = ("checksums.json", "checksums-copy.json")
@@ -187,6 +190,24 @@ def restore_trace(directory: Path, thread_count: int, is_needed: Callable[[str],
             if (directory / name).stat().st_size > size:
                 os.truncate(directory / name, size)
     return has_step_records
+
+
+def restore_manifest(directory: Path, config: PoolConfig) -> None:
+    """Restore the parameters in a manifest without a checksum, as releases up to 0.3.0 wrote it, from ``config``.
+
+    The prover and the site's verifier both read them there, whereas the pool and the site's limits use ``config``.
+    """
+    if _load_segments(directory):
+        return
+    try:
+        manifest = TraceDirectory(directory).load_manifest()
+    except IntegrityError:
+        return  # The prover reports it.
+    policy = config.audit
+    expected = replace(manifest, model=config.model, recipe=config.recipe, policy=policy, version=policy.version)
+    if manifest != expected:
+        write_file_atomically(path := directory / "trace.json", encode_message(expected), PRIVATE_FILE_MODE)
+        logger.warning("a damaged manifest was restored from the round's configuration", path=str(path))
 
 
 def read_file_versions(directory: Path, is_needed: Callable[[str], bool]) -> dict[str, FileVersion]:
