@@ -82,6 +82,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No round has opened for far longer than the schedule allows. Run `coframe pool status`.
+      # Without the pool's metrics, no other rule of this group can fire.
+      - alert: CoframePoolStateUnknown
+        expr: absent(coframe_paused) and on () max(coframe_node_available) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The nodes are available, but none can read the pool's state. Run `coframe pool status`.
       - alert: CoframeRoundsSkipped
         expr: max(coframe_rounds_since_revision) > 1 or max(increase(coframe_rounds_total{outcome="skipped"}[1h])) > 1.5
         labels: {severity: warning}

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
 from coframe.protocol.api import PoolSettings
@@ -261,7 +262,32 @@ async def _fetch_backup_state(client: PoolClient) -> tuple[BackupState, Signatur
     return BackupState(tuple(await client.list_members()), await client.get_settings(), opened_round), UNSET
 
 
-async def _fetch_manifest(client: PoolClient, has_submissions: bool) -> BackupManifest:
+async def _fetch_read_only_message(client: PoolClient) -> str | None:
+    try:
+        await client.request("GET", f"{BACKUP_STATE_PATH}?writable=1", object)
+    except RefusalError as error:
+        if error.reason is Reason.CONFLICT:
+            return error.message
+        if error.reason is not Reason.NOT_FOUND:  # A node of a release before 0.4.0 has no such endpoint.
+            raise
+    return None
+
+
+async def _fetch_restorable_history(client: PoolClient, directory: Path) -> PoolHistory:
+    history = await fetch_history(client)
+    # After the history: a pool on old disks becomes read-only before it aborts its open round.
+    if (message := await _fetch_read_only_message(client)) is not None:
+        if (directory / MANIFEST_NAME).exists():
+            raise CoframeError(f"the backup in {directory} is unchanged, because {message}")
+        # A first backup may be the only way to recover. The aborted round may have published before the rollback.
+        if history.results and (skip := history.results[-1].message.skip) and skip.reason is Reason.ROUND_ABORTED:
+            history = replace(history, results=history.results[:-1])
+    with locate_errors(f"this backup could not be restored, so any earlier one in {directory} is unchanged"):
+        await asyncio.to_thread(check_chain, history)
+    return history
+
+
+async def _fetch_manifest(client: PoolClient, directory: Path, has_submissions: bool) -> BackupManifest:
     if await client.request("GET", "/v1/admin/restore", object) is not None:
         raise CoframeError("the restored pool has not recovered its state yet; run `coframe pool reconcile` first")
     # A restore orders the members and settings among checkpoints and rosters by ``opened_round``. If a round opens
@@ -270,9 +296,8 @@ async def _fetch_manifest(client: PoolClient, has_submissions: bool) -> BackupMa
         state, signature = await _fetch_backup_state(client)
         if await _fetch_opened_round(client) == state.opened_round:
             break
-    history = await fetch_history(client)
     return BackupManifest(
-        history,
+        await _fetch_restorable_history(client, directory),
         state.members,
         state.settings,
         state.opened_round,
@@ -336,7 +361,7 @@ async def write_backup(
     """
     while True:
         previous_hash = _hash_manifest_file(directory)
-        manifest = await _fetch_manifest(client, has_submissions)
+        manifest = await _fetch_manifest(client, directory, has_submissions)
         try:
             missing_count = await _save_blobs(client, Backup(directory, manifest), on_progress)
         except CoframeError:

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -10,18 +11,30 @@ from coframe.admin import backup as backup_module
 from coframe.admin.backup import Backup, write_backup
 from coframe.admin.local_cluster import LocalCluster
 from coframe.admin.ports import allocate_loopback_address
+from coframe.admin.reconciliation import attempt_reconciliation
 from coframe.admin.restored_pool import restore_pool
+from coframe.node.dashboard.metrics import render_metrics
+from coframe.node.runtime import open_metadata
 from coframe.node.settings import NodeOptions, read_settings_file, save_settings
+from coframe.node.state.ledger import READ_ONLY_KEY
+from coframe.node.state.rollback_check import stop_pool_on_proof
+from coframe.node.state.start_check import START_CHECK_PREFIX
 from coframe.protocol.backups import BACKUP_STATE_PATH
 from coframe.protocol.blobs import BlobKind
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay import bundle
 from coframe.replay.bundle import get_blob_path
+from coframe.replay.history_checks import check_chain
+from coframe.replay.pool_history import fetch_history
+from coframe.site.checkpoint_file import send_checkpoint
+from coframe.site.transport import ClientOptions, PoolClient
+from coframe.site.work_directory import BEST_WEIGHTS_FILE_NAME
 from coframe.storage.blobs import read_maintenance_status
 from coframe.storage.blobs.archive import format_key
 from coframe.storage.blobs.options import StorageOptions
 from tests.node.cluster.metadata_cluster import wait_until
-from tests.node.cluster.test_restore import report_heads, run_command
+from tests.node.cluster.test_restore import open_next_round, report_heads, restore_cluster, run_command
 from tests.node.cluster.training_pool import TrainingPool
 
 
@@ -202,3 +215,111 @@ async def test_export_refuses_a_manifest_that_no_reader_accepts(pool, tmp_path, 
     monkeypatch.setattr(bundle, "MAX_MANIFEST_SIZE", 100)
     with pytest.raises(CoframeError, match="export fewer rounds"):
         await bundle.export_bundle(pool.administrator, tmp_path / "bundle")
+
+
+async def stop_pool_in_round(pool, cluster, round_number: int) -> None:
+    """Make the pool read-only as a site's proof of a later round does, and wait for the abort of the open round."""
+    async with open_metadata(cluster.get_node_directory(0)) as store:
+        record = (await pool.administrator.get_round()).record.message
+        assert await stop_pool_on_proof(store, "a", replace(record, round_number=round_number + 1), None)
+    await wait_until(lambda: pool.administrator.get_outcome(round_number, 1000))
+
+
+async def test_pool_that_stops_after_a_rollback_replaces_no_backup(pool_path, tmp_path, monkeypatch):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        previous, _ = await write_backup(pool.administrator, tmp_path / "backup")
+        await pool.run_round(1)
+        await open_next_round(pool, 2)
+
+        async def stop_pool_before_history(client):
+            await stop_pool_in_round(pool, cluster, 2)
+            return await fetch_history(client)
+
+        with monkeypatch.context() as patch, pytest.raises(CoframeError, match=r"is unchanged.*read-only"):
+            patch.setattr(backup_module, "fetch_history", stop_pool_before_history)
+            await write_backup(pool.administrator, tmp_path / "backup")
+        assert Backup(tmp_path / "backup").manifest == previous
+        assert "Nothing is lost" not in await run_command(pool_path, "status")
+
+
+@pytest.mark.parametrize("is_abort_in_backup", [False, True])
+async def test_backup_of_old_disks_never_gives_a_contradictory_history(pool_path, is_abort_in_backup):
+    """With ``is_abort_in_backup``, no site has shown the rollback before round 1 ends for the second time."""
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path) as cluster:
+            await pool.enroll_sites("a")
+            await open_next_round(pool, 1)
+            await cluster.stop()
+            snapshot_path = shutil.copytree(pool_path / "node-0", pool_path.with_name("snapshot"))
+            cluster.start()
+            await pool.run_round(1)
+            await cluster.stop()
+            shutil.rmtree(pool_path / "node-0")
+            snapshot_path.rename(pool_path / "node-0")
+            cluster.start()
+            await pool.administrator.get_round()
+            async with open_metadata(cluster.get_node_directory(0)) as store:
+                await store.transact({}, {}, [START_CHECK_PREFIX])
+                await stop_pool_in_round(pool, cluster, 1)
+                if is_abort_in_backup:
+                    await store.transact({}, {}, delete_keys=[READ_ONLY_KEY])
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+        async with restore_cluster(pool) as cluster:
+            await report_heads(pool, "a")
+            if is_abort_in_backup:
+                with pytest.raises(CoframeError, match=r"round 1 has published revision 1, but .* another result"):
+                    await run_command(cluster.directory, "reconcile")
+            else:
+                assert "the head is 1." in await run_command(cluster.directory, "reconcile")
+                check_chain(history := await fetch_history(pool.administrator))
+                assert len(history.revisions) == 2
+
+
+async def test_backup_refuses_a_history_that_a_restore_would_refuse(pool, tmp_path, monkeypatch):
+    previous, _ = await write_backup(pool.administrator, tmp_path / "backup")
+    await pool.run_round(2)
+    history = replace(await fetch_history(pool.administrator), results=previous.history.results)
+    monkeypatch.setattr(backup_module, "fetch_history", AsyncMock(return_value=history))
+    with pytest.raises(CoframeError, match=r"could not be restored.*the newest revision in the history is 2"):
+        await write_backup(pool.administrator, tmp_path / "backup")
+    assert Backup(tmp_path / "backup").manifest == previous
+
+
+async def test_reconciliation_waits_for_an_unreachable_archive(pool_path, tmp_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await write_backup(pool.administrator, tmp_path / "backup")
+            await pool.run_round(1)
+            weights = (await pool.administrator.get_head()).message.weights
+            (path := tmp_path / "unmounted" / format_key(weights)).parent.mkdir(parents=True)
+            path.write_bytes(await pool.administrator.download_blob(weights))
+            await pool.run_round(2)
+            await run_command(pool_path, "revert", 1)
+        (pool.sites["a"].store.work_directory / BEST_WEIGHTS_FILE_NAME).unlink(missing_ok=True)
+        source = copy_pool_directory(pool, tmp_path / "source", archive_url=str(tmp_path / "archive"))
+        restore_pool(Backup(tmp_path / "backup"), source, restored_path := pool_path.with_name("restored"))
+        async with LocalCluster(restored_path):
+            await report_heads(pool, "a")
+            await send_checkpoint(pool.administrator, pool_path / "admin")
+            async with PoolClient(pool.administrator.credentials, ClientOptions(retry_timeout_s=0)) as client:
+                with pytest.raises(CoframeError, match="mount the archive"):
+                    await attempt_reconciliation(client)
+            (tmp_path / "unmounted").rename(tmp_path / "archive")
+            assert "from the weights of revision 1." in await run_command(restored_path, "reconcile")
+
+
+async def test_status_and_metrics_show_a_pool_that_has_lost_its_newest_report(pool_path):
+    async with TrainingPool(pool_path, 1, quorum=1) as pool:
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a")
+            await pool.run_round(1)
+        for path in pool_path.glob("node-0/data/blobs/pieces-v1/record/1/*"):
+            flip_bit(path)
+        async with LocalCluster(pool_path):
+            status = await pool.administrator.request("GET", STATUS_PATH, PoolStatus)
+    assert any("The report of round 1 is lost" in notice for notice in status.notices)
+    assert "Nothing is lost" not in status.durability.description
+    metrics = render_metrics({}, None, status, []).decode()
+    assert "\ncoframe_round_age_seconds " in metrics and 'coframe_rounds_total{outcome="skipped"} 0.0' in metrics

@@ -11,7 +11,7 @@ from coframe.node.state.retention import EXPIRED_ROUND_KEY, RETENTION_PREFIX, ge
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.checkpoints import CHECKPOINT_REVISION_COUNT, Checkpoint, EncryptedCheckpoint, encrypt_checkpoint
-from coframe.protocol.errors import RefusalError, UnavailableError
+from coframe.protocol.errors import Reason, RefusalError, UnavailableError
 from coframe.protocol.gate_config import GateHistory
 from coframe.protocol.members import Member, Role
 from coframe.protocol.pool_config import PoolConfig
@@ -86,6 +86,8 @@ async def get_checkpoint(call: Call, member: Member) -> EncryptedCheckpoint | No
 
 async def get_backup_state(call: Call, _: Member) -> Signed[BackupState]:
     ledger = call.context.ledger
+    if "writable" in call.request.query and (reason := await ledger.get_read_only_reason()) is not None:
+        raise RefusalError(Reason.CONFLICT, f"the pool is read-only: {reason}")
     opened_round = (await ledger.get_state()).round_number
     runtime = call.context.runtime
     retention = get_longest_retention(await runtime.metadata.get_prefix(RETENTION_PREFIX), runtime.settings.node_count)

@@ -50,10 +50,12 @@ def assess_durability(
     failure_limit: int,
     spare_count: int | None = None,
     broken_links: Sequence[BrokenLink] = (),
+    may_lack_records: bool = False,
 ) -> Durability:
     """No failure is allowed until every available node has checked its disk for the node set of ``generation``.
 
-    ``spare_count`` nodes may fail with room for a round left on the others.
+    ``spare_count`` nodes may fail with room for a round left on the others. ``may_lack_records`` means a loss
+    that the nodes' checks cannot count, or have not counted yet.
     """
     if any(node.state == "upgrading" for node in nodes):
         advice = "The nodes of the release that has a majority run the rounds. Upgrade the others one at a time."
@@ -74,6 +76,8 @@ def assess_durability(
         sentences = [f"{lost_count} blobs are lost, so their rounds cannot be replayed. A backup may hold them."]
     elif tolerated_count < 0 and not is_unknown:
         sentences = ["Some blobs cannot be read until a node returns with its disk."]
+    elif may_lack_records:
+        sentences = ["The nodes' checks have counted no lost blob."]
     else:
         sentences = ["No loss is known." if is_unknown or error else "Nothing is lost."]
     margin = 0 if is_unknown else max(0, tolerated_count)

@@ -76,6 +76,8 @@ def _list_storage_metrics(status: MaintenanceStatus) -> Iterator[Metric]:
 
 def _list_pool_metrics(status: PoolStatus) -> Iterator[Metric]:
     ended_count = status.last_ended_round.round if status.last_ended_round else 0
+    if status.last_ended_round is None and status.round is not None:  # The newest report may be lost.
+        ended_count = status.round.number - (status.round.phase != "ended")
     rounds = CounterMetricFamily("coframe_rounds", "Rounds that have ended.", labels=["outcome"])
     rounds.add_metric(["published"], status.head_revision)
     rounds.add_metric(["skipped"], ended_count - status.head_revision)

@@ -25,6 +25,7 @@ from coframe.node.state.ledger import RoundState
 from coframe.node.state.site_releases import read_site_releases
 from coframe.protocol.api import PoolSettings
 from coframe.protocol.encoding import hash_message
+from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role, Standing
 from coframe.protocol.releases import (
     RELEASE,
@@ -51,6 +52,7 @@ from coframe.protocol.status import (
 )
 from coframe.replay.contributions import Contribution, assign_attempts, convert_verdict, list_contributions
 from coframe.replay.explanation import format_names, summarize_round
+from coframe.storage.blobs.fetching import CorruptBlobError
 from coframe.storage.clock import format_time
 
 
@@ -74,7 +76,13 @@ async def read_round_activity(context: ApiContext, site: str | None = None) -> R
 
 async def read_members(context: ApiContext) -> list[MemberStatus]:
     state = context.view.state
-    standings, members = await context.records.get_standings(state), await context.ledger.list_members()
+    return await _describe_members(context, await context.records.get_standings(state), state)
+
+
+async def _describe_members(
+    context: ApiContext, standings: Mapping[str, Standing], state: RoundState
+) -> list[MemberStatus]:
+    members = await context.ledger.list_members()
     statuses = {member.name: describe_member(member, standings, state) for member in members}
     for name, site in (await read_site_releases(context.runtime.metadata)).items():
         if name in statuses:
@@ -134,6 +142,16 @@ def _describe_restart(durability: Durability, nodes: Sequence[NodeStatus]) -> Du
     return Durability(0, 0, True, "No loss is known. The nodes are restarting for the change; stop none until then.")
 
 
+async def _find_latest_report(context: ApiContext, state: RoundState) -> RoundReport | None:
+    """Return None if no round has ended, or if the report is lost."""
+    try:
+        return await context.records.get_latest_report(state)
+    except RefusalError as error:
+        if error.reason is not Reason.NOT_FOUND and not isinstance(error, CorruptBlobError):
+            raise
+        return None
+
+
 async def read_status(
     context: ApiContext, control: ControlClient, nodes: list[NodeStatus], activity: RoundActivity | None = None
 ) -> PoolStatus:
@@ -142,8 +160,9 @@ async def read_status(
     state, attempts, live_contributions = activity or await read_round_activity(context)
     settings = await context.ledger.get_settings()
     config = await context.records.get_config(settings.config)
-    policy, sites = config.rounds, [member for member in await read_members(context) if member.role == Role.SITE]
-    report = await context.records.get_latest_report(state)
+    report = await _find_latest_report(context, state)
+    members = await _describe_members(context, report.standings if report else {}, state)
+    policy, sites = config.rounds, [member for member in members if member.role == Role.SITE]
     ended_contributions = _list_ended_contributions(report, attempts) if report else []
     summary = summarize_round(report, ended_contributions) if report else None
     site_counts = Counter(member.state for member in sites)
@@ -162,6 +181,11 @@ async def read_status(
         notices.append(f"The pool is stalled: {failure}.")
     if (reason := await context.ledger.get_read_only_reason()) is not None:
         notices.append(f"The pool is read-only: {reason}")
+    if is_report_lost := report is None and state.result is not None:
+        notices.append(
+            f"The report of round {state.ended_round_number} is lost, and the rounds cannot continue without it: "
+            "restore a backup. Suspended sites are counted as active."
+        )
     announcement = await describe_pending_announcement(context) if nodes else None
     if nodes and (step := (await fetch_node_set_status(context.runtime)).pending_step or announcement) is not None:
         progress_notices.append(f"A change of the nodes is pending: {step}.")
@@ -175,10 +199,14 @@ async def read_status(
     available_nodes = [node.index for node in nodes if node.is_available]
     spare_count = await blobs.count_spare_nodes(round_bytes, available_nodes, get_local_bytes(config, blobs.options))
     broken_links = await fetch_broken_links(control, nodes) if failure_limit > 0 else []
+    may_lack_records = is_report_lost or reason is not None
+    durability = assess_durability(
+        nodes, blobs.peers.generation, failure_limit, spare_count, broken_links, may_lack_records
+    )
     live_round = None
     if state.record is not None:
         contributions = ended_contributions if state.phase == "ended" else live_contributions
-        live_round = await _read_live_round(context, control, state, state.record, contributions)
+        live_round = await _read_live_round(context, control, state, state.record, report, contributions)
     return PoolStatus(
         pool=context.runtime.identity.public_key,
         head_revision=state.head.number,
@@ -191,9 +219,7 @@ async def read_status(
         nodes=nodes,
         notices=notices + progress_notices,
         progress_notices=progress_notices,
-        durability=_describe_restart(
-            assess_durability(nodes, blobs.peers.generation, failure_limit, spare_count, broken_links), nodes
-        ),
+        durability=_describe_restart(durability, nodes),
         skipped_round_count=state.ended_round_number - state.head.round_number,
         pending_attempts=attempts,
         format_version=config.version,
@@ -266,11 +292,12 @@ async def _read_live_round(
     control: ControlClient,
     state: RoundState,
     record: RoundRecord,
+    latest_report: RoundReport | None,
     contributions: Sequence[Contribution],
 ) -> LiveRound:
     outcomes = Counter(item.outcome for item in contributions)
     # After a restore, the roster of the real record of the last round may be lost. That of its report is stored.
-    report = await context.records.get_latest_report(state) if state.phase == "ended" else None
+    report = latest_report if state.phase == "ended" else None
     roster = (await context.records.get_roster((report.record if report else record).roster)).public_keys
     times = await fetch_round_times(control, context.runtime.settings.node_index)
     closes_at_ms = next_opening_at_ms = None

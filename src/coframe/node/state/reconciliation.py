@@ -45,6 +45,7 @@ from coframe.protocol.members import Member, MemberName, Role, Roster, Standing
 from coframe.protocol.restore import HeadReport, RestoreProgress, RestoreStatus
 from coframe.protocol.rounds import ZERO_DIGEST, Refusal, Revision, RoundRecord, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
+from coframe.storage.blobs.archive import ArchiveUnavailableError
 from coframe.storage.metadata import MetadataStore
 
 RESTORE_PREFIX = "restore/"
@@ -426,21 +427,22 @@ class Reconciliation:
             revisions = _list_later_revisions(await self._read_checkpoint(state), state.head)
             puts = {format_numbered_key(REVISION_PREFIX, item.number): encode_message(item) for item in revisions}
             head = revisions[-1] if revisions else state.head
+            await self._check_recovered_rounds(progress, head, revisions)
             if progress.are_disks_current is False:
-                await self._check_recovered_rounds(progress, head, revisions)
                 puts[READ_ONLY_KEY] = OLD_DISKS_REASON.encode()
             await self._swap_state(state, replace(state, head=head, is_final=True), puts)
 
     async def _check_recovered_rounds(
         self, progress: RestoreProgress, head: Revision, unstored_revisions: Sequence[Revision]
     ) -> None:
-        """Raise ``RefusalError`` if the old disks have a result that contradicts the first recovered revision."""
+        """Raise ``RefusalError`` if the backup or the old disks contradict the first recovered revision."""
         if head.number > progress.backup_revision:
             revision = [*await self._ledger.list_revisions(progress.backup_revision + 1, 1), *unstored_revisions][0]
             if revision.round_number <= progress.backup_round:
+                source = "the backup has" if progress.are_disks_current is UNSET else "the nodes' disks have"
                 message = (
-                    f"round {revision.round_number} has published revision {revision.number}, but the nodes' disks "
-                    "have another result for it; restore a backup from before that round"
+                    f"round {revision.round_number} has published revision {revision.number}, but {source} "
+                    "another result for it; restore a backup from before that round"
                 )
                 raise RefusalError(Reason.CONFLICT, message)
 
@@ -455,12 +457,8 @@ class Reconciliation:
 
         async def find_ancestor(number: int) -> Revision:
             """Return revision ``number``, or else its nearest ancestor, whose weights the pool has."""
-            if number > round_state.head.number and self._runtime.blobs.archive is not None:
-                with suppress(RefusalError):  # The lost nodes may have archived them.
-                    await self._runtime.blobs.put(
-                        chain[number].weights, await self._runtime.blobs.get(chain[number].weights)
-                    )
-                    supplied_numbers.add(number)
+            if number > round_state.head.number and await self._copy_archived_blob(chain[number].weights):
+                supplied_numbers.add(number)
             for revision in _walk_ancestors(chain, number):
                 is_stored = revision.number <= round_state.head.number or revision.number in supplied_numbers
                 if is_stored and await self._has_blob(revision.weights):
@@ -536,6 +534,19 @@ class Reconciliation:
         remaining_rounds = [number for number in lost_rounds if number not in ended_rounds]
         await map_concurrently(end_lost_round, remaining_rounds, LOST_ROUND_CONCURRENCY)
         return await self._ledger.get_result(lost_rounds[-1])
+
+    async def _copy_archived_blob(self, blob: BlobRef) -> bool:
+        """Store ``blob`` if the lost nodes have archived it. Raises ``ArchiveUnavailableError`` if that is unknown."""
+        if self._runtime.blobs.archive is None:
+            return False
+        try:
+            data = await self._runtime.blobs.get(blob)
+        except ArchiveUnavailableError:
+            raise
+        except RefusalError:  # The archive lacks it. A node that is down must not block the reconciliation.
+            return False
+        await self._runtime.blobs.put(blob, data)
+        return True
 
     async def _has_blob(self, blob: BlobRef) -> bool:
         try:
