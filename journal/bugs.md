@@ -122,6 +122,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | core-e lead: dashboard and archive | fixed | [dashboard-waits-for-archive](bug-dashboard-waits-for-archive.md) | `node/test_dashboard_index.py` |
 | core-e lead: evicted base weights | fixed | [site-waits-for-evicted-weights](bug-site-waits-for-evicted-weights.md) | `site/test_unavailable_outcome.py` |
 | core-e lead: room for the revision | fixed | [round-opens-without-room-for-revision](bug-round-opens-without-room-for-revision.md) | `storage/blobs/test_round_capacity.py` |
+| core-f 1 | open in part | [slow-founder](bug-slow-founder.md) | `node/cluster/test_slow_founder.py` |
+| core-f 2 | fixed | [failing-rejoin-holds-lock](bug-failing-rejoin-holds-lock.md) | `node/cluster/test_failing_rejoin.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
@@ -289,6 +291,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-e lead: archive | fixed | [replacement-without-archive](bug-replacement-without-archive.md) | `administration/test_node_replacement.py`, `node/cluster/test_mixed_archives.py` |
 | operator-e lead: certificates | fixed | [rotation-during-move](bug-rotation-during-move.md) | `node/cluster/test_keys.py` |
 | operator-e lead: reinstatement | fixed | [trusted-disks-repeat-revocation](bug-trusted-disks-repeat-revocation.md) | `node/cluster/test_old_disks.py` |
+| operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
