@@ -68,3 +68,12 @@ now precedes the site's upgrade. `test_backup_with_altered_members_is_refused` k
 
 `c64a671` adapts the promise check to three documented changes, and a second reader found it as strict. The restore of an unsigned backup must now fail without `--allow-unsigned`. The padding is checked exactly,
 without the revisions that sites know. The forging site accepts the quorum of 3, so that it still takes part. The reinstatement test of that commit only gains cases.
+
+A model that had written neither commit compared `7ee1b67` and `f295ed3` with the originals, ran their tests, and found them as strict.
+
+| Test | Evidence |
+|---|---|
+| `version1/test_circuits.py`, `test_challenge.py` | They differ from the files before `930a6e5` only in their imports. |
+| `version1/test_forgers.py` | It has the 33 forgeries from before `3755887`, with the same arguments, expected checks, model, 6 steps and seeds. The honest transcript is new. |
+| The gain in two rounds | The workload and both assertions equal those before `066a940`. The expected failure would also hide a refused delta, but `test_rotated_sites_improve_the_model` requires all four in each round. |
+| `test_restarted_site_passes_the_audit_with_two_files_damaged` | Its `flip` case is the original, which must now pass. The expected failure with two deleted files is new. |

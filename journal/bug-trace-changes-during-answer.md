@@ -24,3 +24,7 @@ In the tests, the same verdict followed from a change that was undone before the
 | On the disk, 1 run | 0.40 to 0.64 | 0.03 | 15.7 |
 
 **Not covered.** See [the open cases](bug-unrestorable-files-time-out-audit.md).
+
+**A second model's test.** With the real programs, sites were killed after the commitment, the receipt or a seed, in formats 2 to 4, with nodes and first site processes of 0.2.0, 0.3.0 and 0.4.0.
+The runs included `full`, exact deltas, the whitening loss, a fixed frame and three damaged files. They found [one bug](bug-upgraded-site-withholds-last-answer.md).
+A slow disk was not tested. With the trace on the disk, the second check reads 750 MB more for each answer of `full` at 500 steps, which matters if the page cache cannot hold them.
