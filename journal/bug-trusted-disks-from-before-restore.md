@@ -14,3 +14,5 @@ Any other checkpoint's revocations apply, whatever its round. The position alone
 
 **Cost.** One key, 67 bytes in a checkpoint for each reconciliation, and one more metadata read for each checkpoint. Where two histories have no order, a reinstated member is revoked again, and `reconcile` names it.
 A reconciliation by 0.3.0 stores no ID, so only the position shows it.
+
+**Review.** A model that did not write the fix found no existing test changed. On real nodes, the revocation also survived when 0.3.0 had run both the old pool and the restore. It found [one new bug](bug-trusted-disks-replaced-administrator.md).

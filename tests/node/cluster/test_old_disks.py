@@ -15,10 +15,12 @@ from coframe.node.state.start_check import START_CHECK_PREFIX, begin_start_check
 from coframe.node.state.trusted_disks import require_reconciliation
 from coframe.protocol.checkpoints import EncryptedCheckpoint, decrypt_checkpoint, encrypt_checkpoint
 from coframe.protocol.errors import CoframeError, Reason, RefusalError, UnavailableError
+from coframe.protocol.members import Member, Role
 from coframe.protocol.rollback import ROLLBACK_PATH, RollbackProof
 from coframe.protocol.signatures import SigningKey
 from coframe.site import follower
 from coframe.site.checkpoint_file import load_checkpoint, save_checkpoint, send_checkpoint, update_checkpoint
+from coframe.site.credentials import Credentials
 from coframe.site.evidence import load_evidence
 from coframe.site.node_addresses import follow_node_urls
 from coframe.site.transport import ClientOptions, PoolClient
@@ -257,3 +259,42 @@ async def test_the_override_on_disks_from_before_a_restore_keeps_a_later_revocat
             assert "These members are revoked: 'b'." in await run_command(pool_path, "reconcile")
         finally:
             await cluster.stop()
+
+
+def list_access_rights(members: list[Member]) -> list[tuple]:
+    return [(member.name, member.role, member.public_key, member.is_revoked) for member in members]
+
+
+@pytest.mark.parametrize("is_administrator_replaced", [False, True])
+async def test_the_override_on_disks_with_a_later_round_adopts_the_members_of_a_restore(
+    pool_path, tmp_path, is_administrator_replaced
+):
+    """The restored pool replaces the key of site ``b``. Only the old disks know that round 1 has opened."""
+    async with TrainingPool(pool_path, 3, quorum=1) as pool:
+        successor = Credentials(pool.credentials.identity, "successor", SigningKey.generate())
+        async with LocalCluster(pool_path):
+            await pool.enroll_sites("a", "b")
+            await write_backup(pool.administrator, pool_path.parent / "backup")
+            await open_next_round(pool, 1)
+        async with PoolClient(successor, ClientOptions(retry_timeout_s=90)) as successor_client:
+            client = successor_client if is_administrator_replaced else pool.administrator
+            async with restore_cluster(pool) as cluster:
+                await report_heads(pool, "ab")
+                await run_command(cluster.directory, "reconcile")
+                await run_command(cluster.directory, "enroll", "b", "--reissue", "--public-key", "1" * 64)
+                if is_administrator_replaced:
+                    member = Member(successor.name, Role.ADMINISTRATOR, successor.key.public_key)
+                    await pool.administrator.put_members([member])
+                    [previous] = (item for item in await client.list_members() if item.name == pool.credentials.name)
+                    await client.put_members([replace(previous, is_revoked=True)])
+                await update_checkpoint(client, tmp_path)
+                expected = await client.list_members()
+
+            cluster = LocalCluster(pool_path)
+            try:
+                for node_index in (A, B):
+                    cluster.start_node(node_index, arguments=["--trust-disk"])
+                await send_checkpoint(pool.sites["a"].pool, tmp_path)
+                assert list_access_rights(await client.list_members()) == list_access_rights(expected)
+            finally:
+                await cluster.stop()

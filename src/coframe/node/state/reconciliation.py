@@ -282,9 +282,9 @@ class Reconciliation:
             has_trusted_disks = await self._has_trusted_disks()
             is_ancestor = has_trusted_disks and await self._is_ancestor(state, checkpoint)
             if has_trusted_disks and not is_ancestor and checkpoint.opened_round < state.backup_opened_round:
-                # A restore did not know the disks' newest round, so the checkpoint's revocations may still be later.
-                revoked = replace(checkpoint, members=tuple(item for item in checkpoint.members if item.is_revoked))
-                await membership.adopt_members(revoked, is_restored=False, is_ancestor=False)
+                # A restore did not know the disks' newest round, so the checkpoint's members may still be later. Its
+                # revocations alone could leave no active administrator.
+                await membership.adopt_members(checkpoint, is_restored=False, is_ancestor=False)
             if checkpoint.opened_round < state.members_round:
                 return
             # A newer roster supersedes the members, but not the standings or the configuration.
