@@ -21,4 +21,7 @@ An earlier copy only moves that instant. If the round's end waited for the sites
 and without a majority of honest copies the forger could be the only holder. What the forger gains is one audit without a penalty for each loss of the whole pool; its delta was refused. The same argument holds for a key change
 that reached only the nodes and a member that stays away.
 
+A second model checked the argument, and agrees that no design closes the gap. It does not show that 15 s is the minimum: sites fetch the checkpoint at each opening and every 15 s, and a fetch at each round's end would shorten the gap.
+The 15 s count from the round's end, since a checkpoint has only the standings of ended rounds. A failed audit in a round that never ended is lost with that round, however early its verdict was.
+
 The tests are in `tests/node/cluster/test_reconciliation.py`.

@@ -37,6 +37,9 @@ after the deadline, at a load of about 90; the default budget is 15 s. Without t
 
 **Test.** `tests/deterministic/test_probe_timing.py`. **Cost.** While a node is suspected and the others are a bare majority, a pause that outlasts the first probe's 2 s by about 0.5 s makes the paused node the suspected one, which is 27.
 
+**Review.** A model that did not write the last fix found its test unchanged but for the removed mark. `campaign links` then passed once each on 3 and 5 nodes, with at most 40.2 s between openings.
+On 3 real nodes, while node 0 suspected node 1, a pause of 4.5 s made it suspect node 2 in both trials, and three pauses of 1.5 s in one of three. It had cleared both nodes 18 s later.
+
 ## 13: a slow link with a slow disk (no bug of the nodes: only a starved relay of the simulator shows it)
 
 | Run | Result |

@@ -14,3 +14,6 @@ That is a state that it once had, with the same addresses, so a damaged generati
 **Test.** `tests/node/cluster/test_start_state.py::test_a_node_set_that_an_earlier_release_saved_without_hashes_is_accepted`, and `test_nodes_start_after_an_earlier_release_has_cancelled_a_change`, which puts back old hashes and does not run 0.3.0. Two earlier assertions expected a refusal of a raised generation; they now expect the hashed content.
 
 **Cost.** Damage that raises the generation and changes a second field to a valid value passes. Writing back the hashed content needs free space.
+
+**Review.** A model that did not write the fix found the two changed assertions as strict: each requires the exact hashed content, so a raised generation is still never used, and a lowered one or another changed field must still be refused.
+On 3 real nodes, release 0.3.0 requested and cancelled a growth, which left one node at generation 4 with hashes of generation 2. After a rolling upgrade that node started and had generation 4 again, and the pool grew to 5 nodes.

@@ -33,3 +33,18 @@ Rejected: the wall clock as the tie-breaker. Linux drives both clocks from one c
 **Cost.** One optional heartbeat field. A change of the rate counts in full for up to about 2 s of the fast clock. A fast clock is not corrected on a node of an earlier release, or beside peers of one.
 In a tie, a slow clock lengthens rounds and intervals by up to 8 times, and a clock that is more than 8 times too fast still shortens them.
 If all nodes with correct clocks restart between two openings, a stopped clock delays that opening by at most one interval.
+
+**Review of the second fix.** A model that did not write it found the changed tests as strict. The former expected failure has the same body. The replaced assertion still fails if a lost peer's rate is kept, since the factor would be 0.5 and not 0.25.
+It ran 3 real nodes under libfaketime, once for each row, at a load of about 70. The interval was 30 s, and a round without deltas takes 13 s.
+
+| Rate of node 0's clock | Node 2 | Rounds took | Intervals |
+|---|---|---|---|
+| 0.5 | Down | 25.9 and 26.5 s | 58.8 and 59.8 s |
+| 2 | Down | 12.0 to 13.0 s | 29.1 to 29.9 s |
+| 6 | Down | 10.4 to 12.2 s | 27.8 to 29.0 s |
+| 16 | Down | 5.9 to 25.1 s | 11.1 to 25.1 s |
+| 0.5 | Release 0.3.0 | 13.3 to 14.4 s | 30.9 to 31.1 s |
+| 2 | Release 0.3.0 | 11.1 to 12.8 s | 27.7 to 29.6 s |
+
+So the correction is not exact below the factor of 8: at a rate of 6, rounds were up to 20% short. The likely cause is that the measured rate is an upper bound which includes the heartbeats' latency, and a fast clock's samples are shorter.
+`tests/node/test_round_clock.py::test_fast_clock_shortens_no_round_while_the_third_node_is_down[16]` is expected to fail.

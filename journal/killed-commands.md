@@ -25,6 +25,8 @@ So that sweep's failure is no bug. The killed command's repetition and a new com
 it removes two nodes too many, or reports a removal that did not happen. The refusal changes nothing, and names `--nodes 3`, which finishes the first command with exit code 0
 (`tests/administration/test_interrupted_changes.py::test_repeated_cancellation_of_a_growth_names_the_command_that_finishes_it`).
 
+A second model read the code and agrees. It repeated two kills on 3 real nodes: each time two repetitions exited 1 and named `--nodes 3`, and that command exited 0 with 3 serving nodes.
+
 **Limits.** `strace` counts each thread's calls separately, so a kill at a second thread's Nth call is hidden by the first thread's. Only `rotate-certificates` and `remove-node` ran with 3 nodes. No round opened
 between a kill and its repetition, except for `abort`; `tests/administration/test_repeated_commands.py` covers that for `revert`. `configure` did not change the recipe or the validation logs.
 A round between a `reinstate` and its repetition has [its own entry](bug-repeated-reinstatement.md).

@@ -163,3 +163,22 @@ async def test_node_that_missed_the_opening_takes_the_age_from_a_peer_and_not_fr
     await run_until_first(peers.Peers(settings, control, paused, has_polled.set, frozenset).run(), has_polled.wait())
     paused.adopt_state(opened)
     assert paused.round_age_s == 8
+
+
+@pytest.mark.parametrize(
+    "clock_rate",
+    [
+        8,
+        pytest.param(
+            16, marks=pytest.mark.xfail(strict=True, reason="a tie corrects a factor of 8", raises=AssertionError)
+        ),
+    ],
+)
+def test_fast_clock_shortens_no_round_while_the_third_node_is_down(node, clock_rate):
+    """Node 1's clock is correct, and this node's runs ``clock_rate`` times as fast."""
+    del node.available[2]
+    for elapsed_s in (0, 10):
+        node.now = clock_rate * elapsed_s
+        node.clock_rates.record_reply(1, 1000 * elapsed_s, node.now, node.now)
+    started_at = node.clock.get_time()
+    assert node.advance_time(clock_rate * 30) - started_at == 30
