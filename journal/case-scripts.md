@@ -11,7 +11,7 @@ The reports on 0.3.0 came with scripts, which are not in this repository. A scri
 | 2 | Exit 1: the open bugs cluster 4 and cluster 9 |
 
 One pass proves little where the bug needs a race: guards 5 and 9, node-changes 5 and 10, storage 7, site 5 and pilot 9 can exit 0 on 0.3.0 too.
-The 153 exclude the campaigns, the dashboard's manual steps, dependencies 5 and 6, scale 2, and the variants that a script's options select.
+One more, `reconcile_never_finishes.py` of scale 2, ran only on 0c052ed and exited 0. The counts exclude it, the campaigns, the dashboard's manual steps, dependencies 5 and 6, and the variants that a script's options select.
 
 ## Runs that did not exit 0
 
