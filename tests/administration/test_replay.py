@@ -113,6 +113,23 @@ def test_range_of_rounds_replays_alone(pool: LivePool, tmp_path: Path) -> None:
         pool.run_command("export", tmp_path / "later", "--last-round", 9)
 
 
+def test_export_fsyncs_its_blobs_before_the_manifest_exists(
+    pool: LivePool, bundle_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def record_fsync(descriptor: int) -> None:
+        if not (bundle_directory / MANIFEST_NAME).exists():
+            synced_inodes.add(os.fstat(descriptor).st_ino)
+        fsync(descriptor)
+
+    fsync, synced_inodes = os.fsync, set[int]()
+    (bundle_directory / MANIFEST_NAME).unlink()
+    list_files(bundle_directory)[0].unlink()  # This blob is downloaded, and the others are reused.
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    pool.run_command("export", bundle_directory)
+    paths = list((bundle_directory / "blobs").glob("*/*"))
+    assert paths and {path.stat().st_ino for path in (*paths, *(path.parent for path in paths))} <= synced_inodes
+
+
 def test_interrupted_export_resumes(pool: LivePool, bundle_directory: Path) -> None:
     with pytest.raises(CoframeError, match="is not empty"):
         pool.run_command("export", bundle_directory)

@@ -26,7 +26,13 @@ from coframe.replay.pool_history import (
     list_replayed_blobs,
 )
 from coframe.site.transport import PoolClient
-from coframe.storage.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directory, write_file_atomically
+from coframe.storage.files import (
+    PRIVATE_DIRECTORY_MODE,
+    PRIVATE_FILE_MODE,
+    create_directory,
+    fsync_files,
+    write_file_atomically,
+)
 
 MANIFEST_NAME = "manifest.json"
 BLOB_DIRECTORY_NAME = "blobs"
@@ -137,6 +143,7 @@ async def export_bundle(
     for path in (directory / BLOB_DIRECTORY_NAME).glob("*/" + "[0-9a-f]" * 64 + "*"):
         if path not in saved_paths:
             path.unlink()
+    await asyncio.to_thread(fsync_files, saved_paths)  # A durable manifest must not name a blob that is not.
     write_file_atomically(directory / MANIFEST_NAME, manifest, PRIVATE_FILE_MODE)
     return history
 

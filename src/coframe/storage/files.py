@@ -2,7 +2,7 @@
 
 import os
 import secrets
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -66,6 +66,13 @@ def write_files(directory: Path, contents: Mapping[str, Bytes], mode: int) -> No
     with ThreadPoolExecutor(FSYNC_THREAD_COUNT) as executor:
         list(executor.map(_fsync_path, (directory / name for name in contents)))
     fsync_directory(directory)
+
+
+def fsync_files(paths: Collection[Path]) -> None:
+    """Make the content and the directory entry of each of ``paths`` durable."""
+    with ThreadPoolExecutor(FSYNC_THREAD_COUNT) as executor:
+        list(executor.map(_fsync_path, paths))
+        list(executor.map(fsync_directory, {path.parent for path in paths}))
 
 
 def read_message_file(path: Path, message_type: type[T], decode: Callable[[Bytes, type[T]], T] = decode_message) -> T:
