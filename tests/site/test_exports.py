@@ -7,6 +7,7 @@ import sys
 import tomllib
 from contextlib import closing
 from dataclasses import dataclass
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -281,6 +282,45 @@ async def test_rotation_applies_only_while_it_is_intact_and_its_options_are_unch
     del stored["checksum"]
     rotation_path.write_text(json.dumps(stored | {"version": 1}))  # As release 0.3.0 writes it.
     assert load_action_map(*arguments) is not None
+
+
+@pytest.mark.parametrize("change", ["unreadable", "absent", "replaced"])
+async def test_rotation_outlasts_its_held_out_episodes_but_not_its_logs(
+    pool, site_directory, tmp_path, trained_model, change
+):
+    variant, export_path = VARIANTS["an action rotation"], site_directory / "model"
+
+    def write_recording(name, indices):
+        with h5py.File(tmp_path / "logs" / name, "w") as file:
+            for key, values in zip(POOL_KEYS, variant.build_values(), strict=True):
+                for index in indices:
+                    file[f"data/demo_{index}/{key}"] = values[index]
+
+    (tmp_path / "logs").mkdir()
+    (site_directory / "site.toml").write_text(
+        f'data = "{tmp_path / "logs"}"\nexport_path = "model"\n[disclosure]\nmin_transition_count = 0\n'
+        f"[logs]\n{variant.options}\n"
+    )
+    for index in range(120):
+        write_recording(f"{index}.hdf5", [index])
+    await run_audited_round(pool, site_directory)
+    assert measure_logged_ratio(export_path, variant) < 0.7
+    with closing(SiteLogs(site_directory, load_settings(site_directory))) as logs:
+        source = logs.select_stem(trained_model[2].stem)
+        paths = [Path(episode.path) for episode in source.logs.episodes[source._is_held_out | (change == "replaced")]]
+    for path in paths:
+        path.unlink()
+        if change == "unreadable":
+            path.write_bytes(b"truncated")
+    if change == "replaced":
+        write_recording("0.hdf5", range(7))
+    await run_audited_round(pool, site_directory)
+    await run_command("model", "export", tmp_path / "model", "--credentials", site_directory)
+    for path in (export_path, tmp_path / "model"):
+        if change == "replaced":
+            assert "actions" not in WorldModel.load(path).metadata
+        else:
+            assert measure_logged_ratio(path, variant) < 0.7
 
 
 def write_named_recording(path, action_names, fps=10):

@@ -32,6 +32,7 @@ class StoredRotation(Message, frozen=True):
     rows: tuple[tuple[int, ...], ...] | None  # The Q16 action map, or None if no map helps.
     version: Literal[1, 2] = 1
     checksum: Digest | UnsetType = UNSET  # From version 2. Covers ``rows`` and the log options that they depend on.
+    episode_keys: tuple[str, ...] | UnsetType = UNSET  # The version keys of some training episodes, in hexadecimal.
 
 
 FILE_NAMES = {ScoreHistory: ".coframe-scores.json", StoredRotation: ".coframe-action-rotation.json"}

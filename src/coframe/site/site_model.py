@@ -40,6 +40,7 @@ EVALUATION_WINDOW_COUNT = 1024
 EVALUATION_SEED = b"evaluate"
 REFIT_INTERVAL = 8  # In revisions.
 MAX_TUNING_TRANSITION_COUNT = 64_000
+STORED_EPISODE_KEY_COUNT = 64
 
 
 class TunedModel(NamedTuple):
@@ -96,8 +97,9 @@ class SiteModel:
         return derive_bytes("held-out sample", *(array.tobytes() for array in features)).hex()
 
     def load_action_map(self) -> ActionMap | None:
-        """A map is used only while held-out episodes can show that it helps."""
-        return load_action_map(self.directory, self.settings, self.assets.stem) if self._can_rotate() else None
+        """A map is used only while held-out episodes can show that it helps, or for the logs that it was fitted to."""
+        is_applicable = self._can_rotate() or self._has_fitted_episodes()
+        return load_action_map(self.directory, self.settings, self.assets.stem) if is_applicable else None
 
     def initialize_rotation(self, transitions: Transitions) -> None:
         """Fit the first map before a site's first delta, unless its logs are as predictable as the public ones."""
@@ -111,7 +113,7 @@ class SiteModel:
 
     def update_rotation(self) -> None:
         """Drop a map that no longer helps. Fit another periodically, and after new recordings."""
-        if not self.source.held_out_episode_count:
+        if not self.source.held_out_episode_count and not self._has_fitted_episodes():
             (self.directory / FILE_NAMES[StoredRotation]).unlink(missing_ok=True)  # It was fitted to other logs.
         if not self._can_rotate():
             return
@@ -177,6 +179,11 @@ class SiteModel:
     def _can_rotate(self) -> bool:
         return self.settings.action_rotation and self.source.held_out_episode_count > 0
 
+    def _has_fitted_episodes(self) -> bool:
+        """Whether a training episode of the stored fit is unchanged, as when only held-out files are unreadable."""
+        stored = load_record(self.directory, StoredRotation)
+        return stored is not None and not set(stored.episode_keys or ()).isdisjoint(self.source.list_training_keys())
+
     def _sample_training(self, max_count: int) -> Transitions:
         self.on_step()
         return self.source.sample_buffered(max_count, self.revision.to_bytes(8))
@@ -192,5 +199,14 @@ class SiteModel:
         rows = None if action_map is None else tuple(map(tuple, np.rint(action_map * Q16_ONE).astype(int).tolist()))
         projection_hash = hash_bytes(self.assets.stem.action_projection.tobytes())
         checksum = _compute_rotation_checksum(rows, self.settings.logs)
-        stored = StoredRotation(projection_hash, fitted_revision, self.sample_hash, rows, version=2, checksum=checksum)
+        episode_keys = tuple(self.source.list_training_keys()[:STORED_EPISODE_KEY_COUNT])
+        stored = StoredRotation(
+            projection_hash,
+            fitted_revision,
+            self.sample_hash,
+            rows,
+            version=2,
+            checksum=checksum,
+            episode_keys=episode_keys,
+        )
         save_record(self.directory, stored)

@@ -99,6 +99,12 @@ class LogSource:
     def held_out_episode_count(self) -> int:
         return int(self._is_held_out.sum())
 
+    def list_training_keys(self) -> list[str]:
+        """Return the version keys of the training episodes, sorted, in hexadecimal. Empty without a split."""
+        if self._split is None:
+            return []
+        return [f"{key:016x}" for key in np.sort(self._version_keys[self._is_assigned & ~self._is_held_out]).tolist()]
+
     @property
     def cached_bytes(self) -> int:
         return self._buffer.size
