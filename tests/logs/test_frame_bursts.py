@@ -7,7 +7,7 @@ from coframe.site.logs import open_logs
 from coframe.site.logs.clips import ClipReader
 from coframe.site.logs.steps import Step
 from tests.logs.bag_writers import build_twist, list_images, write_mcap
-from tests.logs.indexed_writers import FRAME_SIZE, decode_frame_ids, draw_frames
+from tests.logs.indexed_writers import FRAME_SIZE, decode_frame_ids, draw_frames, list_image_messages
 
 FRAME_COUNT = 140
 
@@ -61,3 +61,21 @@ def test_true_steps_are_read_between_bursts(tmp_path, has_regular_commands):
 def test_steps_of_whole_bursts_have_the_actions_between_the_captures(tmp_path):
     write_bursts(tmp_path, np.arange(FRAME_COUNT) // 3, 3000 / 35)
     assert max(read_steps(tmp_path, 3)[1]) < 0.5
+
+
+def write_stalled_bag(directory, stall_frame_count, queue_depth):
+    """A 30 fps camera. Before every 70th frame, the recorder stalls, and then logs its queue at intervals of 1 ms."""
+    frame_ids = np.arange(FRAME_COUNT)
+    queued_counts = -(frame_ids + 40) % 70  # The frames up to the end of the next stall.
+    is_queued = queued_counts < stall_frame_count
+    times_ms = (frame_ids + is_queued * queued_counts) * 1000 / 30 - is_queued * queued_counts + 100
+    is_kept = ~is_queued | (queued_counts < queue_depth)
+    write_mcap(directory, list_image_messages(frame_ids[is_kept], times_ms[is_kept].tolist()))
+
+
+@pytest.mark.parametrize(("stall_frame_count", "queue_depth"), [(10, 10), (20, 10), (32, 32)])
+def test_recorder_stalls_do_not_change_the_frame_rate(tmp_path, stall_frame_count, queue_depth):
+    write_stalled_bag(tmp_path, stall_frame_count, queue_depth)
+    episodes = open_logs(tmp_path).episodes
+    assert 1 / episodes.frame_periods_s[episodes.frame_counts > 35] == pytest.approx(30, abs=0.1)
+    assert read_steps(tmp_path, 3)[0].count(3) > 60 and set(read_steps(tmp_path, 3)[0]) == {3}

@@ -14,6 +14,7 @@ Blocks = NDArray[np.void]  # Of BLOCK_TYPE.
 # The times are those of one topic's messages. The container defines `start` and `stop`. `size` is uncompressed bytes.
 BLOCK_TYPE = np.dtype([(name, np.int64) for name in ("first_time", "last_time", "file", "start", "stop", "size")])
 UNCHUNKED_BLOCK_SIZE = 1 << 20
+_MAX_DRAIN_PERIODS = 0.75  # The longest interval between messages that a recorder takes from its queue.
 
 
 def estimate_period(times: Times) -> float:
@@ -23,6 +24,18 @@ def estimate_period(times: Times) -> float:
         return 0.0
     # The upper quartile, unlike the median, is a whole period or more even if frames arrive in pairs.
     return float(intervals[intervals <= 1.5 * np.quantile(intervals, 0.75)].mean())
+
+
+def estimate_capture_period(times: Times) -> float:
+    """Like `estimate_period`, but also without the short intervals in which a stalled recorder drains its queue."""
+    intervals = np.diff(times)
+    if len(intervals) == 0:
+        return 0.0
+    is_short = intervals < _MAX_DRAIN_PERIODS * estimate_period(times)
+    # A run of short intervals is omitted with the long interval before it. An episode can also start after a stall.
+    run_starts = np.maximum.accumulate(np.where(is_short, -1, np.arange(len(intervals))))
+    is_regular = (run_starts >= 0) & (intervals[run_starts] <= 1.5 * np.quantile(intervals, 0.75))
+    return float(intervals[is_regular].mean())
 
 
 class Channel(NamedTuple):

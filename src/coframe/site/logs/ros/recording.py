@@ -32,7 +32,7 @@ from coframe.site.logs.reader import (
 from coframe.site.logs.ros.bag import BagIndex, get_format, index_bag
 from coframe.site.logs.ros.camera import Camera
 from coframe.site.logs.ros.clock import find_repeated_intervals, is_stored_unordered
-from coframe.site.logs.ros.container import Channel, Times, estimate_period
+from coframe.site.logs.ros.container import Channel, Times, estimate_capture_period, estimate_period
 from coframe.site.logs.ros.signals import Signal, choose_timeout, find_expired_frames, survey_topic
 from coframe.site.logs.ros.topics import is_camera, is_command, is_joint_state
 
@@ -240,7 +240,8 @@ def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, al
             cause = f"the log time steps back to {step_times[0]} ns, so two stretches of messages have the same times"
             recording.unreadable.append(EpisodeProblem(name, f"{path}: episode {name}: {cause}"))
             continue
-        recording.episodes.append(LogEpisode(name, str(path), times.shape[1], estimate_period(times[0]) / 1e9, times))
+        period_s = estimate_capture_period(times[0]) / 1e9
+        recording.episodes.append(LogEpisode(name, str(path), times.shape[1], period_s, times))
     if steps and not runs:
         recording.unreadable.append(EpisodeProblem(file_stem, f"{path}: the log time steps back to {steps[0][0]} ns"))
     elif not runs:
