@@ -1,5 +1,6 @@
 """Held-out episodes and caches while a site's recordings are renumbered, edited, replaced or read by a new release."""
 
+import shutil
 from contextlib import closing
 from itertools import pairwise
 
@@ -219,3 +220,42 @@ def test_returning_episode_with_the_start_of_another_held_out_episode_stays_held
     open_legacy_site_with_an_idle_episode(tmp_path)
     path.rename(tmp_path / "logs/renamed.hdf5")
     assert len(list_held_out_names(tmp_path)) == 2
+
+
+def write_growing_episodes(directory, prefix, frame_count, idle_frame_count=0):
+    """Replace the logs with the first `frame_count` frames of 20 episodes, in files named `prefix`_N."""
+    shutil.rmtree(directory / "logs", ignore_errors=True)
+    (directory / "logs").mkdir()
+    for seed in range(20):
+        generator = np.random.default_rng(seed)
+        frames, actions = generator.integers(0, 256, (300, 4, 4, 3), np.uint8), generator.uniform(-1, 1, (300, 3))
+        actions[:idle_frame_count] = 0
+        with h5py.File(directory / f"logs/{prefix}_{seed}.hdf5", "w") as file:
+            file["observations/images/top"], file["action"] = frames[:frame_count], actions[:frame_count]
+
+
+@pytest.mark.parametrize(("frame_count", "idle_frame_count"), [(40, 0), (200, 30)])
+def test_episodes_keep_their_side_when_they_grow_and_are_renamed(tmp_path, frame_count, idle_frame_count):
+    write_growing_episodes(tmp_path, "partial", frame_count, idle_frame_count)
+    expected_names = {name.replace("partial", "final") for name in list_held_out_names(tmp_path)}
+    write_growing_episodes(tmp_path, "final", 300, idle_frame_count)
+    assert len(expected_names) == 2 and list_held_out_names(tmp_path) == expected_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the joined episode has only the side of its start")
+def test_held_out_file_of_a_split_bag_is_not_trained_on_after_a_missing_file_arrives(tmp_path):
+    def write_file(bag_index, file_index):
+        frame_ids = range(start := 300 * bag_index + 70 * file_index, start + 70)
+        messages = list_image_messages(frame_ids, [100 * frame_id for frame_id in frame_ids])
+        write_mcap(tmp_path / f"logs/bag{bag_index}", messages, f"run_{file_index}")
+
+    options = LogOptions(action_field=("linear.x", "linear.y", "linear.z"))
+    for bag_index in range(5):
+        write_file(bag_index, 0)
+    read_sides(tmp_path, logs=options)
+    for bag_index in range(5):
+        write_file(bag_index, 2)
+    _, held_out_frames = read_sides(tmp_path, logs=options)
+    for bag_index in range(5):
+        write_file(bag_index, 1)
+    assert not held_out_frames & read_sides(tmp_path, logs=options)[0]

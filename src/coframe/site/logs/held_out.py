@@ -187,9 +187,16 @@ class HeldOutSplit:
             first_ids[is_new] = np.fromiter(map(derive_first_part_id, episodes[is_new]), np.uint64)
             is_new_part = (first_ids != ids) & ~np.isin(combine_keys("id as read", first_ids, reading_key), stored_keys)
             assign_sides(*(is_new_part & np.isin(first_ids, keys) for keys in (training_keys, held_out_keys)))
+            # An episode that grew and was renamed keeps only its start. Others can share that, so it decides once.
+            start_keys = _replace_scripted_keys(combine_keys("growing start", content["start"], b""), content_keys)
+            used_starts = combine_keys("used start", start_keys, b"")
+            is_grown = is_new & (np.isin(start_keys, training_keys) != np.isin(start_keys, held_out_keys))
+            is_grown &= ~np.isin(used_starts, stored_keys)
+            assign_sides(False, is_grown & np.isin(start_keys, held_out_keys))
             assign_sides(False, np.isin(content_keys, content_keys[is_held_out]))
             for keys in action_keys:
                 hold_out_copies(keys)
+            look_up_sides(start_keys, is_grown)
             is_training = is_assigned & ~is_new & ~is_held_out
             transition_counts, is_eligible = transition_counts * is_assigned, is_eligible & is_assigned
             # A site below its minimum trains no round, and may need these episodes later, so their side is not stored.
@@ -212,6 +219,7 @@ class HeldOutSplit:
                     read_version_keys,
                     content_keys,
                     matched_starts,
+                    np.where(is_grown, used_starts, start_keys),
                     *action_keys,
                     *named_keys,
                     ids,
