@@ -12,3 +12,7 @@
 `test_scale_that_fits_only_a_few_episodes_is_refused` expected a refusal for 1 of 3 episodes, against the manual. It now expects exactly that episode to be left out and named, and still expects the scale to be refused.
 
 **Cost.** Up to 4,096 further frames of values are read after a failed range check.
+
+**Second reading.** A model that did not write the change found the changed test as strict as before. Its refusal of the scale is unchanged, and its first half names the exact episodes.
+It failed for each of six mutations of `matching.py`, among them keeping the episode, not naming it, and accepting the scale.
+The old first half also refused logs in degrees whose other episodes are idle. No test covers that, and `site join` now accepts such logs if most episodes are idle.
