@@ -1,7 +1,9 @@
 """SQLite bags in WAL mode, whose recorder is another process."""
 
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
@@ -71,3 +73,21 @@ def test_write_ahead_log_of_a_killed_recorder_is_read_whole_or_not_at_all(tmp_pa
     assert len(logs.read_frames(logs.episodes[0], 0, 30, (1, 1))[0]) == 30
     with start_script(READER, tmp_path / "run_0.db3"), pytest.raises(LogError, match="write-ahead log of another"):
         logs.read_frames(logs.episodes[0], 0, 30, (1, 1))
+
+
+def test_index_of_an_open_bag_ends_before_a_skipped_row(tmp_path):
+    """A scan skips rows if a checkpoint moves them to a page that it has passed. A deletion gives the same result."""
+    path = write_humble_sqlite(tmp_path, [*list_images(create_frames(0, 60)), build_twist(0, 1)])
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript("DELETE FROM messages WHERE id BETWEEN 22 AND 41; PRAGMA journal_mode = WAL")
+    assert open_logs(tmp_path).episodes.frame_counts.tolist() == [20, 20]
+    with start_script(READER, path):
+        assert open_logs(tmp_path).episodes.frame_counts.tolist() == [20]
+
+
+def test_block_of_an_open_bag_with_a_skipped_row_is_not_read(tmp_path):
+    path = write_humble_sqlite(tmp_path, list_images(create_frames(0, 30)))
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript("DELETE FROM messages WHERE id = 10; PRAGMA journal_mode = WAL")
+    with start_script(READER, path), pytest.raises(LogError, match="write-ahead log of another"):
+        sqlite_container.SqliteContainer(path).read_block(1, 31, [1])

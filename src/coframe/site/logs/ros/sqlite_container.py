@@ -60,13 +60,17 @@ class SqliteContainer:
 
     def read_block(self, start: int, stop: int, channel_ids: Sequence[int]) -> Iterator[tuple[int, int, bytes]]:
         query = (
-            "SELECT topic_id, timestamp, data FROM messages "
-            f"WHERE id >= ? AND id < ? AND topic_id IN ({','.join('?' * len(channel_ids))}) ORDER BY id"
+            f"SELECT id, topic_id, timestamp, CASE WHEN topic_id IN ({','.join('?' * len(channel_ids))}) THEN data END "
+            "FROM messages WHERE id >= ? AND id < ? ORDER BY id"
         )
         with self._connect() as (database, ignores_wal):
-            if ignores_wal and not database.execute("SELECT 1 FROM messages WHERE id = ?", (stop - 1,)).fetchall():
-                raise LogError(f"{self._path}: message {stop - 1:,} is in the write-ahead log of another process")
-            return iter(database.execute(query, (start, stop, *channel_ids)).fetchall())
+            rows = database.execute(query, (*channel_ids, start, stop)).fetchall()
+        # A concurrent checkpoint can also hide rows inside the range.
+        if ignores_wal and [row[0] for row in rows] != list(range(start, stop)):
+            raise LogError(
+                f"{self._path}: a message from {start:,} to {stop - 1:,} is in the write-ahead log of another process"
+            )
+        return (row[1:] for row in rows if row[1] in channel_ids)
 
     def build_index(self) -> ContainerIndex:
         index = ContainerIndex()
@@ -76,22 +80,25 @@ class SqliteContainer:
                 index.truncation = "another process has it open, and its write-ahead log is not read"
             # Before the first checkpoint, the file has no table.
             if not ignores_wal or database.execute("SELECT 1 FROM sqlite_master WHERE name = 'messages'").fetchall():
-                self._index_messages(database, index)
+                self._index_messages(database, index, ignores_wal)
         return index
 
-    def _index_messages(self, database: sqlite3.Connection, index: ContainerIndex) -> None:
+    def _index_messages(self, database: sqlite3.Connection, index: ContainerIndex, ignores_wal: bool) -> None:
         execute, definitions = database.execute, {}
         if execute("SELECT 1 FROM sqlite_master WHERE name = 'message_definitions'").fetchone():  # Since ROS 2 Iron.
             rows = execute("SELECT topic_type, encoding, encoded_message_definition FROM message_definitions")
             definitions = {type_name: (encoding, text.encode()) for type_name, encoding, text in rows}
         for topic_id, topic, type_name, encoding in execute("SELECT id, name, type, serialization_format FROM topics"):
             index.channels[topic_id] = Channel(topic, type_name, encoding, *definitions.get(type_name, ("", b"")))
-        builder, row_id = BlockBuilder(index), 0
+        builder, row_id, previous_id = BlockBuilder(index), 0, 0
         try:
             for row_id, topic_id, time, size in execute(
                 "SELECT id, topic_id, timestamp, length(data) FROM messages ORDER BY id"
             ):
+                if ignores_wal and row_id != previous_id + 1:
+                    break  # A concurrent checkpoint moved rows between pages, so the scan skips or repeats some.
                 builder.add_message(topic_id, time, row_id, row_id + 1, size)
+                previous_id = row_id
         except sqlite3.DatabaseError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_CORRUPT:
                 raise
