@@ -6,13 +6,13 @@
 
 **Cause.** The range check sampled all episodes before [those in another unit](bug-mixed-units.md) were left out, and its refusal stood.
 
-**Fix.** The check is repeated on the remaining episodes if they are more than those that are too large. They must pass it at 4 times their values too, because the slower episodes of logs in degrees can pass for radians.
+**Fix.** The check is repeated on the remaining episodes if at most a tenth are too large. They must have a nonzero action, and pass the check at 4 times their values too, because the slower episodes of logs in degrees can pass for radians.
+
+**Failed fix.** At first a majority of remaining episodes was enough. A model testing that joined with logs in degrees in which 5 of 9 episodes were idle, and the site left out the 4 that moved.
+
+**Still open.** If nine tenths of the episodes move by only about a degree, they have the values of radians. The site trains on them, and names the others as left out. No rule on the values can tell those logs from the ones of this bug.
 
 **Tests.** `tests/logs/test_rescanned_logs.py::test_one_episode_in_a_larger_unit_is_left_out_and_named`, and the next test for the refusals that remain.
-`test_scale_that_fits_only_a_few_episodes_is_refused` expected a refusal for 1 of 3 episodes, against the manual. It now expects exactly that episode to be left out and named, and still expects the scale to be refused.
+One of its cases is the expected failure. `test_scale_that_fits_only_a_few_episodes_is_refused`, which the failed fix had changed, is back as it was.
 
 **Cost.** Up to 4,096 further frames of values are read after a failed range check.
-
-**Second reading.** A model that did not write the change found the changed test as strict as before. Its refusal of the scale is unchanged, and its first half names the exact episodes.
-It failed for each of six mutations of `matching.py`, among them keeping the episode, not naming it, and accepting the scale.
-The old first half also refused logs in degrees whose other episodes are idle. No test covers that, and `site join` now accepts such logs if most episodes are idle.

@@ -28,6 +28,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients review 1 | fixed | [copies-count-toward-held-out-minimum](bug-copies-count-toward-held-out-minimum.md) | `logs/test_duplicate_logs.py` |
 | clients review 2 | fixed | [camera-rename-ignores-default-camera](bug-camera-rename-ignores-default-camera.md) | `logs/test_camera_rename.py` |
 | clients review 3 | open in part | [reencoded-training-episode-held-out](bug-reencoded-training-episode-held-out.md) | `logs/test_reencoded_copies.py` |
+| clients review 4 | fixed | [checkpoint-hides-bag-rows](bug-checkpoint-hides-bag-rows.md) | `logs/test_wal_bags.py` |
 | clients-c 1 | fixed | [moved-logs-permute-export](bug-moved-logs-permute-export.md) | `site/test_exports.py` |
 | clients-c 2 | fixed | [stale-action-rotation](bug-stale-action-rotation.md) | `site/test_exports.py` |
 | clients-c 3 | fixed | [extra-column-drops-recordings](bug-extra-column-drops-recordings.md) | `logs/test_mixed_logs.py` |
@@ -54,7 +55,10 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-f 4 | fixed | [unreadable-file-declines-for-a-day](bug-unreadable-file-declines-for-a-day.md) | `logs/test_rescanned_logs.py` |
 | clients-f 5 | fixed | [command-bag-stops-site](bug-command-bag-stops-site.md) | `logs/test_rescanned_logs.py` |
 | clients-f 6 | fixed | [growing-bag-leaves-selection](bug-growing-bag-leaves-selection.md) | `logs/test_rescanned_logs.py` |
-| clients-f 7 | fixed | [one-large-episode-stops-site](bug-one-large-episode-stops-site.md) | `logs/test_rescanned_logs.py` |
+| clients-f 7 | open in part | [one-large-episode-stops-site](bug-one-large-episode-stops-site.md) | `logs/test_rescanned_logs.py` |
+| clients-f lead: action rotation | fixed | [rotation-lost-with-held-out-files](bug-rotation-lost-with-held-out-files.md) | `site/test_exports.py` |
+| clients-f lead: bundle | fixed | [bundle-blobs-not-durable](bug-bundle-blobs-not-durable.md) | `administration/test_replay.py` |
+| clients-f lead: held-out sides | open in part | [grown-episode-changes-side](bug-grown-episode-changes-side.md) | `logs/test_changed_logs.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -212,6 +216,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | logs review 4 | fixed | [nv12-gray-image-passes-for-padding](bug-nv12-gray-image-passes-for-padding.md) | `logs/test_bag_faults.py` |
 | logs review 5 | fixed | [camera-rename-refuses-second-stream](bug-camera-rename-refuses-second-stream.md) | `logs/test_camera_rename.py` |
 | logs review 6 | open in part | [renumbered-copy-trained-after-upgrade](bug-renumbered-copy-trained-after-upgrade.md) | `logs/test_reencoded_copies.py` |
+| logs review lead: frame rate | fixed | [recorder-stalls-raise-frame-rate](bug-recorder-stalls-raise-frame-rate.md) | `logs/test_frame_bursts.py` |
 | marker review 1 | fixed | [expired-marker-stops-eviction](bug-expired-marker-stops-eviction.md) | `storage/blobs/test_archive_markers.py` |
 | marker review 2 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
 | marker review 3 | fixed | [read-only-archive-hides-cause](bug-read-only-archive-hides-cause.md) | `storage/blobs/test_archive_markers.py` |
@@ -291,6 +296,9 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-e lead: archive | fixed | [replacement-without-archive](bug-replacement-without-archive.md) | `administration/test_node_replacement.py`, `node/cluster/test_mixed_archives.py` |
 | operator-e lead: certificates | fixed | [rotation-during-move](bug-rotation-during-move.md) | `node/cluster/test_keys.py` |
 | operator-e lead: reinstatement | fixed | [trusted-disks-repeat-revocation](bug-trusted-disks-repeat-revocation.md) | `node/cluster/test_old_disks.py` |
+| operator-f 1 | fixed | [backup-of-rolled-back-pool](bug-backup-of-rolled-back-pool.md) | `node/cluster/test_backup.py` |
+| operator-f 2 | fixed | [reconcile-ignores-unreachable-archive](bug-reconcile-ignores-unreachable-archive.md) | `node/cluster/test_backup.py` |
+| operator-f 3 | fixed | [lost-report-hides-status](bug-lost-report-hides-status.md) | `node/cluster/test_backup.py` |
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
@@ -306,6 +314,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
 | repeated commands: enroll | fixed | [overlapping-enrollments](bug-overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
+| restore review: replaced administrator | fixed | [trusted-disks-replaced-administrator](bug-trusted-disks-replaced-administrator.md) | `node/cluster/test_old_disks.py` |
 | restore review: trusted disks | fixed | [trusted-disks-from-before-restore](bug-trusted-disks-from-before-restore.md) | `node/cluster/test_old_disks.py` |
 | revert review 1 | fixed | [cancelled-revert-replaces-best-copy](bug-cancelled-revert-replaces-best-copy.md) | `node/cluster/test_reconciliation.py` |
 | rounds 2 | fixed | [unshared-credits](bug-unshared-credits.md) | `deterministic/test_node_faults.py`, `node/test_round_clock.py` |
@@ -410,6 +419,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | trace review 1 | fixed | [gaps-in-trace-repair](bug-gaps-in-trace-repair.md) | `site/test_damaged_round_files.py` |
 | trace review 2 | open in part | [unrestorable-files-time-out-audit](bug-unrestorable-files-time-out-audit.md) | `site/test_damaged_round_files.py` |
 | trace review 3 | fixed | [trace-changes-during-answer](bug-trace-changes-during-answer.md) | `site/test_changing_trace.py` |
+| trace review 4 | fixed | [upgraded-site-withholds-last-answer](bug-upgraded-site-withholds-last-answer.md) | `site/test_changing_trace.py` |
+| trace review 5 | fixed | [changed-manifest-fails-audit](bug-changed-manifest-fails-audit.md) | `site/test_changing_trace.py` |
 | VP9 with rate changes, jitter and loss | open in part | [frequent-vp9-losses](bug-frequent-vp9-losses.md) | `logs/test_bag_faults.py` |
 | X1 | open | [running-majority-stays-down](bug-running-majority-stays-down.md) | `node/cluster/test_old_disks.py` |
 | X2 to X12 | text corrected | [documented-limits](bug-documented-limits.md) | None |

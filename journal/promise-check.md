@@ -92,6 +92,7 @@ The maintainers ran these on the same machine, with unchanged limits:
 | `campaign margins`, `momentum`, `mistakes` | `1496608` | Unknown: the output was lost |
 | Floods of 12 kinds of request by one site or a stranger, on 3 nodes | `94364c1` | Passed |
 | The rounds report's fault campaign: 3, 5 and 7 nodes (seeds 201 to 203), a majority (204), and its two sweeps (205, 206) | `65ae35f` | **Failed**, each only because its checker accepts format versions 1 to 3 |
+| The same with [a checker that also accepts version 4](case-scripts.md): 3, 5 and 7 nodes (seeds 301 to 303), and a majority (304) | `e1ed07b` | Passed |
 
 ## Release 0.3.0
 

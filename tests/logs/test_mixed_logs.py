@@ -111,9 +111,8 @@ def test_episodes_in_another_unit_are_named(tmp_path, stem):
 def test_scale_that_fits_only_a_few_episodes_is_refused(tmp_path, stem):
     for name, scale in (("a", 1), ("b", 1), ("c", 180 / np.pi)):
         write_bag(tmp_path, name, scale=scale)
-    logs, _, adjustments = match_site_logs(tmp_path, stem)
-    assert [Path(episode.path).parent.name for episode in logs.episodes] == ["a", "b"]
-    assert "1 of 3 episodes have another unit" in adjustments[-2] and "c/run_0.mcap" in adjustments[-1]
+    with pytest.raises(MismatchError, match="1 of 3 episodes have another unit"):
+        match_site_logs(tmp_path, stem)
     with pytest.raises(MismatchError, match="2 of 3 episodes have another unit"):
         match_site_logs(tmp_path, stem, action_scale={"*": np.pi / 180})
 

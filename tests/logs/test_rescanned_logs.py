@@ -136,7 +136,24 @@ def test_one_episode_in_a_larger_unit_is_left_out_and_named(tmp_path, stem):
     assert logs.episode_count == 20 and "20/run_0.mcap: the action values" in adjustments[-1]
 
 
-@pytest.mark.parametrize("scales", [(57, 8, 6), (57, 57, 1), (57, 1)])
+@pytest.mark.parametrize(
+    "scales",
+    [
+        (57, 8, 6),
+        (57, 57, 1),
+        (57, 1),
+        (57, *[8] * 9),
+        (57, 57, 0.5, 0.5, 0.5),
+        (57, *[0.5] * 8),
+        (57, *[0] * 9),
+        pytest.param(
+            (57, *[0.5] * 9),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="slow motion in degrees has the values of radians"
+            ),
+        ),
+    ],
+)
 def test_larger_unit_is_refused_unless_most_episodes_clearly_have_the_unit_of_the_pool(tmp_path, stem, scales):
     for index, scale in enumerate(scales):
         write_bag(tmp_path, str(index), scale=scale)

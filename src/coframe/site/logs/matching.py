@@ -29,6 +29,7 @@ from coframe.site.logs.steps import Step
 _SAMPLED_SEGMENT_COUNT = 64
 _FRAMES_PER_SEGMENT = 64
 _MAX_LISTED_EPISODE_COUNT = 20
+_MIN_EPISODES_PER_OUTLIER = 9  # Logs in degrees can have a majority of idle episodes, which pass for radians.
 _UNIT_MARGIN = 4  # Reduces the accepted ratio to the pool's magnitudes from 12 to 3.
 
 
@@ -82,6 +83,8 @@ def _has_pool_unit(logs: Logs, inputs: InputSpecification) -> bool:
     """Whether the values match with a margin, which the slower episodes of logs in a larger unit do not leave."""
     with suppress(LogError):
         actions, states = _sample_vectors(logs)
+        if not actions.any():  # Zeros have no unit.
+            return False
         vectors = (actions, inputs.actions), (states, inputs.states)
         ratios = (find_unit_ratio(_UNIT_MARGIN * values, columns) for values, columns in vectors if columns)
         return all((ratio or 0) < 1 for ratio in ratios) and not _list_range_mismatches(logs, inputs, actions, states)
@@ -246,7 +249,8 @@ class _Matcher:
         has_scale = bool(logs.options.action_scale or logs.options.state_scale)
         mismatch_count = sum(has_scale or problem.ratio > 1 for problem in problems.values())
         remaining = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
-        if self.mismatches and mismatch_count < remaining.episode_count and _has_pool_unit(remaining, inputs):
+        has_few_outliers = _MIN_EPISODES_PER_OUTLIER * mismatch_count <= remaining.episode_count
+        if self.mismatches and remaining.episode_count and has_few_outliers and _has_pool_unit(remaining, inputs):
             self.mismatches.clear()  # `check_ranges` sampled the episodes that are left out too.
         if self.mismatches or 2 * mismatch_count > logs.episode_count or len(problems) == logs.episode_count:
             self.mismatches.append(
