@@ -1,8 +1,8 @@
 # A bag's first, higher frame rate is omitted as a recorder's queue
 
-**Open.** **Found by:** a model testing [the fix to recorder stalls](bug-recorder-stalls-raise-frame-rate.md), which caused it.
+**Found by:** a model testing [the fix to recorder stalls](bug-recorder-stalls-raise-frame-rate.md), which caused it.
 
-**How it shows.** A camera lowers its rate during an episode, as with automatic exposure. No frame is lost, and the recorder does not stall. The pool's step is 0.1 s.
+**How it showed.** A camera lowers its rate during an episode, as with automatic exposure. No frame is lost, and the recorder does not stall. The pool's step is 0.1 s.
 
 | Frames | Before that fix (1c11965) | After it |
 |---|---|---|
@@ -11,9 +11,11 @@
 
 With the lower rate first, both bags are read as before. The earlier rates were means that the camera never had, but the steps were cut by time.
 
-**Cause.** `estimate_capture_period` omits a run of intervals below 0.75 mean periods that starts the episode or follows a gap, whatever its length: here 10 and 14 s.
+**Cause.** `estimate_capture_period` omitted a run of intervals below 0.75 mean periods that starts the episode or follows a gap, whatever its length: here 10 and 14 s.
 The period is then that of the slow frames alone. `find_step_ends` allows half of it as an error, so near the end of a clip it accepts the clip's last frame as a step's end.
 
-**Possible fix, not tried.** Omit a run only if it can be a queue: bound its duration, or the time that it gains by the gap before it.
+**Fix.** A run is omitted only if it lasts at most 1 s.
 
-**Tests.** In `tests/logs/test_frame_bursts.py`, `test_bag_whose_camera_halves_its_rate_fits_the_step_of_its_first_rate` and `test_steps_before_a_lower_frame_rate_are_not_shortened` are expected failures. Both pass with `estimate_period` in place of `estimate_capture_period`.
+**Tests.** In `tests/logs/test_frame_bursts.py`, `test_bag_whose_camera_halves_its_rate_fits_the_step_of_its_first_rate` and `test_steps_before_a_lower_frame_rate_are_not_shortened`.
+
+**Cost.** A queue that takes longer to drain raises the rate, as in 0.3.0.

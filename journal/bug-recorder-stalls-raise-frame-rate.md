@@ -6,7 +6,7 @@
 
 **Cause.** The mean interval omitted each stall as a lost frame, but included the short intervals after it.
 
-**Fix.** An episode's period also omits the intervals below 0.75 periods that follow an omitted one or start the episode. The checks for clock steps and lost video messages keep the old estimate. The table has the median rate of 100 generated recordings of 600 frames at 30 fps.
+**Fix.** An episode's period also omits the intervals below 0.75 periods that follow an omitted one or start the episode, [for up to 1 s](bug-fast-start-omitted-from-frame-rate.md). The checks for clock steps and lost video messages keep the old estimate. The table has the median rate of 100 generated recordings of 600 frames at 30 fps.
 
 | Log times | Before | After |
 |---|---|---|
@@ -22,4 +22,4 @@ It was measured before the rule for an episode's start was added. A limit of 0.9
 
 **Test.** `tests/logs/test_frame_bursts.py::test_recorder_stalls_do_not_change_the_frame_rate`
 
-**Cost.** With both jitter and losses, the rate is up to 2% lower than before. The reader version rose, so caches are rebuilt once.
+**Cost.** With both jitter and losses, the rate is up to 2% lower than before. With jitter of 0.3 periods and 20% lost frames, 93% of 60 generated episodes then fit no step, up from 73%. The reader version rose, so caches are rebuilt once.

@@ -216,6 +216,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | logs review 4 | fixed | [nv12-gray-image-passes-for-padding](bug-nv12-gray-image-passes-for-padding.md) | `logs/test_bag_faults.py` |
 | logs review 5 | fixed | [camera-rename-refuses-second-stream](bug-camera-rename-refuses-second-stream.md) | `logs/test_camera_rename.py` |
 | logs review 6 | open in part | [renumbered-copy-trained-after-upgrade](bug-renumbered-copy-trained-after-upgrade.md) | `logs/test_reencoded_copies.py` |
+| logs review 7 | fixed | [fast-start-omitted-from-frame-rate](bug-fast-start-omitted-from-frame-rate.md) | `logs/test_frame_bursts.py` |
 | logs review lead: frame rate | fixed | [recorder-stalls-raise-frame-rate](bug-recorder-stalls-raise-frame-rate.md) | `logs/test_frame_bursts.py` |
 | marker review 1 | fixed | [expired-marker-stops-eviction](bug-expired-marker-stops-eviction.md) | `storage/blobs/test_archive_markers.py` |
 | marker review 2 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |

@@ -84,3 +84,8 @@ Two copies show less than the others:
 - In cluster 5 the sites have exited, so `reconcile` exits 1 and names them, and the pool stays read-only. The copy does not test the recovery, nor [what stays open](bug-forks-from-old-disks.md).
 
 The campaign `fault_campaign.py` needs one change in `check_history.py`: check N8 has `versions in ({1}, {2}, {3}, {4})`, which admits format version 4. Its runs are not counted here.
+
+## Second reading
+
+A model that did not write the copies compared each with its original, and found no final check changed. Two are weaker: cluster 5 runs no round and accepts a shorter chain,
+and configurations 1 audits only the first weights. The copy of scale 4 would also pass for a wrong archive path, and that of guards 9 has longer setup timeouts, so only its original's rerun counts.

@@ -81,11 +81,6 @@ def test_recorder_stalls_do_not_change_the_frame_rate(tmp_path, stall_frame_coun
     assert read_steps(tmp_path, 3)[0].count(3) > 60 and set(read_steps(tmp_path, 3)[0]) == {3}
 
 
-FAST_START_IS_OMITTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="all frames at the first, higher rate count as a recorder's queue"
-)
-
-
 def write_rate_change(directory, frame_rates):
     """Frame i is logged 1 / `frame_rates[i]` s after its predecessor. Return the log times in milliseconds."""
     times_ms = np.cumsum(1000 / np.asarray(frame_rates))
@@ -93,13 +88,11 @@ def write_rate_change(directory, frame_rates):
     return times_ms
 
 
-@FAST_START_IS_OMITTED
 def test_bag_whose_camera_halves_its_rate_fits_the_step_of_its_first_rate(tmp_path):
     write_rate_change(tmp_path, [30] * 300 + [15] * 300)
     assert not Step(3, 0.1).find_unfit_periods(open_logs(tmp_path).episodes.frame_periods_s).any()
 
 
-@FAST_START_IS_OMITTED
 def test_steps_before_a_lower_frame_rate_are_not_shortened(tmp_path):
     times_ms = write_rate_change(tmp_path, [30] * 420 + [10] * 180)
     reader = ClipReader(open_logs(tmp_path), FRAME_SIZE, Step(3, 0.1), 1)
