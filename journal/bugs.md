@@ -25,6 +25,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | a fix broke `coframe demo` | fixed | [simulated-attackers-decline](bug-simulated-attackers-decline.md) | `system/test_rounds.py`, `administration/test_demo.py` |
 | a lead of the core report | fixed | [evicted-handshake](bug-evicted-handshake.md) | `node/test_connection_guard.py` |
 | alert lead | fixed | [upload-errors-raise-no-alert](bug-upload-errors-raise-no-alert.md) | `administration/test_dashboard_statements.py` |
+| backup review 1 | fixed | [backup-with-expired-rounds-and-node-down](bug-backup-with-expired-rounds-and-node-down.md) | `node/cluster/test_backup.py` |
 | clients review 1 | fixed | [copies-count-toward-held-out-minimum](bug-copies-count-toward-held-out-minimum.md) | `logs/test_duplicate_logs.py` |
 | clients review 2 | fixed | [camera-rename-ignores-default-camera](bug-camera-rename-ignores-default-camera.md) | `logs/test_camera_rename.py` |
 | clients review 3 | open in part | [reencoded-training-episode-held-out](bug-reencoded-training-episode-held-out.md) | `logs/test_reencoded_copies.py` |

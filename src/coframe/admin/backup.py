@@ -17,7 +17,7 @@ from coframe.protocol.api import PoolSettings
 from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
-from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError
+from coframe.protocol.errors import CoframeError, IntegrityError, Reason, RefusalError, UnavailableError
 from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Revision, RoundReport
@@ -170,8 +170,10 @@ def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: 
 class _BlobCopier:
     """Downloads each blob of which ``directory`` has no intact copy."""
 
-    def __init__(self, client: PoolClient, directory: Path, has_submissions: bool) -> None:
+    def __init__(self, client: PoolClient, directory: Path, has_submissions: bool, expired_round: int) -> None:
         self._client, self._directory, self._has_submissions = client, directory, has_submissions
+        self._expired_round = expired_round
+        self._skips_expired_submissions = False
         self._verified_blobs: set[BlobRef] = set()  # Without submissions, which only one report names.
         self._remaining_scrub_bytes = SCRUB_BYTES
         self.missing_blobs: set[BlobRef] = set()  # Without submissions too.
@@ -194,8 +196,19 @@ class _BlobCopier:
 
     async def _download_blob(self, blob: BlobRef) -> bool:
         """Return False if the pool does not have ``blob``. That may be temporary, so the next run asks again."""
+        is_expired = blob.kind is BlobKind.SUBMISSION and blob.round_number <= self._expired_round
+        if is_expired and self._skips_expired_submissions:
+            self.missing_submission_count += 1
+            return False
         try:
             data = await self._client.download_blob(blob)
+        except UnavailableError:
+            if not is_expired:
+                raise
+            # While a node is down, the others cannot confirm a deletion, and each request would take the retry timeout.
+            self._skips_expired_submissions = True
+            self.missing_submission_count += 1
+            return False
         except RefusalError as error:
             if error.reason is not Reason.NOT_FOUND:
                 raise
@@ -312,7 +325,7 @@ async def _save_blobs(client: PoolClient, backup: Backup, on_progress: ProgressC
     """Complete every round of ``backup``, and return how many of their blobs the pool does not have."""
     manifest, history = backup.manifest, backup.manifest.history
     saved_count = _count_saved_rounds(backup.directory, history, manifest.has_submissions)
-    copier = _BlobCopier(client, backup.directory, manifest.has_submissions)
+    copier = _BlobCopier(client, backup.directory, manifest.has_submissions, manifest.expired_round or 0)
     await copier.save_required_blobs(_list_configs(history, manifest.settings))
     configs = _list_revision_configs(history)
     # The new rounds come first, because retention may delete them. The random order spreads the scrub over all rounds.

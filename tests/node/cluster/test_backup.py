@@ -21,7 +21,9 @@ from coframe.node.state.rollback_check import stop_pool_on_proof
 from coframe.node.state.start_check import START_CHECK_PREFIX
 from coframe.protocol.backups import BACKUP_STATE_PATH
 from coframe.protocol.blobs import BlobKind
+from coframe.protocol.encoding import decode_message
 from coframe.protocol.errors import CoframeError, Reason, RefusalError
+from coframe.protocol.rounds import RoundReport
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay import bundle
 from coframe.replay.bundle import get_blob_path
@@ -323,3 +325,27 @@ async def test_status_and_metrics_show_a_pool_that_has_lost_its_newest_report(po
     assert "Nothing is lost" not in status.durability.description
     metrics = render_metrics({}, None, status, []).decode()
     assert "\ncoframe_round_age_seconds " in metrics and 'coframe_rounds_total{outcome="skipped"} 0.0' in metrics
+
+
+async def test_backup_with_expired_rounds_succeeds_while_one_node_is_down(pool_path, tmp_path):
+    options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=StorageOptions(retention_round_count=1))
+
+    async def has_deleted_first_round() -> bool:
+        return not any(pool_path.glob("node-*/data/blobs/pieces-v1/submission/1/*"))
+
+    async with TrainingPool(pool_path, 3, 1, options=options) as pool, LocalCluster(pool_path) as cluster:
+        await pool.enroll_sites("a")
+        await pool.run_round(1)
+        await pool.run_round(2)
+        await wait_until(has_deleted_first_round)
+        await write_backup(pool.administrator, tmp_path / "backup")
+        await cluster.stop_node(2)
+        await pool.run_round(3)
+        async with PoolClient(pool.administrator.credentials, ClientOptions(retry_timeout_s=15)) as client:
+            manifest, missing_count = await write_backup(client, tmp_path / "backup")
+        assert manifest.history.last_round == 3 and missing_count > 0
+        report = decode_message(
+            bundle.read_bundle_blob(tmp_path / "backup", manifest.history.results[-1].message.report), RoundReport
+        )
+        submissions = [blob for blob in report.list_blobs() if blob.kind is BlobKind.SUBMISSION]
+        assert submissions and all(get_blob_path(tmp_path / "backup", blob).exists() for blob in submissions)
