@@ -189,6 +189,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | guards 10 | fixed | [etcd-versions](bug-etcd-versions.md) | `node/cluster/test_etcd_version.py`, `node/cluster/test_etcd_quota.py` |
 | H.264 in AVI | fixed | [h264-b-frames-in-avi](bug-h264-b-frames-in-avi.md) | `logs/test_lerobot_alignment.py` |
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
+| intermittent test of slow nodes | fixed | [stale-slow-node-listing](bug-stale-slow-node-listing.md) | `storage/blobs/test_peer_health.py` |
 | lead: `whitening` and `validation_limit` | no bug | [whitening-refuses-small-site](bug-whitening-refuses-small-site.md) | None |
 | lead: a bad read-back deletes an archive object | fixed | [archive-object-deleted](bug-archive-object-deleted.md) | `storage/blobs/test_archive_faults.py` |
 | lead: a pending revert's weights | fixed | [archive-reads-fill-disks](bug-archive-reads-fill-disks.md) | `storage/blobs/test_archive_faults.py` |

@@ -45,6 +45,7 @@ class PeerHealth:
         self._overdue_requests: dict[asyncio.Task[None], int] = {}
         self._suspected_nodes: frozenset[int] = frozenset()
         self.elected_nodes: frozenset[int] = frozenset()
+        self._change_count = 0  # Of the markers, by this process.
         self._refresh_time = 0.0
         self._refresher: asyncio.Task[None] | None = None
         self._scorer: asyncio.Task[None] | None = None
@@ -68,10 +69,13 @@ class PeerHealth:
         return node_index in self._overdue_requests.values() or node_index in self.get_slow_nodes()
 
     async def refresh_slow_nodes(self) -> None:
+        change_count = self._change_count
         with contextlib.suppress(RefusalError):
-            self._suspected_nodes, self.elected_nodes = await run_compute_task(
+            markers = await run_compute_task(
                 lambda: (_read_markers(self._directory), _read_markers(self._elected_directory))
             )
+            if change_count == self._change_count:  # Otherwise the listing can be older than the change.
+                self._suspected_nodes, self.elected_nodes = markers
 
     async def set_elected_nodes(self, node_indices: Collection[int]) -> None:
         """Only the core worker calls it. Raises ``RefusalError`` if the disk fails."""
@@ -80,7 +84,9 @@ class PeerHealth:
             await run_compute_task((self._elected_directory / str(node_index)).unlink, True)
         for node_index in set(node_indices) - self.elected_nodes:
             await run_compute_task(_create_marker, self._elected_directory, node_index)
-        self.elected_nodes = frozenset(node_indices)
+        if self.elected_nodes != frozenset(node_indices):
+            self.elected_nodes = frozenset(node_indices)
+            self._change_count += 1
 
     def mark_slow(self, node_index: int) -> None:
         if node_index not in self.get_suspected_nodes():
@@ -88,8 +94,11 @@ class PeerHealth:
             self._unwritten_markers[node_index] = asyncio.create_task(self._write_marker(node_index))
 
     async def mark_recovered(self, node_index: int) -> None:
+        if (write := self._unwritten_markers.get(node_index)) is not None:
+            await asyncio.wait([write])
         await run_compute_task((self._directory / str(node_index)).unlink, True)
         self._suspected_nodes -= {node_index}
+        self._change_count += 1
         logger.info("blob_peer_recovered", peer=node_index)
 
     async def wait_for_requests(
@@ -159,6 +168,7 @@ class PeerHealth:
         with contextlib.suppress(RefusalError):
             await run_compute_task(_create_marker, self._directory, node_index)
         self._suspected_nodes |= {node_index}
+        self._change_count += 1
         del self._unwritten_markers[node_index]
 
 
