@@ -93,6 +93,7 @@ The maintainers ran these on the same machine, with unchanged limits:
 | Floods of 12 kinds of request by one site or a stranger, on 3 nodes | `94364c1` | Passed |
 | The rounds report's fault campaign: 3, 5 and 7 nodes (seeds 201 to 203), a majority (204), and its two sweeps (205, 206) | `65ae35f` | **Failed**, each only because its checker accepts format versions 1 to 3 |
 | The same with [a checker that also accepts version 4](case-scripts.md): 3, 5 and 7 nodes (seeds 301 to 303), and a majority (304) | `e1ed07b` | Passed |
+| Its sweeps on 3 nodes: seed 305 with `--sweep 0 --rounds 15`, and 306 with `--sweep 2 --sweep-whole-node --processes 16 --rounds 12` | `aa94038` | Passed, after a first start with too few sites for the script had failed at once |
 
 ## Release 0.3.0
 
