@@ -1,6 +1,6 @@
 # An episode changed sides after it grew and was renamed
 
-**Partly open.** **Found by:** a model testing the clients, by reading; another reproduced it.
+**Found by:** a model testing the clients, by reading; another reproduced it.
 
 **How it showed.** A site indexed 20 recordings at 40 frames, or at 200 with an idle start. They grew to 300 frames and were renamed. Both held-out episodes became training episodes, and two training episodes were held out.
 
@@ -8,8 +8,10 @@
 
 **Fix.** That key is also stored alone. It decides for an episode that no other key recognizes, if it is on one side only. Distinct episodes can share a start, so it decides once, and not if four or more episodes of a scan share it.
 
-**Test.** `tests/logs/test_changed_logs.py::test_episodes_keep_their_side_when_they_grow_and_are_renamed`
+That left an episode new if it had 16 frames or fewer, or if it grew and was renamed a second time. So the frame count of each episode whose content key covers all of it is stored, with a hash of its first frame and its actions. An episode that continues one has its content key computed at that length, which gives the side. Each stored length decides once, with the same limit of three.
 
-**Cost.** 8 bytes for each episode. New episodes with exactly the start of an earlier one can get its side, in one scan. An episode is still new if it had 16 frames or fewer, or if it grows and is renamed a second time.
+**Tests.** In `tests/logs/test_changed_logs.py`, `test_episodes_keep_their_side_when_they_grow_and_are_renamed` and the two after it.
 
-**Still open.** While a middle file of a split bag is missing, the files before and after it are two episodes, which can get different sides. Once it arrives, the joined episode has the side of its start, and held-out frames are trained on. Either side is wrong for a part of it; a fix must keep the episode divided or leave it out. None was tried. `test_held_out_file_of_a_split_bag_is_not_trained_on_after_a_missing_file_arrives` is an expected failure.
+**Cost.** 8 to 24 bytes for each episode. New episodes with exactly the start of an earlier one can get its side, in one scan.
+
+The same reading found that [joined parts of a bag changed sides](bug-joined-bag-changes-side.md).

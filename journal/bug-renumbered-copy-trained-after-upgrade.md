@@ -6,10 +6,12 @@
 
 **Cause.** The file of 0.3.0 has no keys of the actions alone. Episodes were compared with each other's actions only after their names had decided.
 
-**Fix.** They are also compared before, except for runs of a script. All 4 episodes are now held out.
+**First fix.** They were also compared before, except for runs of a script, and all 4 episodes were held out. But a training run that shares its actions with a held-out run, and was encoded again in place, has the same keys as such a copy, and was held out too. So were the copies of training episodes under a held-out name.
 
-**Still open.** The copies of training episodes that get a held-out name are held out too, so the site evaluates on 2 scenes that it trains on. Such a copy has the keys of a held-out run of the same script that was encoded again in place, and assigning it to training was not tried. If the originals are gone at the first start, only the names are known, and they decide.
+**Fix.** At the upgrade, an unrecognized episode with the name of one side and the actions of the other is on neither side, and is counted in the site's log. Its content key is stored, so it stays there.
 
-**Test.** `tests/logs/test_reencoded_copies.py::test_copy_of_a_held_out_episode_under_a_training_name_is_held_out_after_an_upgrade`; the test after it is an expected failure.
+**Still open.** If the originals are gone at the first start, only the names are known, and they decide. No fix is possible: each content key of 0.3.0 covers pixels, so its file matches these logs exactly as it matches logs that were encoded again without renumbering.
 
-**Cost.** At the upgrade, a re-encoded training run of a script with at most three runs is held out if only held-out runs of it are recognized.
+**Tests.** In `tests/logs/test_reencoded_copies.py`, `test_copy_of_a_held_out_episode_under_a_training_name_is_not_trained_on_after_an_upgrade` and the two after it. The first required that copy to be held out; it now names both sides exactly. `test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_an_upgrade` is an expected failure.
+
+**Cost.** Such episodes are used for nothing: about two for each held-out episode of a renumbered data set.

@@ -12,7 +12,7 @@ import safetensors.numpy
 from coframe.site.logs import LogError, LogOptions, disk_cache, episode_keys, open_logs
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import HELD_OUT_FILE_NAME, SiteLogs
-from tests.logs.bag_writers import write_mcap
+from tests.logs.bag_writers import build_twist, list_images, write_mcap
 from tests.logs.indexed_writers import list_image_messages
 from tests.logs.test_site_logs import CONFIG, STEM, collect_frames, open_source, read_sides
 from tests.logs.writers import write_random_logs
@@ -242,7 +242,31 @@ def test_episodes_keep_their_side_when_they_grow_and_are_renamed(tmp_path, frame
     assert len(expected_names) == 2 and list_held_out_names(tmp_path) == expected_names
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the joined episode has only the side of its start")
+@pytest.mark.parametrize(
+    ("frame_counts", "idle_frame_count"), [((10, 300), 0), ((20, 40, 300), 0), ((12, 100, 200, 300), 30)]
+)
+def test_short_episodes_keep_their_side_through_each_growth_and_rename(tmp_path, frame_counts, idle_frame_count):
+    held_out_seeds = []
+    for frame_count in frame_counts:
+        write_growing_episodes(tmp_path, f"length{frame_count}", frame_count, idle_frame_count)
+        held_out_seeds.append({name.partition("_")[2] for name in list_held_out_names(tmp_path)})
+    assert len(held_out_seeds[0]) == 2 and held_out_seeds == held_out_seeds[:1] * len(frame_counts)
+
+
+@pytest.mark.parametrize("episodes_per_scan", [1, 20])
+def test_episodes_that_start_with_an_aborted_idle_episode_get_their_own_share(tmp_path, episodes_per_scan):
+    write_random_logs(path := tmp_path / "logs/aborted.hdf5", 1, frame_count=10)
+    for index in range(20 // episodes_per_scan + 1):
+        if index:
+            write_random_logs(path := tmp_path / f"logs/{index}.hdf5", episodes_per_scan, seed=index)
+        with h5py.File(path, "a") as file:
+            for episode in file["data"].values():
+                episode["actions"][:10], episode["obs/top_image"][:10] = 0, 0
+        with open_source(tmp_path) as source:
+            held_out_count = source.held_out_episode_count
+    assert held_out_count == 2
+
+
 def test_held_out_file_of_a_split_bag_is_not_trained_on_after_a_missing_file_arrives(tmp_path):
     def write_file(bag_index, file_index):
         frame_ids = range(start := 300 * bag_index + 70 * file_index, start + 70)
@@ -259,3 +283,45 @@ def test_held_out_file_of_a_split_bag_is_not_trained_on_after_a_missing_file_arr
     for bag_index in range(5):
         write_file(bag_index, 1)
     assert not held_out_frames & read_sides(tmp_path, logs=options)[0]
+
+
+BAG_OPTIONS = LogOptions(action_field=("linear.x", "linear.y", "linear.z"))
+
+
+def write_bag_files(directory, bag_count, file_indices):
+    """Leave each bag with the files `file_indices`, of 20 frames each. All bags have equal log times and commands."""
+    for bag_index in range(bag_count):
+        for file_index in range(4):
+            path = directory / f"logs/bag{bag_index}/run_{file_index}.mcap"
+            if file_index not in file_indices:
+                path.unlink(missing_ok=True)
+            elif not path.exists():
+                frames = np.random.default_rng([bag_index, file_index]).integers(0, 256, (20, 4, 4, 3), np.uint8)
+                commands = [build_twist(2000 * file_index + 100 * index + 10, 1) for index in range(20)]
+                write_mcap(path.parent, [*list_images(frames, start_ms=2000 * file_index), *commands], path.stem)
+
+
+@pytest.mark.parametrize(
+    "scans",
+    [
+        [(0, 2), (0, 1, 2), (0, 1, 2), (0, 1, 2, 3), (0, 2, 3)],
+        [(1,), (0, 1, 2)],
+        [(0, 1, 2), (0, 2), (0, 1, 2)],
+        [(0, 1), (1, 2), (2, 3)],
+    ],
+    ids=["middle file arrives", "outer files arrive", "middle file is absent", "oldest file is deleted"],
+)
+def test_frames_of_a_split_bag_keep_their_side_as_its_files_change(tmp_path, scans):
+    all_training, all_held_out = set(), set()
+    for file_indices in scans:
+        write_bag_files(tmp_path, 10, file_indices)
+        training, held_out = read_sides(tmp_path, logs=BAG_OPTIONS)
+        all_training, all_held_out = all_training | training, all_held_out | held_out
+        assert held_out and not all_training & all_held_out
+        assert len(training | held_out) == open_logs(tmp_path / "logs").episodes.frame_counts.sum()
+
+
+def test_parts_of_a_bag_keep_their_sides_when_an_option_joins_them(tmp_path):
+    fields = write_paused_bags(tmp_path)
+    expected_sides = read_sides(tmp_path, logs=LogOptions(action_field=fields, maximum_gap_ms=300))
+    assert expected_sides[1] and read_sides(tmp_path, logs=BAG_OPTIONS) == expected_sides

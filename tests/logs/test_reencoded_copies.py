@@ -8,6 +8,7 @@ import safetensors.numpy
 from coframe.site.logs import episode_keys, open_logs
 from coframe.site.site_logs import HELD_OUT_FILE_NAME
 from tests.logs.test_changed_logs import list_held_out_names, write_legacy_sides
+from tests.logs.test_site_logs import open_source
 
 
 def write_episodes(directory, seeds, encoding=0, has_discrete_actions=False, script_seed=None, first_row=0):
@@ -79,9 +80,9 @@ def test_copy_of_a_held_out_episode_with_discrete_actions_is_held_out(tmp_path):
     assert len(seeds) == 2 and list_held_out_seeds(tmp_path) == sorted(2 * seeds)
 
 
-def write_legacy_site(directory, **options):
-    """Store the ids and the content keys as release 0.3.0 does, for 10 episodes of which 3_0 is held out."""
-    write_episodes(directory, range(10), **options)
+def write_legacy_site(directory, seeds=range(10), **options):
+    """Store the ids and the content keys as release 0.3.0 does, for episodes of which 3_0 is held out."""
+    write_episodes(directory, seeds, **options)
     episodes = open_logs(directory / "logs").episodes
     keys = np.stack([episodes.ids, episode_keys.compute_content_keys(episodes, 1)[0]["start"]], 1)
     is_held_out = np.array([episode.name == "3_0" for episode in episodes])
@@ -98,13 +99,31 @@ def renumber_episodes(directory):
         (directory / f"logs/{seed}_1.hdf5").rename(directory / f"logs/{seed - 1}_0.hdf5")
 
 
-def test_copy_of_a_held_out_episode_under_a_training_name_is_held_out_after_an_upgrade(tmp_path):
+def list_training_names(directory):
+    with open_source(directory) as source:
+        return {episode.name for episode in source.logs.episodes[source._is_assigned & ~source._is_held_out]}
+
+
+def test_copy_of_a_held_out_episode_under_a_training_name_is_not_trained_on_after_an_upgrade(tmp_path):
     write_legacy_site(tmp_path)
     renumber_episodes(tmp_path)
-    assert list_held_out_names(tmp_path) - {"3_0"} == {"old_3", "2_0"}
+    expected_names = {path.stem for path in (tmp_path / "logs").iterdir()} - {"old_3", "2_0", "3_0"}
+    for _ in range(2):
+        assert list_training_names(tmp_path) == expected_names and list_held_out_names(tmp_path) == {"old_3"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can be a held-out run of the same script")
+@pytest.mark.parametrize("reencoded_name", ["3_0", "4_0"])
+def test_reencoded_run_with_the_actions_of_the_other_side_does_not_change_sides(tmp_path, reencoded_name):
+    write_legacy_site(tmp_path, seeds=(3, 4), script_seed=0)
+    write_episodes(tmp_path, [5])
+    with h5py.File(tmp_path / f"logs/{reencoded_name}.hdf5", "a") as file:
+        file["observations/images/top"][:] ^= 1
+    for _ in range(2):
+        assert "4_0" not in list_held_out_names(tmp_path) and "3_0" not in list_training_names(tmp_path)
+    with open_source(tmp_path) as source:
+        assert f"one is {reencoded_name} of" in source.adjustments[-1]
+
+
 def test_copy_of_a_training_episode_under_a_held_out_name_is_not_held_out_after_an_upgrade(tmp_path):
     write_legacy_site(tmp_path)
     renumber_episodes(tmp_path)
@@ -117,3 +136,12 @@ def test_reencoded_runs_of_a_script_keep_the_sides_of_their_names_after_an_upgra
         with h5py.File(path, "a") as file:
             file["observations/images/top"][:] ^= 1
     assert list_held_out_names(tmp_path) == {"3_0"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no key without pixels except the name")
+def test_renumbered_copy_of_a_deleted_held_out_episode_is_not_trained_on_after_an_upgrade(tmp_path):
+    write_legacy_site(tmp_path)
+    renumber_episodes(tmp_path)
+    for path in tmp_path.glob("logs/old_*"):
+        path.unlink()
+    assert "2_0" not in list_training_names(tmp_path)

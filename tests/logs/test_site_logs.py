@@ -173,10 +173,10 @@ def test_episodes_keep_their_side_when_renamed_copied_or_renumbered(tmp_path):
 
 
 def test_copy_that_is_unreadable_while_it_is_indexed_is_not_trained_on(tmp_path, monkeypatch):
-    def fail_in_the_copy(episode, episode_id, compute_key=episode_keys._compute_content_key):
+    def fail_in_the_copy(episode, episode_id, compute_key=episode_keys._compute_content_key, **options):
         with monkeypatch.context() as patches:
             patches.setattr(type(episode.source.reader), "read_images", raise_log_error)
-            return compute_key(episode, episode_id)
+            return compute_key(episode, episode_id, **options)
 
     def raise_log_error(*_):
         raise LogError("the video is truncated")

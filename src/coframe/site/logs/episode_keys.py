@@ -1,7 +1,9 @@
 """Hashes that recognize an episode after its files were renamed, copied or renumbered."""
 
+from collections.abc import Mapping, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -45,12 +47,25 @@ class ContentKeys(NamedTuple):
     start: int  # Of the first frame and 16 actions, which distinct episodes can share. Release 0.3.0 stored this.
     has_varied_start: bool
     has_varied_actions: bool
+    short: int = 0  # Of the first frame and all actions, if `prefix` covers them all and so changes with growth.
+    earlier_short: int = 0  # `short` of the longest known episode that this one continues.
+    earlier_prefix: int = 0  # `prefix` of this episode at that length.
 
 
 CONTENT_KEYS_TYPE = np.dtype([(name, np.uint64) for name in ContentKeys._fields])
 
 
-def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> ContentKeys | LogError:
+def compute_frame_key(episode: IndexedEpisode, index: int, locator: np.uint64) -> int:
+    """Hash frame `index` and its action with `locator`. Raises LogError if it is unreadable."""
+    reader, frames = episode.source.reader, range(index, index + 1)
+    parts = [locator.tobytes(), reader.read_vectors(episode.location, frames).actions.tobytes()]
+    reader.read_images(episode.location, 0, [frames], lambda image: parts.append(image.tobytes()))
+    return _derive_key("episode frame", *parts)
+
+
+def _compute_content_key(
+    episode: IndexedEpisode, episode_id: int, short_keys: Mapping[int, Set[int]]
+) -> ContentKeys | LogError:
     reader, frames = episode.source.reader, range(episode.frame_count)
     images: list[Frame] = []
     if not frames:
@@ -71,7 +86,19 @@ def _compute_content_key(episode: IndexedEpisode, episode_id: int) -> ContentKey
     has_varied_start = len(np.unique(first_actions, axis=0)) == len(first_actions)
     has_varied_actions = int((actions[1:] != actions[:-1]).any(axis=1).sum()) >= _MIN_CHANGE_COUNT
     actions_key = _derive_key("episode actions", actions.tobytes())
-    return ContentKeys(prefix_key, actions_key, start_key, has_varied_start, has_varied_actions)
+    frame_digest = derive_bytes("first frame", *(image.tobytes() for image in images[:1]), length=8)
+    short_key = _derive_key("short episode", frame_digest, actions.tobytes()) if len(actions) == len(frames) else 0
+    keys = ContentKeys(prefix_key, actions_key, start_key, has_varied_start, has_varied_actions, short_key)
+    for row_count in sorted((count for count in short_keys if count < len(actions)), reverse=True):
+        earlier_actions, earlier_images = actions[:row_count].tobytes(), images[:1]
+        if (earlier_key := _derive_key("short episode", frame_digest, earlier_actions)) in short_keys[row_count]:
+            with suppress(LogError):
+                reader.read_images(episode.location, 0, [frames[row_count - 1 : row_count]], earlier_images.append)
+                prefix_key = _derive_key(
+                    "episode prefix", earlier_actions, *(item.tobytes() for item in earlier_images)
+                )
+                return keys._replace(earlier_short=earlier_key, earlier_prefix=prefix_key)
+    return keys
 
 
 def _compute_ending_key(episode: IndexedEpisode, content_key: int) -> int:
@@ -89,13 +116,22 @@ def compute_ending_keys(episodes: EpisodeTable, content_keys: EpisodeKeys) -> Ep
     return np.fromiter(map(_compute_ending_key, episodes, content_keys.tolist()), np.uint64, len(episodes))
 
 
-def compute_content_keys(episodes: EpisodeTable, thread_count: int) -> tuple[NDArray[np.void], dict[int, str]]:
-    """Return each episode's `ContentKeys`. Also return why an episode has none, by its index."""
+def compute_content_keys(
+    episodes: EpisodeTable, thread_count: int, short_episodes: EpisodeKeys | None = None
+) -> tuple[NDArray[np.void], dict[int, str]]:
+    """Return each episode's `ContentKeys`. Also return why an episode has none, by its index.
+
+    Each row of `short_episodes` has the frame count and the `short` key of a known episode.
+    """
+    short_keys: dict[int, set[int]] = {}
+    for frame_count, short_key in [] if short_episodes is None else short_episodes.tolist():
+        short_keys.setdefault(frame_count, set()).add(short_key)
+    compute_key = partial(_compute_content_key, short_keys=short_keys)
     keys, problems = np.zeros(len(episodes), CONTENT_KEYS_TYPE), {}
     with ThreadPoolExecutor(thread_count) as executor:
         for start in range(0, len(episodes), _EPISODES_PER_BATCH):
             batch = episodes[start : start + _EPISODES_PER_BATCH]
-            for index, key in enumerate(executor.map(_compute_content_key, batch, batch.ids.tolist()), start):
+            for index, key in enumerate(executor.map(compute_key, batch, batch.ids.tolist()), start):
                 if isinstance(key, LogError):
                     problems[index] = str(key)
                 else:

@@ -4,15 +4,16 @@ import os
 import pickle
 import tempfile
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache, partial
-from typing import Any, NamedTuple, overload
+from itertools import pairwise
+from typing import Any, NamedTuple, cast, overload
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coframe.protocol.encoding import derive_bytes
-from coframe.site.logs.reader import EpisodeReader, LogEpisode
+from coframe.site.logs.reader import BagReader, EpisodeReader, LogEpisode
 
 # The 32 bytes of memory for each episode. A period of NaN is unknown.
 ROW_TYPE = np.dtype(
@@ -107,6 +108,19 @@ class EpisodeTable(Sequence[IndexedEpisode]):
 
     def __iter__(self) -> Iterator[IndexedEpisode]:
         return (self._file.load_episode(int(offset)) for offset in self._rows["offset"])
+
+    def divide_episodes(self, part_starts: Mapping[int, Sequence[int]]) -> "EpisodeTable":
+        """`part_starts` has, by the index of a bag's episode, the ascending frames at which its later parts start."""
+        rows, next_index = [], 0
+        for index, starts in sorted(part_starts.items()):
+            episode, parts = self[index], []
+            for start, stop in pairwise([0, *starts, episode.frame_count]):
+                location = cast(BagReader, episode.source.reader).slice_location(episode.location, range(start, stop))
+                name = f"{episode.name}@{start}" if start else episode.name
+                parts.append(LogEpisode(name, episode.path, stop - start, episode.frame_period_s, location))
+            rows += [self._rows[next_index:index], self._file.append_episodes(episode.source, parts)]
+            next_index = index + 1
+        return EpisodeTable(self._file, np.concatenate([*rows, self._rows[next_index:]])) if rows else self
 
     @overload
     def __getitem__(self, index: int) -> IndexedEpisode: ...

@@ -1,7 +1,8 @@
 """Which episodes a site keeps out of training. A stored side never changes. See journal/held-out-episodes.md."""
 
 import fcntl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from coframe.protocol.errors import IntegrityError
+from coframe.site.logs.bag_anchors import KEY, NO_ANCHORS, Anchors, compute_anchors, find_anchors, find_side_changes
 from coframe.site.logs.episode_keys import (
     CONTENT_KEYS_TYPE,
     EpisodeKeys,
@@ -18,7 +20,7 @@ from coframe.site.logs.episode_keys import (
     compute_ending_keys,
     compute_version_keys,
 )
-from coframe.site.logs.episode_table import EpisodeTable, derive_first_part_id
+from coframe.site.logs.episode_table import EpisodeTable, IndexedEpisode, derive_first_part_id
 from coframe.site.logs.reader import LogError
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
@@ -35,6 +37,7 @@ class Assignment(NamedTuple):
     # Why an episode is on neither side, by its index. An unreadable one may be a copy of a held-out one, in progress.
     problems: dict[int, str]
     version_keys: EpisodeKeys  # Of the files as they were when the sides were looked up.
+    is_ambiguous: NDArray[np.bool_]  # On neither side, because it can be a copy of an episode of either.
 
 
 class _StoredKeys(NamedTuple):
@@ -43,6 +46,9 @@ class _StoredKeys(NamedTuple):
     provisional: EpisodeKeys  # See `_group_provisional_copies`.
     contents: EpisodeKeys  # A row for each version that was read: its key, its content key and two keys of its actions.
     is_legacy: bool  # Release 0.3.0 stored the file.
+    anchors: Anchors = NO_ANCHORS  # Ascending in their locators. Their keys are in `training` or `held_out`.
+    short_episodes: EpisodeKeys = np.empty((0, 2), np.uint64)  # See `compute_content_keys`.
+    ambiguous: EpisodeKeys = np.empty(0, np.uint64)  # The content keys of the episodes that are on neither side.
 
 
 class _Copies(NamedTuple):
@@ -107,12 +113,50 @@ def _merge_groups(key_rows: Sequence[EpisodeKeys]) -> EpisodeKeys:
             return merged_keys
 
 
+def _collect_anchors(
+    list_anchors: Callable[[IndexedEpisode], Anchors], episodes: EpisodeTable, is_selected: NDArray[np.bool_]
+) -> tuple[Anchors, NDArray[np.intp]]:
+    """Return the anchors of the selected episodes, and the episode index of each."""
+    anchors = [list_anchors(episode) for episode in episodes[is_selected]]
+    return np.concatenate([NO_ANCHORS, *anchors]), np.flatnonzero(is_selected).repeat(list(map(len, anchors)))
+
+
+def _find_contradicted_names(
+    action_keys: Sequence[EpisodeKeys], has_side: Sequence[NDArray[np.bool_]], has_name: Sequence[NDArray[np.bool_]]
+) -> NDArray[np.bool_]:
+    """Return which episodes have the name of one side only, and the actions of the other only.
+
+    `has_side` and `has_name` each have one mask for each of the two sides.
+    """
+    has_actions = [np.any([np.isin(keys, keys[mask]) for keys in action_keys], axis=0) for mask in has_side]
+    return np.asarray((has_name[0] != has_name[1]) & np.not_equal(has_actions, has_name).all(axis=0))
+
+
 class HeldOutSplit:
     """The side of every episode that the site has seen, stored in `path` under its version, its content and its id."""
 
     def __init__(self, path: Path, min_transition_count: int = 0, thread_count: int = 1) -> None:
         """Holding out an episode never takes the training side below `min_transition_count`."""
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
+
+    def divide_joined_episodes(self, episodes: EpisodeTable) -> EpisodeTable:
+        """Divide each episode of a bag that joins earlier episodes of both sides, so that each part keeps its side."""
+        stored = self._load_keys()
+        is_training, is_held_out = (
+            np.isin(stored.anchors[:, KEY], keys) for keys in (stored.training, stored.held_out)
+        )
+        if not is_held_out.any():
+            return episodes
+        anchors, held_out_keys = stored.anchors[is_training != is_held_out], stored.anchors[is_held_out, KEY]
+        is_changed = ~np.isin(compute_version_keys(episodes), np.concatenate([stored.training, stored.held_out]))
+        indices = np.flatnonzero(is_changed).tolist()
+        return episodes.divide_episodes(
+            {
+                index: starts
+                for index in indices
+                if (starts := find_side_changes(episodes[index], anchors, held_out_keys))
+            }
+        )
 
     def assign_episodes(
         self,
@@ -127,7 +171,7 @@ class HeldOutSplit:
         """
         with self._path.with_suffix(".lock").open("a") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)  # The daemon and an operator's command may both find new episodes.
-            training_keys, held_out_keys, provisional, contents, is_legacy = self._load_keys()
+            training_keys, held_out_keys, provisional, contents, is_legacy, *_ = stored = self._load_keys()
             stored_keys, ids = np.concatenate([training_keys, held_out_keys]), episodes.ids
             is_held_out, is_new = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
 
@@ -148,9 +192,11 @@ class HeldOutSplit:
             read_version_keys = combine_keys("version as read", version_keys, reading_key)
             is_unread = is_new | ~np.isin(read_version_keys, stored_keys)
             if not is_unread.any():
-                return Assignment(is_held_out, {}, version_keys)
+                return Assignment(is_held_out, {}, version_keys, np.zeros(len(episodes), bool))
             content, unread_indices = np.zeros(len(episodes), CONTENT_KEYS_TYPE), np.flatnonzero(is_unread)
-            content[is_unread], failures = compute_content_keys(episodes[is_unread], self._thread_count)
+            content[is_unread], failures = compute_content_keys(
+                episodes[is_unread], self._thread_count, stored.short_episodes
+            )
             is_read = is_unread & ~np.isin(np.arange(len(episodes)), unread_indices[list(failures)])
             causes = ((int(unread_indices[index]), cause) for index, cause in failures.items())
             problems, is_assigned = {index: cause for index, cause in causes if is_new[index]}, is_read | ~is_new
@@ -158,7 +204,21 @@ class HeldOutSplit:
             content_keys = np.where(is_read, content["prefix"], version_keys)
             ending_keys = content_keys.copy()
             ending_keys[is_read] = compute_ending_keys(episodes[is_read], content_keys[is_read])
+            is_ambiguous = is_new & np.isin(content_keys, stored.ambiguous)
+            for mask in (is_new, is_read, is_assigned):
+                mask[is_ambiguous] = False
             look_up_sides(content_keys)
+            # An episode that contains an earlier one has its side. Distinct episodes can all contain an idle one, so
+            # a match removes the earlier episode's row, and over `_MAX_ENCODING_COUNT` matches decide nothing.
+            is_continued = np.isin(stored.short_episodes[:, 1], content["earlier_short"][is_new])
+            matches, owners = _collect_anchors(partial(find_anchors, anchors=stored.anchors), episodes, is_new)
+            matched_keys = _replace_scripted_keys(matches[:, KEY], content_keys[owners])
+            has_training_part, has_held_out_part = (
+                np.isin(np.arange(len(episodes)), owners[np.isin(matched_keys, keys)])
+                for keys in (training_keys, held_out_keys)
+            )
+            assign_sides(has_training_part & ~has_held_out_part, has_held_out_part & ~has_training_part)
+            look_up_sides(_replace_scripted_keys(content["earlier_prefix"], content_keys), content["earlier_short"] > 0)
             # Distinct episodes can share an idle start, so that key of release 0.3.0 decides only at its first match.
             matched_starts = combine_keys("matched start", content["start"], b"")
             look_up_sides(content["start"], ~np.isin(matched_starts, stored_keys) | (content["has_varied_start"] > 0))
@@ -173,6 +233,14 @@ class HeldOutSplit:
             named_keys = [combine_keys("named content", ids, keys) for keys in parts]
             for keys in named_keys:
                 look_up_sides(keys)
+            if is_legacy:  # A renumbered copy has the same keys as another run of a script that was encoded again.
+                is_ambiguous |= is_new & _find_contradicted_names(
+                    [_replace_scripted_keys(keys, content_keys) for keys in action_keys],
+                    (is_assigned & ~is_new & ~is_held_out, is_held_out),
+                    (np.isin(ids, training_keys), np.isin(ids, held_out_keys)),
+                )
+                for mask in (is_new, is_read, is_assigned):
+                    mask[is_ambiguous] = False
             for keys in action_keys:  # A renumbered copy of a held-out episode can have a training episode's name.
                 hold_out_copies(_replace_scripted_keys(keys, content_keys))
             # The name alone decides only if its content was last read in another way, or if it is held out.
@@ -227,15 +295,25 @@ class HeldOutSplit:
                 ],
                 1,
             )
+            is_stored = is_read & ~(is_held_out & is_new & is_provisional)
+            anchors, owners = _collect_anchors(compute_anchors, episodes, is_stored)
+            training_keys = np.append(training_keys, anchors[~is_held_out[owners], KEY])
+            held_out_keys = np.append(held_out_keys, anchors[is_held_out[owners], KEY])
+            unmatched_anchors = stored.anchors[~np.isin(stored.anchors[:, KEY], matches[:, KEY])]
+            short_episodes = np.stack([episodes.frame_counts.astype(np.uint64), content["short"]], 1)
+            short_episodes = short_episodes[is_stored & (content["short"] > 0)]
             sides = {
-                "training": np.union1d(training_keys, keys[is_read & ~is_held_out]),
-                "held_out": np.union1d(held_out_keys, keys[is_read & is_held_out & ~(is_new & is_provisional)]),
+                "training": np.union1d(training_keys, keys[is_stored & ~is_held_out]),
+                "held_out": np.union1d(held_out_keys, keys[is_stored & is_held_out]),
+                "anchors": np.unique(np.concatenate([unmatched_anchors, anchors]), axis=0),
+                "short_episodes": np.unique(np.vstack([stored.short_episodes[~is_continued], short_episodes]), axis=0),
+                "ambiguous": np.union1d(stored.ambiguous, content["prefix"][is_ambiguous]),
                 "provisional": np.stack([group_keys, *action_keys], 1)[is_held_out & is_new & is_provisional],
                 "contents": contents,
                 "key_version": np.array([_KEY_VERSION]),
             }
             write_file_atomically(self._path, safetensors.numpy.save(sides), PRIVATE_FILE_MODE)
-            return Assignment(is_held_out, problems, version_keys)
+            return Assignment(is_held_out, problems, version_keys, is_ambiguous)
 
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
         """Whether the files of the one `episode` now hold an episode of that side. Raises LogError if unreadable."""
@@ -282,7 +360,12 @@ class HeldOutSplit:
         try:
             sides = safetensors.numpy.load(self._path.read_bytes())
             provisional, contents = sides.get("provisional", no_provisional), sides.get("contents", no_contents)
-            return _StoredKeys(sides["training"], sides["held_out"], provisional, contents, "key_version" not in sides)
+            keys = _StoredKeys(sides["training"], sides["held_out"], provisional, contents, "key_version" not in sides)
+            return keys._replace(
+                anchors=sides.get("anchors", keys.anchors),
+                short_episodes=sides.get("short_episodes", keys.short_episodes),
+                ambiguous=sides.get("ambiguous", keys.ambiguous),
+            )
         except (safetensors.SafetensorError, KeyError) as error:
             raise IntegrityError(
                 f"{self._path} is unreadable: {error}; delete it to choose the held-out episodes again"

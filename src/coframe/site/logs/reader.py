@@ -2,6 +2,7 @@
 
 import errno
 import sqlite3
+from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -49,6 +50,18 @@ class EpisodeReader(Protocol):
 
     def describe_version(self, location: Any) -> object:
         """Return a value whose `repr` changes whenever the episode's content may have changed."""
+
+
+class BagReader(ABC):
+    """An `EpisodeReader` whose episodes can span several files."""
+
+    @abstractmethod
+    def get_log_times(self, location: Any) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return each frame's log time, and that of the first frame of its file."""
+
+    @abstractmethod
+    def slice_location(self, location: Any, frames: range) -> Any:
+        """Return the location of an episode that consists of `frames`."""
 
 
 class LogEpisode(NamedTuple):

@@ -64,16 +64,24 @@ class LogSource:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
         self.logs, self._step, self.adjustments = match_logs(logs, stem)
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
-        episodes = self.logs.episodes
+        episodes = self.logs.episodes if split is None else split.divide_joined_episodes(self.logs.episodes)
+        self.logs = replace(self.logs, episodes=episodes)
         self._is_held_out, self._is_assigned = np.zeros(len(episodes), bool), np.ones(len(episodes), bool)
         self._split, self._version_keys = split, np.empty(0, np.uint64)
         self.has_changed_episodes = False  # Some episodes are skipped until the logs are indexed again.
         if split is not None:
             transition_counts, window_counts = (count_windows(episodes, self._step, steps) for steps in (1, HORIZON))
-            self._is_held_out, problems, self._version_keys = split.assign_episodes(
+            self._is_held_out, problems, self._version_keys, is_ambiguous = split.assign_episodes(
                 episodes, transition_counts, window_counts > 0, _describe_reading(self.logs)
             )
+            self._is_assigned = ~is_ambiguous
             self._is_assigned[list(problems)] = False
+            if is_ambiguous.any():
+                first = episodes[int(is_ambiguous.argmax())]
+                self.adjustments.append(
+                    f"{is_ambiguous.sum():,} episodes are neither trained on nor held out, because they have the name "
+                    f"of an episode of one side and the actions of the other; one is {first.name} of {first.path}"
+                )
             if problems:
                 message = f"{len(problems):,} new episodes cannot be read: {next(iter(problems.values()))}"
                 if len(problems) == len(episodes):

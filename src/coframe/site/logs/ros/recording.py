@@ -19,6 +19,7 @@ from coframe.site.logs.naming import (
 )
 from coframe.site.logs.options import LogOptions, split_names
 from coframe.site.logs.reader import (
+    BagReader,
     ChoiceError,
     Columns,
     EpisodeProblem,
@@ -40,7 +41,7 @@ _NS_PER_MS = 10**6
 
 
 @dataclass(frozen=True)
-class _Reader:
+class _Reader(BagReader):
     """An episode's location is the log times [camera, frame]. The first camera's times are the episode's clock."""
 
     path: Path
@@ -60,6 +61,14 @@ class _Reader:
         topics = [camera.topic for camera in self.cameras] + [signal.topic for signal in self.actions + self.states]
         paths = sorted({path for topic in topics for path in topic.list_paths(location[0, 0], location[0, -1])})
         return describe_files(paths), location[:, [0, -1]].tolist()
+
+    def get_log_times(self, location: Times) -> tuple[Times, Times]:
+        blocks = self.cameras[0].topic.blocks
+        file_times = np.sort(blocks["first_time"][np.unique(blocks["file"], return_index=True)[1]])
+        return location[0], file_times[np.searchsorted(file_times, location[0], "right") - 1]
+
+    def slice_location(self, location: Times, frames: range) -> Times:
+        return location[:, frames.start : frames.stop]
 
     def read_images(self, location: Times, camera_index: int, ranges: Sequence[range], on_frame: FrameHandler) -> None:
         with attribute_errors(self.path):
