@@ -19,8 +19,10 @@
 
 Both replace a named refusal by false transitions, so neither was kept. The log times say neither when a frame was captured nor which frame of a burst was lost. Header stamps from the camera's own clock could, but the reader does not time frames by them, and that was not tried.
 
+For the frame rate, the mean of all intervals was tried on 140 frames in bursts of 5. It gave 36 fps instead of 1,000, and 135 steps of 5 frames instead of none. Only 27 of them had the right action, and none if the commands were logged on time, so it was not kept either.
+
 **Still open.** Such a bag can have no step. A step that is read from a burst has the action between its log times, which can differ from that between its captures, and can span a lost frame: with 2% losses, 26 steps are read, and 12 have the right frames. From four frames in each burst on, the frame rate is estimated from the intervals within the bursts, and is far too high.
 
-**Test.** `tests/logs/test_frame_bursts.py`; the missing steps and the actions are expected failures.
+**Test.** `tests/logs/test_frame_bursts.py`; the missing steps, the actions, the frame rate and the lost frame are expected failures.
 
 **Cost.** A step across a burst and a lost frame can be skipped although its end is on time. Frames that arrive in pairs are read as before.

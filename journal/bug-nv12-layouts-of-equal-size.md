@@ -10,6 +10,6 @@
 
 **Open.** If the padding holds other pixels, or the image's first and last chroma rows are uniform too, the bytes are a valid image in both layouts. The chroma plane is then the last third, as NV12 defines it, and another layout is misread: 13 of the 169 with random padding. A [later rule](bug-nv12-gray-image-passes-for-padding.md) locates the planes of most natural images.
 
-**Test.** `tests/logs/test_bag_faults.py::test_zero_padding_selects_among_nv12_layouts_of_equal_size`, and `tests/logs/test_undetectable_faults.py::test_nv12_planes_with_nonzero_padding_are_located`, whose case `stale_pixels` is expected to fail
+**Test.** `tests/logs/test_bag_faults.py::test_zero_padding_selects_among_nv12_layouts_of_equal_size`, and `tests/logs/test_undetectable_faults.py::test_nv12_planes_with_nonzero_padding_are_located`, whose case `stale_pixels` is expected to fail, as is `test_padded_nv12_image_with_uniform_bars_has_its_colors`
 
 **Cost.** One pass over a padded frame's chroma plane for each layout.

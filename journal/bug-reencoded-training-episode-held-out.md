@@ -10,10 +10,12 @@
 
 The same mistake sent copies of held-out episodes to training in two cases, which are fixed too: at the first start after an upgrade from 0.3.0, and with discrete actions, which never have 48 distinct rows. First actions now identify an episode if they change 16 times.
 
-**Failed fix.** Without the exception for scripts, the open case below passes, but a site with 30 runs of one script holds out 0 episodes instead of 3.
+The keys of the actions alone hash them as float32, so a copy that was converted from float64 is recognized too.
 
-**Still open.** A copy of a scripted run that is renamed and encoded again has the run's actions and other pixel hashes, as every other run has, and can be held out. So can the fourth encoding of one episode, and a copy whose action values were rounded. A comparison of frames by similarity was not tried.
+**Failed fixes.** Without the exception for scripts, the open case below passes, but a site with 30 runs of one script holds out 0 episodes instead of 3. For coarser rounding, three tolerant keys of 64 actions were tried on 6 real G1 episodes: the signs of the differences, and the values on grids of 0.1 and 0.01. Each matched 0 of 6 copies, both in float16 and with three decimals.
 
-**Test.** `tests/logs/test_reencoded_copies.py`; `test_copy_of_a_scripted_training_episode_is_not_held_out` is an expected failure.
+**Still open.** A copy of a scripted run that is renamed and encoded again has the run's actions and other pixel hashes, as every other run has, and can get the other side, from either side. So can the fourth encoding of one episode, and a copy whose action values were rounded below float32. A comparison of frames by similarity was not tried.
+
+**Test.** `tests/logs/test_reencoded_copies.py`; `test_copy_of_a_scripted_training_episode_is_not_held_out`, `test_copy_of_a_scripted_held_out_episode_is_not_trained_on` and the float16 cases of `test_copies_with_rounded_actions_get_the_side_of_their_original` are expected failures.
 
 **Cost.** A site whose every script has exactly three runs holds out nothing below 30 episodes, because a group exceeds its share of 2.

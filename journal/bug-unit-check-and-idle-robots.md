@@ -6,8 +6,8 @@
 
 **Cause.** Small values counted as another unit toward a refusal. A middle segment of zeros counted as plausible.
 
-**Fix.** Small values count toward a refusal only if a scale is set or no episode remains. Constant actions in the middle segment cause more segments to be read.
+**Fix.** Small values count toward a refusal only if a scale [can have caused them](bug-idle-episodes-count-as-other-unit.md) or no episode remains. Constant actions in the middle segment cause more segments to be read.
 
 **Test.** `tests/logs/test_mixed_logs.py::test_majority_of_idle_episodes_does_not_cost_the_others`, `tests/logs/test_mixed_logs.py::test_other_unit_is_found_despite_a_pause_in_the_middle`
 
-**Cost.** Idle episodes with drift are still left out and named, and a site with a scale and mostly such episodes needs `check_ranges = false`.
+**Cost.** Idle episodes with drift are still left out and named, and a site with a scale and mostly such episodes needs `check_ranges = false` if the unscaled drift has the size of the pool's values.

@@ -63,6 +63,21 @@ def test_steps_of_whole_bursts_have_the_actions_between_the_captures(tmp_path):
     assert max(read_steps(tmp_path, 3)[1]) < 0.5
 
 
+@NO_CAPTURE_TIMES
+def test_bursts_of_five_frames_have_the_frame_rate_of_the_camera(tmp_path):
+    write_bursts(tmp_path, np.arange(FRAME_COUNT) // 5, 5000 / 35)
+    assert 1 / open_logs(tmp_path).frame_period_s == pytest.approx(35, rel=0.1)
+
+
+@NO_CAPTURE_TIMES
+def test_step_between_bursts_does_not_span_a_lost_frame(tmp_path):
+    frame_ids = np.delete(np.arange(FRAME_COUNT), 31)
+    burst_indices = frame_ids // 3
+    times_ms = 100 * burst_indices + np.arange(len(frame_ids)) - np.searchsorted(burst_indices, burst_indices)
+    write_mcap(tmp_path, list_image_messages(frame_ids, times_ms.tolist()))
+    assert set(read_steps(tmp_path, 3)[0]) == {3}
+
+
 def write_stalled_bag(directory, stall_frame_count, queue_depth):
     """A 30 fps camera. Before every 70th frame, the recorder stalls, and then logs its queue at intervals of 1 ms."""
     frame_ids = np.arange(FRAME_COUNT)
@@ -79,6 +94,13 @@ def test_recorder_stalls_do_not_change_the_frame_rate(tmp_path, stall_frame_coun
     episodes = open_logs(tmp_path).episodes
     assert 1 / episodes.frame_periods_s[episodes.frame_counts > 35] == pytest.approx(30, abs=0.1)
     assert read_steps(tmp_path, 3)[0].count(3) > 60 and set(read_steps(tmp_path, 3)[0]) == {3}
+
+
+def test_queue_that_drains_for_over_a_second_does_not_change_the_frame_rate(tmp_path):
+    """A 30 fps camera. After each stall of 0.8 s, the recorder needs 1.2 s to catch up, at 20 ms for each frame."""
+    times_ms = np.cumsum([*[1000 / 30] * 200, 800 + 1000 / 30, *[20] * 60] * 2)
+    write_mcap(tmp_path, list_image_messages(range(len(times_ms)), times_ms.tolist()))
+    assert 1 / open_logs(tmp_path).frame_period_s == pytest.approx(30, abs=0.1)
 
 
 def write_rate_change(directory, frame_rates):

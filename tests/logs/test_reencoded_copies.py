@@ -73,6 +73,31 @@ def test_copy_of_a_scripted_training_episode_is_not_held_out(tmp_path):
     assert list_held_out_seeds(tmp_path) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its hashes differ as those of another run do")
+def test_copy_of_a_scripted_held_out_episode_is_not_trained_on(tmp_path):
+    write_episodes(tmp_path, range(10), script_seed=0)
+    seed = list_held_out_seeds(tmp_path)[0]
+    write_episodes(tmp_path, [seed], 1, script_seed=0)
+    assert f"{seed}_1" not in list_training_names(tmp_path)
+
+
+OTHER_ACTIONS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no action and no pixel equals the original's"
+)
+
+
+@pytest.mark.parametrize("episode_count", [7, 10], ids=["only training", "both sides"])
+@pytest.mark.parametrize("dtype", [np.float32, pytest.param(np.float16, marks=OTHER_ACTIONS)])
+def test_copies_with_rounded_actions_get_the_side_of_their_original(tmp_path, episode_count, dtype):
+    write_episodes(tmp_path, range(episode_count))
+    seeds = list_held_out_seeds(tmp_path)
+    write_episodes(tmp_path, range(episode_count), 1)
+    for path in tmp_path.glob("logs/*_1.hdf5"):
+        with h5py.File(path, "a") as file:
+            file["action"] = file.pop("action")[:].astype(dtype)
+    assert list_held_out_seeds(tmp_path) == sorted(2 * seeds)
+
+
 def test_copy_of_a_held_out_episode_with_discrete_actions_is_held_out(tmp_path):
     write_episodes(tmp_path, range(10), has_discrete_actions=True)
     seeds = list_held_out_seeds(tmp_path)

@@ -161,6 +161,23 @@ def test_larger_unit_is_refused_unless_most_episodes_clearly_have_the_unit_of_th
         match_site_logs(tmp_path, stem)
 
 
+@pytest.mark.parametrize(
+    ("scales", "factor", "expected_count"),
+    [
+        ((*[57] * 10, 0.5, 0.5, 57_000), 1 / 57, 10),
+        ((*[1] * 8, 1e-4, 1e-4, 1000), 1, 8),
+        ((1, 1e-4, 1e-4), -1, 1),
+        ((57, 0.01, 0.01), 1 / 57, 1),
+    ],
+    ids=["outlier with a scale", "outlier", "flipped sign", "drift that is small without the scale"],
+)
+def test_idle_episodes_do_not_cause_a_refusal(tmp_path, stem, scales, factor, expected_count):
+    for index, scale in enumerate(scales):
+        write_bag(tmp_path, str(index), scale=scale)
+    action_scale = {} if factor == 1 else {"*": factor}
+    assert match_site_logs(tmp_path, stem, action_scale=action_scale).logs.episode_count == expected_count
+
+
 def test_video_directory_without_search_permission_costs_only_its_data_set(tmp_path, monkeypatch):
     def deny_videos(path, is_file=Path.is_file):
         if path.is_relative_to(tmp_path / "b/videos"):

@@ -122,6 +122,16 @@ def test_libero_copy_without_attributes_is_upright(tmp_path):
     np.testing.assert_array_equal(logs.read_frames(logs.episodes[0], 0, 2, (64, 64))[0], frames)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only LIBERO's attributes tell that an action comes first"
+)
+def test_libero_copy_without_attributes_has_the_action_after_each_frame(tmp_path):
+    with h5py.File(tmp_path / "task.hdf5", "w") as file:
+        file["data/demo_0/obs/agentview_rgb"], file["data/demo_0/actions"] = create_moving_frames(3), [[0.0], [1], [2]]
+    logs = open_logs(tmp_path)
+    assert logs.read_vectors(logs.episodes[0], range(2)).actions.tolist() == [[1], [2]]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files equal those of a video with a surplus end")
 def test_surplus_frames_inside_a_shared_video_without_clip_boundaries_are_found(tmp_path):
     write_v3_file(tmp_path, 0, {0: range(30), 1: range(30, 60), 2: range(60, 90)})
@@ -267,4 +277,15 @@ def test_nv12_planes_with_nonzero_padding_are_located(padding):
 
     luma, chroma = np.split(np.random.default_rng(0).integers(16, 236, (1080, 8), np.uint8), [720])
     padded_chroma = np.pad(chroma, ((0, 24), (0, 0)), **padding)
+    np.testing.assert_array_equal(convert_planes([luma, padded_chroma]), convert_planes([luma, chroma]))
+
+
+@SEVERAL_LAYOUTS
+def test_padded_nv12_image_with_uniform_bars_has_its_colors():
+    def convert_planes(planes):
+        return convert_raw_image({"data": b"".join(map(bytes, planes)), "height": 720, "width": 8, "encoding": "nv12"})
+
+    luma, chroma = np.split(np.random.default_rng(0).integers(16, 236, (1080, 8), np.uint8), [720])
+    luma[:64], luma[-64:], chroma[:32], chroma[-32:] = 16, 16, 128, 128
+    padded_chroma = np.pad(chroma, ((0, 24), (0, 0)), constant_values=128)
     np.testing.assert_array_equal(convert_planes([luma, padded_chroma]), convert_planes([luma, chroma]))

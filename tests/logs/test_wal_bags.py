@@ -8,8 +8,10 @@ from contextlib import closing
 import pytest
 
 from coframe.site.logs import LogError, open_logs
-from coframe.site.logs.ros import sqlite_container
+from coframe.site.logs.disk_cache import DiskCache
+from coframe.site.logs.ros import container, sqlite_container
 from tests.logs.bag_writers import build_twist, list_images, write_humble_sqlite
+from tests.logs.indexed_writers import FRAME_SIZE, decode_frame_ids, list_image_messages
 from tests.logs.writers import create_frames
 
 # Appends the last 10 of 30 frames to the write-ahead log, and closes the file at the end of its input.
@@ -91,3 +93,28 @@ def test_block_of_an_open_bag_with_a_skipped_row_is_not_read(tmp_path):
         database.executescript("DELETE FROM messages WHERE id = 10; PRAGMA journal_mode = WAL")
     with start_script(READER, path), pytest.raises(LogError, match="write-ahead log of another"):
         sqlite_container.SqliteContainer(path).read_block(1, 31, [1])
+
+
+def test_block_that_a_checkpoint_makes_unreadable_is_omitted_only_until_the_next_scan(tmp_path, monkeypatch):
+    def fail_first_block(self, start, *arguments, read_block=sqlite_container.SqliteContainer.read_block):
+        if start == 1 and arguments[1] == [command_topic_id]:
+            raise sqlite3.DatabaseError("database disk image is malformed")
+        return read_block(self, start, *arguments)
+
+    def read_frame_ids():
+        [episode] = (logs := open_logs(path.parent, index_cache=cache)).episodes
+        frames, actions = logs.read_frames(episode, 0, episode.frame_count, FRAME_SIZE)
+        assert decode_frame_ids(frames).tolist() == actions[:, 0].tolist()
+        return actions[:, 0].tolist()
+
+    monkeypatch.setattr(container, "UNCHUNKED_BLOCK_SIZE", 10 * 3 * FRAME_SIZE[0] * FRAME_SIZE[1])
+    path = write_humble_sqlite(tmp_path / "logs", list_image_messages(range(30), range(0, 6000, 200)))
+    cache = DiskCache(tmp_path / "index.sqlite", 10**7)
+    with closing(sqlite3.connect(path)) as database:
+        [(command_topic_id,)] = database.execute("SELECT id FROM topics WHERE name = '/cmd_vel'")
+        database.execute("PRAGMA journal_mode = WAL")
+    with start_script(READER, path):
+        with monkeypatch.context() as patches:
+            patches.setattr(sqlite_container.SqliteContainer, "read_block", fail_first_block)
+            assert read_frame_ids() == list(range(10, 30))
+        assert read_frame_ids() == list(range(30))

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from coframe.protocol.encoding import derive_bytes
 from coframe.site.logs.episode_table import EpisodeTable, IndexedEpisode
-from coframe.site.logs.reader import Frame, LogError
+from coframe.site.logs.reader import Frame, LogError, Values
 
 EpisodeKeys = NDArray[np.uint64]
 
@@ -24,6 +24,12 @@ _EPISODES_PER_BATCH = 256  # Bounds the memory of the pending reads.
 
 def _derive_key(domain: str, *parts: bytes) -> int:
     return int.from_bytes(derive_bytes(domain, *parts, length=8), "little")
+
+
+def _encode_actions(actions: Values) -> bytes:
+    """Round to float32, as a conversion to LeRobot does, so that such a copy has its original's keys."""
+    with np.errstate(over="ignore"):
+        return actions.astype(np.float32).astype(np.float64).tobytes()
 
 
 def combine_keys(domain: str, keys: EpisodeKeys, other: EpisodeKeys | bytes) -> EpisodeKeys:
@@ -85,7 +91,7 @@ def _compute_content_key(
     prefix_key = _derive_key("episode prefix", actions.tobytes(), *(image.tobytes() for image in images))
     has_varied_start = len(np.unique(first_actions, axis=0)) == len(first_actions)
     has_varied_actions = int((actions[1:] != actions[:-1]).any(axis=1).sum()) >= _MIN_CHANGE_COUNT
-    actions_key = _derive_key("episode actions", actions.tobytes())
+    actions_key = _derive_key("episode actions", _encode_actions(actions))
     frame_digest = derive_bytes("first frame", *(image.tobytes() for image in images[:1]), length=8)
     short_key = _derive_key("short episode", frame_digest, actions.tobytes()) if len(actions) == len(frames) else 0
     keys = ContentKeys(prefix_key, actions_key, start_key, has_varied_start, has_varied_actions, short_key)
@@ -107,7 +113,7 @@ def _compute_ending_key(episode: IndexedEpisode, content_key: int) -> int:
         with suppress(LogError):
             actions = episode.source.reader.read_vectors(episode.location, frames).actions
             if len(np.unique(actions, axis=0)) == len(frames):  # Unrelated episodes can end with a robot at rest.
-                return _derive_key("episode ending", actions.tobytes())
+                return _derive_key("episode ending", _encode_actions(actions))
     return content_key
 
 

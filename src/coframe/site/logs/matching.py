@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
+from statistics import median_low
 from typing import NamedTuple
 
 import msgspec
@@ -12,7 +13,7 @@ from coframe.model.inputs import InputColumn, InputSpecification
 from coframe.model.stem import Stem
 from coframe.site.logs.episode_units import find_unit_mismatches
 from coframe.site.logs.index import open_logs
-from coframe.site.logs.logs import Logs
+from coframe.site.logs.logs import Logs, get_column_factor
 from coframe.site.logs.naming import (
     VectorKind,
     choose_default_camera,
@@ -22,7 +23,12 @@ from coframe.site.logs.naming import (
     is_equivalent_camera,
     is_same_camera,
 )
-from coframe.site.logs.ranges import describe_flipped_signs, describe_range_mismatch, find_unit_ratio
+from coframe.site.logs.ranges import (
+    MAX_MAGNITUDE_RATIO,
+    describe_flipped_signs,
+    describe_range_mismatch,
+    find_unit_ratio,
+)
 from coframe.site.logs.reader import Columns, LogError, Values
 from coframe.site.logs.steps import Step
 
@@ -89,6 +95,19 @@ def _has_pool_unit(logs: Logs, inputs: InputSpecification) -> bool:
         ratios = (find_unit_ratio(_UNIT_MARGIN * values, columns) for values, columns in vectors if columns)
         return all((ratio or 0) < 1 for ratio in ratios) and not _list_range_mismatches(logs, inputs, actions, states)
     return False
+
+
+def _compute_scale_factor(logs: Logs, inputs: InputSpecification) -> float:
+    """Return the median factor of the action or of the state, whichever is less, over the pool's nonzero columns."""
+    medians = []
+    for names, columns, scale in (
+        (logs.actions.names, inputs.actions, logs.options.action_scale),
+        (logs.states.names, inputs.states, logs.options.state_scale),
+    ):
+        used_names = [name for name, column in zip(names, columns, strict=True) if column.minimum or column.maximum]
+        if used_names:
+            medians.append(median_low(abs(get_column_factor(name, scale)) for name in used_names))
+    return min(medians, default=1.0)
 
 
 class _Matcher:
@@ -246,10 +265,11 @@ class _Matcher:
             return
         summary = f"{len(problems):,} of {logs.episode_count:,} episodes have another unit than the others"
         messages = [problem.message for problem in problems.values()]
-        has_scale = bool(logs.options.action_scale or logs.options.state_scale)
-        mismatch_count = sum(has_scale or problem.ratio > 1 for problem in problems.values())
+        min_ratio = _compute_scale_factor(logs, inputs) / MAX_MAGNITUDE_RATIO
+        mismatch_count = sum(problem.ratio > min(min_ratio, 1) for problem in problems.values())
+        large_count = sum(problem.ratio > 1 for problem in problems.values())
         remaining = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
-        has_few_outliers = _MIN_EPISODES_PER_OUTLIER * mismatch_count <= remaining.episode_count
+        has_few_outliers = _MIN_EPISODES_PER_OUTLIER * large_count <= logs.episode_count - large_count
         if self.mismatches and remaining.episode_count and has_few_outliers and _has_pool_unit(remaining, inputs):
             self.mismatches.clear()  # `check_ranges` sampled the episodes that are left out too.
         if self.mismatches or 2 * mismatch_count > logs.episode_count or len(problems) == logs.episode_count:

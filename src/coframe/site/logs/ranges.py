@@ -9,7 +9,7 @@ from coframe.model.inputs import InputColumn, InputSpecification
 from coframe.site.logs.naming import VectorKind, format_names, split_words
 from coframe.site.logs.reader import Values
 
-_MAX_MAGNITUDE_RATIO = 12  # Below 57, the ratio of degrees to radians, by a margin for sites with other tasks.
+MAX_MAGNITUDE_RATIO = 12  # Below 57, the ratio of degrees to radians, by a margin for sites with other tasks.
 _MIN_SMALL_SHARE = 0.8
 _MAX_MEDIAN_OFFSET = 6  # In widths of the column's public range.
 _MIN_ARM_WIDTH = 3
@@ -56,8 +56,8 @@ def find_unit_ratio(values: Values, columns: Sequence[InputColumn]) -> float | N
     """
     magnitudes, pool_magnitudes, ratios = _compare_magnitudes(values, columns)
     is_comparable = ~np.isnan(ratios)
-    is_large = magnitudes > _MAX_MAGNITUDE_RATIO * np.maximum(pool_magnitudes, _compute_range_widths(columns))
-    is_small = ratios < 1 / _MAX_MAGNITUDE_RATIO
+    is_large = magnitudes > MAX_MAGNITUDE_RATIO * np.maximum(pool_magnitudes, _compute_range_widths(columns))
+    is_small = ratios < 1 / MAX_MAGNITUDE_RATIO
     if (is_large & is_comparable).any():
         return float(np.median(ratios[is_large & is_comparable]))
     return float(np.median(ratios[is_small])) if is_small.sum() > _MIN_SMALL_SHARE * is_comparable.sum() else None
@@ -68,9 +68,9 @@ def _describe_unit_mismatch(
 ) -> str | None:
     widths, (magnitudes, pool_magnitudes, ratios) = _compute_range_widths(columns), _compare_magnitudes(values, columns)
     is_comparable = ~np.isnan(ratios)
-    is_affected = magnitudes > _MAX_MAGNITUDE_RATIO * np.maximum(pool_magnitudes, widths)
+    is_affected = magnitudes > MAX_MAGNITUDE_RATIO * np.maximum(pool_magnitudes, widths)
     median_ratio = float(np.median(ratios[is_comparable])) if is_comparable.any() else 1.0
-    if median_ratio < 1 / _MAX_MAGNITUDE_RATIO or (median_ratio > _MAX_MAGNITUDE_RATIO and is_affected.any()):
+    if median_ratio < 1 / MAX_MAGNITUDE_RATIO or (median_ratio > MAX_MAGNITUDE_RATIO and is_affected.any()):
         # A gripper's column keeps its unit when the joints change theirs.
         is_affected |= np.abs(np.log(ratios / median_ratio)) < np.abs(np.log(ratios))
     if not is_affected.any():

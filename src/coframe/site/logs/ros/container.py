@@ -15,7 +15,7 @@ Blocks = NDArray[np.void]  # Of BLOCK_TYPE.
 BLOCK_TYPE = np.dtype([(name, np.int64) for name in ("first_time", "last_time", "file", "start", "stop", "size")])
 UNCHUNKED_BLOCK_SIZE = 1 << 20
 _MAX_DRAIN_PERIODS = 0.75  # The longest interval between messages that a recorder takes from its queue.
-_MAX_DRAIN_NS = 1e9  # A longer run of short intervals is a higher frame rate.
+_MAX_DRAIN_NS = 1e9  # A longer run of short intervals is a higher frame rate, unless a stall explains it.
 
 
 def estimate_period(times: Times) -> float:
@@ -32,12 +32,15 @@ def estimate_capture_period(times: Times) -> float:
     intervals = np.diff(times)
     if len(intervals) == 0:
         return 0.0
-    is_short = intervals < _MAX_DRAIN_PERIODS * estimate_period(times)
+    is_short = intervals < _MAX_DRAIN_PERIODS * (period := estimate_period(times))
     # A run of short intervals is omitted with the long interval before it. An episode can also start after a stall.
     run_starts = np.maximum.accumulate(np.where(is_short, -1, np.arange(len(intervals))))
     is_regular = (run_starts >= 0) & (intervals[run_starts] <= 1.5 * np.quantile(intervals, 0.75))
     run_durations = np.bincount(run_starts + 1, weights=intervals * is_short)[run_starts + 1]
-    return float(intervals[is_regular | (is_short & (run_durations > _MAX_DRAIN_NS))].mean())
+    # A queue cannot gain more time than its stall lost.
+    gained_times = np.bincount(run_starts + 1, weights=(period - intervals) * is_short)[run_starts + 1]
+    is_queue = (run_durations <= _MAX_DRAIN_NS) | ((run_starts >= 0) & (gained_times <= intervals[run_starts]))
+    return float(intervals[is_regular | (is_short & ~is_queue)].mean())
 
 
 class Channel(NamedTuple):
