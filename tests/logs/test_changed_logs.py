@@ -1,5 +1,7 @@
 """Held-out episodes and caches while a site's recordings are renumbered, edited, replaced or read by a new release."""
 
+import errno
+import os
 import shutil
 from contextlib import closing
 from itertools import pairwise
@@ -325,3 +327,62 @@ def test_parts_of_a_bag_keep_their_sides_when_an_option_joins_them(tmp_path):
     fields = write_paused_bags(tmp_path)
     expected_sides = read_sides(tmp_path, logs=LogOptions(action_field=fields, maximum_gap_ms=300))
     assert expected_sides[1] and read_sides(tmp_path, logs=BAG_OPTIONS) == expected_sides
+
+
+@pytest.mark.parametrize("command_rows", [(0, 1, 2, 10), (8, 9, 10, 16)], ids=["anchor is kept", "anchor is dropped"])
+def test_frames_keep_their_side_when_new_files_turn_the_action_topic_into_a_stream(tmp_path, command_rows):
+    def write_files(file_index, is_stream):
+        for bag_index in range(8):
+            generator, start_ms = (
+                np.random.default_rng([bag_index, file_index]),
+                10**6 * bag_index + 12_000 * file_index,
+            )
+            messages = list_images(generator.integers(0, 256, (120, 4, 4, 3), np.uint8), start_ms=start_ms)
+            rows = [row for row in range(120) if is_stream or row == 0 or row % 20 in command_rows]
+            messages += [build_twist(start_ms + 100 * row, generator.uniform()) for row in rows]
+            write_mcap(tmp_path / f"logs/bag{bag_index}", messages, f"run_{file_index}")
+
+    write_files(0, is_stream=False)
+    old_training, old_held_out = read_sides(tmp_path, logs=BAG_OPTIONS)
+    assert open_logs(tmp_path / "logs").episode_count == 8
+    write_files(1, is_stream=True)
+    training, held_out = read_sides(tmp_path, logs=BAG_OPTIONS)
+    assert open_logs(tmp_path / "logs").episode_count > 8 * 4
+    assert held_out & old_held_out and not training & old_held_out and not held_out & old_training
+
+
+def test_parts_without_a_confirming_frame_keep_their_side_when_they_are_selected_later(tmp_path):
+    fields = write_paused_bags(tmp_path)
+    names = list_held_out_names(tmp_path, logs=BAG_OPTIONS)
+    for index in range(3):
+        options = LogOptions(action_field=fields, maximum_gap_ms=300, episodes=(f"*:{index}",))
+        assert list_held_out_names(tmp_path, logs=options) == {f"{name}:{index}" for name in names}
+
+
+@pytest.mark.parametrize("is_file_renamed", [True, False])
+def test_absent_episode_causes_a_rescan(tmp_path, is_file_renamed):
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 1)
+    with closing(SiteLogs(tmp_path, SiteSettings(path.parent))) as logs:
+        source = logs.select_stem(STEM, CONFIG)
+        if is_file_renamed:
+            path.rename(path.with_stem("b"))
+        else:
+            with h5py.File(path, "a") as file:
+                file.move("data/demo_0", "data/demo_100")
+        with pytest.raises(LogError):
+            source.sample_episodes(10, 1, b"")
+        logs.rescan_if_due()
+        assert logs.select_stem(STEM).sample_episodes(10, 1, b"").episode_count == 10
+
+
+def test_lock_of_a_writer_causes_no_rescan(tmp_path, monkeypatch):
+    def raise_lock_error(*_, **__):
+        raise BlockingIOError(errno.EAGAIN, "unable to lock file")
+
+    write_random_logs(path := tmp_path / "logs/a.hdf5", 1)
+    with open_source(tmp_path) as source:
+        os.utime(path, (1, 1))
+        monkeypatch.setattr(h5py, "File", raise_lock_error)
+        with pytest.raises(LogError, match="unable to lock file"):
+            source.sample_episodes(10, 1, b"")
+        assert not source.has_changed_episodes

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from coframe.protocol.encoding import derive_bytes
 from coframe.site.logs.episode_table import EpisodeTable, IndexedEpisode
-from coframe.site.logs.reader import Frame, LogError, Values
+from coframe.site.logs.reader import BagReader, Frame, LogError, Values
 
 EpisodeKeys = NDArray[np.uint64]
 
@@ -61,12 +61,9 @@ class ContentKeys(NamedTuple):
 CONTENT_KEYS_TYPE = np.dtype([(name, np.uint64) for name in ContentKeys._fields])
 
 
-def compute_frame_key(episode: IndexedEpisode, index: int, locator: np.uint64) -> int:
-    """Hash frame `index` and its action with `locator`. Raises LogError if it is unreadable."""
-    reader, frames = episode.source.reader, range(index, index + 1)
-    parts = [locator.tobytes(), reader.read_vectors(episode.location, frames).actions.tobytes()]
-    reader.read_images(episode.location, 0, [frames], lambda image: parts.append(image.tobytes()))
-    return _derive_key("episode frame", *parts)
+def compute_frame_key(reader: BagReader, log_time: int) -> int:
+    """Hash the first camera's frame at `log_time` with that time. Raises LogError if it is absent or unreadable."""
+    return _derive_key("bag frame", str(log_time).encode(), reader.read_frame(log_time).tobytes())
 
 
 def _compute_content_key(
@@ -105,6 +102,12 @@ def _compute_content_key(
                 )
                 return keys._replace(earlier_short=earlier_key, earlier_prefix=prefix_key)
     return keys
+
+
+def compute_prefix_key(episode: EpisodeTable) -> int | LogError:
+    """Return `ContentKeys.prefix` of the one `episode`, or why it is unreadable."""
+    keys = _compute_content_key(episode[0], int(episode.ids[0]), short_keys={})
+    return keys if isinstance(keys, LogError) else keys.prefix
 
 
 def _compute_ending_key(episode: IndexedEpisode, content_key: int) -> int:

@@ -54,7 +54,8 @@ def find_unit_mismatches(logs: Logs, inputs: InputSpecification) -> dict[int, Un
     prefix = derive_key("unit mismatches", logs.path, logs.options, logs.actions.names, logs.states.names, inputs)
     for index, episode in enumerate(logs.episodes):
         describe = partial(_describe_episode, logs, inputs, episode)
-        version = derive_key(episode.source.reader.describe_version(episode.location))
+        files = episode.source.reader.describe_version(episode.location)
+        version = derive_key(files, episode.frame_count, episode.source[1:])
         key = prefix + logs.episodes.ids[index].tobytes()
         with suppress(LogError):  # Training reports each unreadable clip.
             if problem := cache.load_or_compute(key, version, describe) if cache else describe():

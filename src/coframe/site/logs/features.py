@@ -36,13 +36,13 @@ class FeatureReader:
             return ClipFeatures.from_clip(clip, self._stem)
 
         episodes, (episode_index, start) = self.reader.logs.episodes, self.reader.locate_clip(clip_index)
+        self._check_episode(episodes[episode_index : episode_index + 1])
         if self._cache is None:
             return compute_features()
         episode = episodes[episode_index]
         key = self._key_prefix + _CLIP_KEY.pack(int(episodes.ids[episode_index]), start)
         files = episode.source.reader.describe_version(episode.location)
         version = derive_key(files, episode.frame_count, episode.frame_period_s, episode.source[1:])
-        self._check_episode(episodes[episode_index : episode_index + 1])
         return self._cache.load_or_compute(key, version, compute_features)
 
     def list_cached_clips(self) -> NDArray[np.int64]:

@@ -11,17 +11,27 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from coframe.protocol.errors import IntegrityError
-from coframe.site.logs.bag_anchors import KEY, NO_ANCHORS, Anchors, compute_anchors, find_anchors, find_side_changes
+from coframe.site.logs.bag_anchors import (
+    KEY,
+    NO_ANCHORS,
+    Anchors,
+    compute_anchors,
+    find_anchors,
+    find_contained_anchors,
+    find_side_changes,
+    merge_anchors,
+)
 from coframe.site.logs.episode_keys import (
     CONTENT_KEYS_TYPE,
     EpisodeKeys,
     combine_keys,
     compute_content_keys,
     compute_ending_keys,
+    compute_prefix_key,
     compute_version_keys,
 )
 from coframe.site.logs.episode_table import EpisodeTable, IndexedEpisode, derive_first_part_id
-from coframe.site.logs.reader import LogError
+from coframe.site.logs.reader import LogError, is_transient_error
 from coframe.storage.files import PRIVATE_FILE_MODE, write_file_atomically
 
 MIN_EPISODE_COUNT = 8
@@ -46,7 +56,7 @@ class _StoredKeys(NamedTuple):
     provisional: EpisodeKeys  # See `_group_provisional_copies`.
     contents: EpisodeKeys  # A row for each version that was read: its key, its content key and two keys of its actions.
     is_legacy: bool  # Release 0.3.0 stored the file.
-    anchors: Anchors = NO_ANCHORS  # Ascending in their locators. Their keys are in `training` or `held_out`.
+    anchors: Anchors = NO_ANCHORS  # Sorted. Their keys are in `training` or `held_out`.
     short_episodes: EpisodeKeys = np.empty((0, 2), np.uint64)  # See `compute_content_keys`.
     ambiguous: EpisodeKeys = np.empty(0, np.uint64)  # The content keys of the episodes that are on neither side.
 
@@ -119,6 +129,13 @@ def _collect_anchors(
     """Return the anchors of the selected episodes, and the episode index of each."""
     anchors = [list_anchors(episode) for episode in episodes[is_selected]]
     return np.concatenate([NO_ANCHORS, *anchors]), np.flatnonzero(is_selected).repeat(list(map(len, anchors)))
+
+
+def _find_first_owners(episodes: EpisodeTable, anchors: Anchors, owners: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Return `owners`, but one episode index for all episodes of a bag that share an anchor."""
+    first_owners: dict[tuple[str, int], int] = {}
+    pairs = zip(owners.tolist(), anchors[:, KEY].tolist(), strict=True)
+    return np.array([first_owners.setdefault((episodes[owner].path, key), owner) for owner, key in pairs], np.intp)
 
 
 def _find_contradicted_names(
@@ -212,7 +229,9 @@ class HeldOutSplit:
             # a match removes the earlier episode's row, and over `_MAX_ENCODING_COUNT` matches decide nothing.
             is_continued = np.isin(stored.short_episodes[:, 1], content["earlier_short"][is_new])
             matches, owners = _collect_anchors(partial(find_anchors, anchors=stored.anchors), episodes, is_new)
-            matched_keys = _replace_scripted_keys(matches[:, KEY], content_keys[owners])
+            matched_keys = _replace_scripted_keys(
+                matches[:, KEY], content_keys[_find_first_owners(episodes, matches, owners)]
+            )
             has_training_part, has_held_out_part = (
                 np.isin(np.arange(len(episodes)), owners[np.isin(matched_keys, keys)])
                 for keys in (training_keys, held_out_keys)
@@ -296,16 +315,17 @@ class HeldOutSplit:
                 1,
             )
             is_stored = is_read & ~(is_held_out & is_new & is_provisional)
-            anchors, owners = _collect_anchors(compute_anchors, episodes, is_stored)
-            training_keys = np.append(training_keys, anchors[~is_held_out[owners], KEY])
-            held_out_keys = np.append(held_out_keys, anchors[is_held_out[owners], KEY])
-            unmatched_anchors = stored.anchors[~np.isin(stored.anchors[:, KEY], matches[:, KEY])]
+            anchors, anchor_owners = _collect_anchors(compute_anchors, episodes, is_stored)
+            training_keys = np.append(training_keys, anchors[~is_held_out[anchor_owners], KEY])
+            held_out_keys = np.append(held_out_keys, anchors[is_held_out[anchor_owners], KEY])
+            replaced_keys = matches[find_contained_anchors(episodes[owners], matches), KEY]
+            kept_anchors = stored.anchors[~np.isin(stored.anchors[:, KEY], replaced_keys)]
             short_episodes = np.stack([episodes.frame_counts.astype(np.uint64), content["short"]], 1)
             short_episodes = short_episodes[is_stored & (content["short"] > 0)]
             sides = {
                 "training": np.union1d(training_keys, keys[is_stored & ~is_held_out]),
                 "held_out": np.union1d(held_out_keys, keys[is_stored & is_held_out]),
-                "anchors": np.unique(np.concatenate([unmatched_anchors, anchors]), axis=0),
+                "bag_anchors": merge_anchors(np.concatenate([kept_anchors, anchors])),
                 "short_episodes": np.unique(np.vstack([stored.short_episodes[~is_continued], short_episodes]), axis=0),
                 "ambiguous": np.union1d(stored.ambiguous, content["prefix"][is_ambiguous]),
                 "provisional": np.stack([group_keys, *action_keys], 1)[is_held_out & is_new & is_provisional],
@@ -316,12 +336,13 @@ class HeldOutSplit:
             return Assignment(is_held_out, problems, version_keys, is_ambiguous)
 
     def has_known_content(self, episode: EpisodeTable, is_held_out: bool) -> bool:
-        """Whether the files of the one `episode` now hold an episode of that side. Raises LogError if unreadable."""
-        content, problems = compute_content_keys(episode, 1)
-        if problems:
-            raise LogError(problems[0])
+        """Whether the files of the one `episode` now hold an episode of that side. Raises a transient LogError."""
+        if isinstance(key := compute_prefix_key(episode), LogError):
+            if is_transient_error(key):  # A rescan would leave the file out until the next periodic one.
+                raise key
+            return False
         training_keys, held_out_keys, *_ = self._load_keys()
-        return content["prefix"][0] in (held_out_keys if is_held_out else training_keys)
+        return np.uint64(key) in (held_out_keys if is_held_out else training_keys)
 
     def _hold_out_new(
         self,
@@ -362,7 +383,7 @@ class HeldOutSplit:
             provisional, contents = sides.get("provisional", no_provisional), sides.get("contents", no_contents)
             keys = _StoredKeys(sides["training"], sides["held_out"], provisional, contents, "key_version" not in sides)
             return keys._replace(
-                anchors=sides.get("anchors", keys.anchors),
+                anchors=sides.get("bag_anchors", keys.anchors),
                 short_episodes=sides.get("short_episodes", keys.short_episodes),
                 ambiguous=sides.get("ambiguous", keys.ambiguous),
             )

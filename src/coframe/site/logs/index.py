@@ -19,6 +19,7 @@ from coframe.site.logs.disk_cache import DiskCache, load_or_read
 from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.site.logs.logs import Logs, is_match
 from coframe.site.logs.naming import (
+    VECTOR_KINDS,
     find_counterparts,
     format_names,
     format_rename_advice,
@@ -27,6 +28,7 @@ from coframe.site.logs.naming import (
     list_camera_words,
     normalize_name,
     rename_camera,
+    rename_columns,
     split_words,
 )
 from coframe.site.logs.options import LogOptions
@@ -89,6 +91,7 @@ def _index_recording(
             is_any_camera,
             list_linked_files=lambda result: sorted(result.linked_paths),
         )
+        actions, states = (rename_columns(recording, kind, options.rename) for kind in VECTOR_KINDS)
     except LogError as error:
         return error
     except OSError as error:  # `Path.is_file` raises it in a directory without search permission.
@@ -96,7 +99,7 @@ def _index_recording(
     keys = recording.available_cameras
     available_cameras = [rename_camera(camera, keys, options) for camera in keys]
     cameras = tuple(rename_camera(camera, keys, options) for camera in recording.cameras)
-    return replace(recording, available_cameras=available_cameras, cameras=cameras)
+    return replace(recording, available_cameras=available_cameras, cameras=cameras, actions=actions, states=states)
 
 
 def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:

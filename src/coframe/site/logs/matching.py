@@ -22,6 +22,7 @@ from coframe.site.logs.naming import (
     is_alias,
     is_equivalent_camera,
     is_same_camera,
+    list_surplus_positions,
 )
 from coframe.site.logs.ranges import (
     MAX_MAGNITUDE_RATIO,
@@ -186,6 +187,13 @@ class _Matcher:
                 f"{len(expected)}, of which it lacks {format_names(absent or expected_names)}"
                 + (f"; it has {format_names(unused)} instead" if unused else "")
                 + f". {remedy}"
+            )
+        elif surplus_names := list_surplus_positions(columns, names):
+            self.mismatches.append(
+                f"the {kind} {format_names(columns.keys)} has more unnamed columns than the pool's "
+                f"({format_names(expected_names)}), up to {surplus_names[-1]}, so a position does not identify a "
+                f"column. Set `{kind}_names` to one name for each, in the logs' order: the pool's name, or any other "
+                "for a column that the pool does not use"
             )
         if unused:
             self.adjustments.append(f"the pool does not use the {kind} columns {format_names(unused)}")

@@ -8,9 +8,10 @@ from pathlib import Path
 from typing import Literal
 
 from coframe.site.logs.options import LogOptions, Names, split_names
-from coframe.site.logs.reader import ChoiceError, Columns, LogError
+from coframe.site.logs.reader import ChoiceError, Columns, LogError, Recording
 
 VectorKind = Literal["action", "state"]
+VECTOR_KINDS: tuple[VectorKind, ...] = ("action", "state")
 
 _MAX_LISTED_NAMES = 40
 _WORD_SYNONYMS = {"pos": "", "position": "", "vel": "velocity"}
@@ -234,12 +235,50 @@ def name_columns(
         for index, name in zip(positional_indices, given_names, strict=True):
             names[index] = name
         positional_indices = []
-    positional_names = frozenset(names[index] for index in positional_indices).difference(options.rename)
-    names = [options.rename.get(name, name) for name in names]
-    if repeated := [name for name, count in Counter(names).items() if count > 1]:
-        raise LogError(f"{path}: several {kind} columns are named {format_names(repeated)}, expected distinct names")
+    _check_distinct_names(path, kind, names)
+    positional_names = frozenset(names[index] for index in positional_indices)
     first_key_width = len(next(iter(labels_by_key.values()), ()))
     return Columns(tuple(labels_by_key), tuple(names), positional_names, tuple(names[:first_key_width]))
+
+
+def _check_distinct_names(path: Path, kind: VectorKind, names: Iterable[str]) -> None:
+    if repeated := [name for name, count in Counter(names).items() if count > 1]:
+        raise LogError(f"{path}: several {kind} columns are named {format_names(repeated)}, expected distinct names")
+
+
+def rename_columns(recording: Recording, kind: VectorKind, rename: Mapping[str, str]) -> Columns:
+    """Apply the option `rename`. An old name that `recording` lacks matches a column with another spelling.
+
+    A column that already has one of the new names is renamed only by an exact entry.
+    """
+    columns: Columns = getattr(recording, f"{kind}s")
+    absent_names = tuple(name for name in rename if name not in recording.actions.names + recording.states.names)
+    new_names = dict(rename)
+    for old_name, name in zip(absent_names, find_counterparts(absent_names, columns.names), strict=True):
+        if name is None or name in rename or name in rename.values():
+            continue
+        if normalize_name(new_names.setdefault(name, rename[old_name])) != normalize_name(rename[old_name]):
+            raise LogError(
+                f"{recording.path}: `rename` maps other spellings of the {kind} column {name} to {new_names[name]} "
+                f"and {rename[old_name]}, expected one new name; add an entry for {name}"
+            )
+
+    def map_names(names: Iterable[str]) -> tuple[str, ...]:
+        return tuple(new_names.get(name, name) for name in names)
+
+    _check_distinct_names(recording.path, kind, names := map_names(columns.names))
+    return Columns(columns.keys, names, columns.positional_names.difference(new_names), map_names(columns.stored_order))
+
+
+def list_surplus_positions(columns: Columns, expected_names: Iterable[str]) -> list[str]:
+    """Return the unnamed columns that follow the last of `expected_names` in their array, which is then wider."""
+    used_names = columns.positional_names.intersection(expected_names)
+    last_indices = {name.rpartition(".")[0]: index for index, name in enumerate(columns.names) if name in used_names}
+    return [
+        name
+        for index, name in enumerate(columns.names)
+        if name in columns.positional_names and index > last_indices.get(name.rpartition(".")[0], index)
+    ]
 
 
 def describe_nan_columns(key: str, labels: Iterable[str | int]) -> str:

@@ -60,6 +60,10 @@ class BagReader(ABC):
         """Return each frame's log time, and that of the first frame of its file."""
 
     @abstractmethod
+    def read_frame(self, log_time: int) -> Frame:
+        """Return the first camera's frame at `log_time`, which need not be in an episode."""
+
+    @abstractmethod
     def slice_location(self, location: Any, frames: range) -> Any:
         """Return the location of an episode that consists of `frames`."""
 
@@ -122,6 +126,11 @@ def _is_system_error(error: Exception) -> bool:
         return error.errno != errno.ENOENT
     # h5py also raises KeyError and RuntimeError for a failed system call.
     return isinstance(error, MemoryError | sqlite3.OperationalError) or "errno = " in str(error)
+
+
+def is_transient_error(error: LogError) -> bool:
+    """Whether a system error caused `error`, such as a writer's lock. An absent file or episode is not one."""
+    return isinstance(error.__cause__, Exception) and _is_system_error(error.__cause__)
 
 
 @contextmanager

@@ -23,6 +23,7 @@ from coframe.site.logs.reader import (
     ChoiceError,
     Columns,
     EpisodeProblem,
+    Frame,
     FrameHandler,
     LogEpisode,
     LogError,
@@ -66,6 +67,11 @@ class _Reader(BagReader):
         blocks = self.cameras[0].topic.blocks
         file_times = np.sort(blocks["first_time"][np.unique(blocks["file"], return_index=True)[1]])
         return location[0], file_times[np.searchsorted(file_times, location[0], "right") - 1]
+
+    def read_frame(self, log_time: int) -> Frame:
+        frames: list[Frame] = []
+        self.read_images(np.array([[log_time]]), 0, [range(1)], frames.append)
+        return frames[0]
 
     def slice_location(self, location: Times, frames: range) -> Times:
         return location[:, frames.start : frames.stop]

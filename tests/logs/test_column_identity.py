@@ -1,0 +1,86 @@
+"""Which stored column is read as each of the pool's, in data sets with other names, spellings or widths."""
+
+import numpy as np
+import pytest
+
+from coframe.protocol.model_config import MODEL_PRESETS
+from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
+from coframe.site.settings import SiteSettings
+from coframe.site.site_logs import open_site_logs
+from tests.logs.test_mixed_logs import match_site_logs
+from tests.logs.writers import write_lerobot_episodes
+
+
+def write_data_set(path, names=("pan", "tilt"), episode_count=1, camera="top", factors=(1, 1), state_names=None):
+    """Return the actions of the first episode. `factors` has the magnitude of each column."""
+    generator, episodes = np.random.default_rng(0), []
+    for _ in range(episode_count):
+        frames = generator.integers(0, 256, (60, 4, 4, 3), np.uint8)
+        values = generator.uniform(-1, 1, (60, len(factors))) * factors
+        episodes.append({f"observation.images.{camera}": frames, "action": values, "observation.state": values})
+    write_lerobot_episodes(path, episodes, {"action": names, "observation.state": state_names})
+    return episodes[0]["action"]
+
+
+def fit_stem(path, **options):
+    write_data_set(path, **options)
+    return read_public_data(open_logs(path, LogOptions(frame_stride=1)), MODEL_PRESETS["small"])[1]
+
+
+def test_rename_applies_to_each_spelling_of_a_column(tmp_path):
+    for index, names in enumerate([("pan", "tilt"), ("pan.pos", "tilt.pos"), ("Pan", "Tilt")]):
+        stored_actions = write_data_set(tmp_path / str(index), names)
+    logs = open_logs(tmp_path, LogOptions(rename={"pan": "tilt", "tilt": "pan"}))
+    assert (logs.episode_count, logs.actions.names) == (3, ("tilt", "pan"))
+    for episode in logs.episodes:
+        np.testing.assert_array_equal(logs.read_vectors(episode, range(60)).actions, stored_actions)
+
+
+@pytest.mark.parametrize(
+    ("names", "rename"),
+    [
+        (("joint_0", "joint_1"), {"joint1": "joint_0", "joint2": "joint_1"}),
+        (("pan", "tilt"), {"Pan": "tilt", "Tilt": "pan"}),
+        (("Pan", "Tilt"), {"pan": "tilt", "tilt": "pan", "Pan": "Pan", "Tilt": "Tilt"}),
+    ],
+)
+def test_rename_keeps_columns_that_have_a_new_name(tmp_path, names, rename):
+    write_data_set(tmp_path, names)
+    assert open_logs(tmp_path, LogOptions(rename=rename)).actions.names == names
+
+
+def test_exact_rename_of_an_action_keeps_a_state_with_another_spelling(tmp_path):
+    write_data_set(tmp_path, state_names=("pan.pos", "tilt.pos"))
+    logs = open_logs(tmp_path, LogOptions(state="observation.state", rename={"pan": "yaw"}))
+    assert (logs.actions.names, logs.states.names) == (("yaw", "tilt"), ("pan.pos", "tilt.pos"))
+
+
+def test_rename_with_conflicting_spellings_is_refused(tmp_path):
+    write_data_set(tmp_path)
+    with pytest.raises(LogError, match="add an entry for pan"):
+        open_logs(tmp_path, LogOptions(rename={"Pan": "yaw", "pan.pos": "roll"}))
+
+
+def test_wider_unnamed_action_is_refused_until_it_is_named(tmp_path):
+    stem = fit_stem(tmp_path / "public", names=None)
+    stored_actions = write_data_set(path := tmp_path / "logs", None, factors=(1, 1, 1))
+    with pytest.raises(MismatchError, match=r"more unnamed columns.*Set `action_names`"):
+        match_site_logs(path, stem)
+    logs = match_site_logs(path, stem, action_names="lift,action.0,action.1").logs
+    np.testing.assert_array_equal(logs.read_vectors(logs.episodes[0], range(60)).actions, stored_actions[:, 1:])
+
+
+def test_unnamed_column_that_is_nan_in_the_public_logs_is_not_a_surplus(tmp_path):
+    stem = fit_stem(tmp_path / "public", names=None, factors=(1, np.nan, 1))
+    write_data_set(path := tmp_path / "logs", None, factors=(1, 1, 1))
+    assert match_site_logs(path, stem).logs.actions.names == ("action.0", "action.2")
+
+
+def test_unit_check_is_repeated_after_the_column_names_are_corrected(tmp_path):
+    stem = fit_stem(tmp_path / "public", names=("pan", "tilt", "roll"), factors=(1, 100, 1))
+    write_data_set(path := tmp_path / "logs", ("tilt", "pan", "roll"), factors=(1, 100, 1))
+    with pytest.raises(MismatchError):
+        match_logs(open_site_logs(tmp_path, SiteSettings(path)), stem)
+    info_path = path / "meta/info.json"
+    info_path.write_text(info_path.read_text().replace('"tilt", "pan"', '"pan","tilt"'))
+    assert match_logs(open_site_logs(tmp_path, SiteSettings(path)), stem).logs.episode_count == 1
