@@ -1,6 +1,6 @@
 # With `whitening`, an honest site got `validation_limit` in every round
 
-A lead of a model that reran [the `motion` case](bug-trace-outside-audit-range.md). We reproduced it, and judge it no bug. Nobody else has checked that yet.
+A lead of a model that reran [the `motion` case](bug-trace-outside-audit-range.md). We reproduced it, and judge it no bug. A second model agrees. It repeated the row with a quorum of 2: one refusal (0.170, limit 0.118), then weights of 0.012 to 0.070, and four revisions.
 
 **How it showed.** A pool had three public episodes of `lerobot_g1`, three sites with one episode each, a quorum of 3, and 100 local steps. The site with episode 59 (280 frames) was refused in 8 of 8 rounds, so none published.
 

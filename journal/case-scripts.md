@@ -50,14 +50,14 @@ In both passes the reissue took 2 s, against a limit of 15 s.
 
 ## Copies
 
-Each copy ran once on 0c052ed, where it exited 0, and once on the release 0.3.0, where it exited 1 with the reported symptom. No copy changes the final check or a harness.
+Each copy ran once on 0c052ed, where it exited 0, and once on the release 0.3.0, where it exited 1 with the reported symptom. Except for cluster 5, no copy changes the final check or a harness.
 The originals of storage 18, dependencies 3 and dependencies 4 exit 0, but their archives lack `v1/`, so the nodes store nothing there.
 
 "Create `v1/`" means replacing the first `archive.mkdir(...)` with `(archive / "v1").mkdir(parents=True)`.
 
 | ID | Change | 0c052ed | 0.3.0 |
 |---|---|---|---|
-| configurations 1 | If `start_pool` fails with `'motion' needs 'whitening'`, repeat it with `whitening` appended to `loss_terms`. | No `audit_failed` in 4 rounds | 3 of 3 sites suspended |
+| configurations 1 | If `start_pool` fails with `'motion' needs 'whitening'`, repeat it with `whitening` appended to `loss_terms` and a quorum of 2. Each round must publish, and each verdict must be one that follows a passed audit. | 12 of 12 audits pass, on 4 revisions | 3 of 3 sites suspended |
 | configurations 2 | Try 2,000. If the refusal names the seed trees, bisect between 28 and 2,000 with `pool configure`, which leaves the last accepted count in force. | At 277, 0 of 100 forgeries pass | At 2,000, 35 pass |
 | configurations 9 | If `DEADLINE_S` is refused, assert that 1000000001 is refused too, and set 1000000000. | `pool status` exits 0 | It exits 1 |
 | dependencies 3, `blocked_archive_mount.py` | After `flag_path.touch()`, add `(archive_path / "v1").mkdir(parents=True)`. | 6 of 6 shards rebuilt | 0 of 6 |
@@ -76,16 +76,14 @@ The originals of storage 18, dependencies 3 and dependencies 4 exit 0, but their
 | storage 11 | Create `v1/`. The mount point stays empty. | 0 of 48 blobs unreadable | 24 of 48 |
 | storage 12 | Create `v1/`. | The loss is reported | "Nothing is lost" |
 | storage 18, `archive_prevents_recoding.py` | Create `v1/`. | 1.51 bytes for each byte | 2.02 |
-| cluster 5 | Before the last `run_rounds(2)`, run `pool reconcile --wait-s 20` and ignore its exit code. Those rounds may then fail with "read-only". | No revision replaced | Revisions 2 and 3 replaced |
+| cluster 5 | The same faults with the harness of operations and six `site run` processes, since the simulator's sites cannot report. Three sites run rounds 2 and 3, and only the other three start after `--trust-disk`. If `resume` and `reconcile` then fail, start the first three, and both must exit 0. Two revisions must follow, and every earlier one must be in the chain. | No revision replaced | Revisions 2 and 3 replaced |
 
-Two copies show less than the others:
-
-- In configurations 1 with `whitening`, the validation gate refused one of the three honest sites in every round, so no round reached the quorum of 3. All audits were therefore on the first weights.
-- In cluster 5 the sites have exited, so `reconcile` exits 1 and names them, and the pool stays read-only. The copy does not test the recovery, nor [what stays open](bug-forks-from-old-disks.md).
+The copies of configurations 1 and cluster 5 are second versions, which ran on 5303cbd with [one later fix](bug-backup-with-missing-blobs-and-node-down.md).
+With a quorum of 3, the first published nothing, because [the gate refused one site](bug-whitening-refuses-small-site.md). The second does not test [what stays open](bug-forks-from-old-disks.md).
 
 The campaign `fault_campaign.py` needs one change in `check_history.py`: check N8 has `versions in ({1}, {2}, {3}, {4})`, which admits format version 4. Its runs are not counted here.
 
 ## Second reading
 
-A model that did not write the copies compared each with its original, and found no final check changed. Two are weaker: cluster 5 runs no round and accepts a shorter chain,
-and configurations 1 audits only the first weights. The copy of scale 4 would also pass for a wrong archive path, and that of guards 9 has longer setup timeouts, so only its original's rerun counts.
+A model that did not write the copies compared each with its original, and found no final check changed. Two were weaker: cluster 5 ran no round and accepted a shorter chain,
+and configurations 1 audited only the first weights. Their second versions have had no second reader. The copy of scale 4 would also pass for a wrong archive path, and that of guards 9 has longer setup timeouts, so only its original's rerun counts.
