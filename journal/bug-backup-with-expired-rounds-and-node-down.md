@@ -14,4 +14,4 @@ The signed backup state has `expired_round`, which the copier does not use.
 
 **Test.** `tests/node/cluster/test_backup.py::test_backup_with_expired_rounds_succeeds_while_one_node_is_down`.
 
-**Cost.** One retry timeout in each such run. Nodes of 0.3.0 do not report `expired_round`, so their backup still fails.
+**Cost.** One retry timeout in each such run. The cases that `expired_round` does not cover have [another fix](bug-backup-with-missing-blobs-and-node-down.md).

@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import os
 import random
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -13,7 +14,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from coframe.concurrency.tasks import map_concurrently
-from coframe.protocol.api import PoolSettings
+from coframe.protocol.api import PoolSettings, format_blob_target
 from coframe.protocol.backups import BACKUP_STATE_PATH, BackupState
 from coframe.protocol.blobs import BlobKind, BlobRef, verify_blob
 from coframe.protocol.encoding import Count, Digest, Message, decode_message, encode_message, hash_bytes, hash_message
@@ -25,6 +26,8 @@ from coframe.protocol.signatures import Signature, Signed, verify_message
 from coframe.replay.bundle import DOWNLOAD_CONCURRENCY, get_blob_path, has_unrelated_files
 from coframe.replay.history_checks import check_chain, locate_errors
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, fetch_history, is_round_lost
+from coframe.site.attempt import Attempt
+from coframe.site.requests import Request
 from coframe.site.transport import PoolClient
 from coframe.storage.files import (
     PRIVATE_DIRECTORY_MODE,
@@ -39,6 +42,8 @@ LOCK_FILE_NAME = ".backup.lock"
 # Each run hashes every record and required blob, and this many bytes of the other files of earlier runs.
 SCRUB_BYTES = 1 << 30
 MEMBER_READ_ATTEMPT_COUNT = 5
+# While a node is down, every release answers `unavailable` with this text in place of `not_found`.
+_NO_PIECE_PATTERN = re.compile(r"(\d+) of (\d+) nodes answered, with 0 pieces$")
 
 
 class BackupManifest(Message, frozen=True):
@@ -167,13 +172,36 @@ def _count_saved_rounds(directory: Path, history: PoolHistory, has_submissions: 
     return len(saved_results) if previous.has_submissions or not has_submissions else 0
 
 
+async def _is_absent_from_majority(client: PoolClient, blob: BlobRef) -> bool:
+    """Return whether most nodes say that neither their archive nor a majority of the nodes has a piece of ``blob``.
+
+    A write reaches a majority, so such a blob was deleted or lost. One node's reply could be due to a wrong archive.
+    """
+    connection, confirming_urls = client.connection, set[str]()
+    request = Request("GET", format_blob_target(blob), range_start=blob.size - 1, receive_chunk=lambda _: None)
+
+    async def request_last_byte(attempt: Attempt) -> bool:
+        try:
+            await attempt.send_request(request)
+        except RefusalError as error:
+            if (match := _NO_PIECE_PATTERN.search(error.message)) and 2 * int(match[1]) > int(match[2]):
+                confirming_urls.add(attempt.node_url)
+                if 2 * len(confirming_urls) > len(connection.node_urls):
+                    return True
+                connection.leave_node(attempt.node_index)
+            raise
+        return False
+
+    return blob.size > 0 and await connection.run_operation(request_last_byte)
+
+
 class _BlobCopier:
     """Downloads each blob of which ``directory`` has no intact copy."""
 
     def __init__(self, client: PoolClient, directory: Path, has_submissions: bool, expired_round: int) -> None:
         self._client, self._directory, self._has_submissions = client, directory, has_submissions
         self._expired_round = expired_round
-        self._skips_expired_submissions = False
+        self._has_timed_out = False
         self._verified_blobs: set[BlobRef] = set()  # Without submissions, which only one report names.
         self._remaining_scrub_bytes = SCRUB_BYTES
         self.missing_blobs: set[BlobRef] = set()  # Without submissions too.
@@ -194,24 +222,31 @@ class _BlobCopier:
         if blob.kind is not BlobKind.SUBMISSION:
             self._verified_blobs.add(blob)
 
+    async def _is_blob_deleted(self, blob: BlobRef) -> bool:
+        is_expired = blob.kind is BlobKind.SUBMISSION and blob.round_number <= self._expired_round
+        return is_expired or await _is_absent_from_majority(self._client, blob)
+
+    async def _fetch_blob(self, blob: BlobRef) -> bytearray | None:
+        """While a node is down, the download of each deleted blob would take the retry timeout, so only one does."""
+        if self._has_timed_out and await self._is_blob_deleted(blob):
+            return None
+        try:
+            return await self._client.download_blob(blob)
+        except UnavailableError:
+            if not await self._is_blob_deleted(blob):
+                raise
+            self._has_timed_out = True
+            return None
+
     async def _download_blob(self, blob: BlobRef) -> bool:
         """Return False if the pool does not have ``blob``. That may be temporary, so the next run asks again."""
-        is_expired = blob.kind is BlobKind.SUBMISSION and blob.round_number <= self._expired_round
-        if is_expired and self._skips_expired_submissions:
-            self.missing_submission_count += 1
-            return False
         try:
-            data = await self._client.download_blob(blob)
-        except UnavailableError:
-            if not is_expired:
-                raise
-            # While a node is down, the others cannot confirm a deletion, and each request would take the retry timeout.
-            self._skips_expired_submissions = True
-            self.missing_submission_count += 1
-            return False
+            data = await self._fetch_blob(blob)
         except RefusalError as error:
             if error.reason is not Reason.NOT_FOUND:
                 raise
+            data = None
+        if data is None:
             if blob.kind is BlobKind.SUBMISSION:
                 self.missing_submission_count += 1
             else:

@@ -5,6 +5,7 @@ import shutil
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from coframe.admin import backup as backup_module
@@ -327,7 +328,15 @@ async def test_status_and_metrics_show_a_pool_that_has_lost_its_newest_report(po
     assert "\ncoframe_round_age_seconds " in metrics and 'coframe_rounds_total{outcome="skipped"} 0.0' in metrics
 
 
-async def test_backup_with_expired_rounds_succeeds_while_one_node_is_down(pool_path, tmp_path):
+@pytest.mark.parametrize("knows_expired_round", [True, False])
+async def test_backup_with_expired_rounds_succeeds_while_one_node_is_down(
+    pool_path, tmp_path, monkeypatch, knows_expired_round
+):
+    async def fetch_state_of_earlier_release(client, fetch_state=backup_module._fetch_backup_state):
+        return replace((await fetch_state(client))[0], expired_round=UNSET, retention_round_count=UNSET), UNSET
+
+    if not knows_expired_round:
+        monkeypatch.setattr(backup_module, "_fetch_backup_state", fetch_state_of_earlier_release)
     options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=StorageOptions(retention_round_count=1))
 
     async def has_deleted_first_round() -> bool:
