@@ -33,5 +33,8 @@ def check_starts(reports: Mapping[int, Json], revisions: list[Json], reverts: Ma
             revision = revisions[record[f"{name}_revision"]]["message"]
             if record[f"{name}_weights"] != revision["weights"] and 1 not in (revision["version"], record["version"]):
                 yield f"round {number}: {name}_weights are not those of revision {revision['number']}"
-        if report["best_revision"] not in (record["best_revision"], (report["revision"] or {}).get("number")):
+        if number in reverts and report["revision"] is None and report["version"] >= 4:  # The revert stays pending.
+            if report["best_revision"] != (best := previous["best_revision"] if previous else 0):
+                yield f"round {number}: a pending revert changed the best revision {best} to {report['best_revision']}"
+        elif report["best_revision"] not in (record["best_revision"], (report["revision"] or {}).get("number")):
             yield f"round {number}: the best revision became {report['best_revision']}, which the round did not publish"
