@@ -81,3 +81,10 @@ def test_description_of_an_invalid_body_does_not_decode_it():
         assert tracemalloc.get_traced_memory()[1] < len(body)
     finally:
         tracemalloc.stop()
+
+
+def test_optional_reply_keeps_unknown_fields_and_refuses_other_content():
+    received = encode_message(add_fields(msgspec.json.decode(encode_message(vectors.REPORT))))
+    assert encode_message(decode_tolerantly(received, RoundReport | None)) == received
+    with pytest.raises(RefusalError, match="RoundReport"):
+        decode_tolerantly(b"[]", RoundReport | None)

@@ -11,11 +11,11 @@ from pathlib import Path
 from typing import Literal
 from weakref import WeakKeyDictionary
 
-from coframe.protocol.encoding import Count, Digest, Message
+from coframe.protocol.encoding import Count, Digest, Message, hash_bytes
 from coframe.protocol.errors import CoframeError
 from coframe.protocol.members import Member, PoolIdentity
 from coframe.protocol.rounds import Revision
-from coframe.storage.files import read_message_file
+from coframe.storage.files import fsync_directory, read_message_file, write_file_atomically
 
 _LOADED_KEY_PAIRS: WeakKeyDictionary[ssl.SSLContext, tuple[Path, bytes]] = WeakKeyDictionary()
 
@@ -59,6 +59,31 @@ class NodeDirectory:
     @property
     def is_first_start(self) -> bool:
         return self.first_start_path.exists()
+
+    @property
+    def served_marker_path(self) -> Path:
+        """Unlike ``first_start_path``, it is on the data's volume, and no copy of the node directory changes it."""
+        return self.data_directory / "served"
+
+    def _encode_served_marker(self) -> bytes:
+        return hash_bytes(self.load_secrets().peer_token.encode()).encode()
+
+    def has_served_data(self) -> bool:
+        """Return whether a node has served from this data since `pool init` or the last `pool restore`."""
+        with suppress(OSError):
+            return self.served_marker_path.read_bytes() == self._encode_served_marker()
+        return False
+
+    def record_service(self) -> None:
+        """End the first start. The metadata store must have the initial records."""
+        if not self.has_served_data():
+            with suppress(OSError):  # On a full disk the node still serves.
+                write_file_atomically(self.served_marker_path, self._encode_served_marker())
+        # In this order: a first start may be repeated with an empty store, and then needs the records again.
+        for path in (self.first_start_path, self.initial_records_path):
+            if path.exists():
+                path.unlink()
+                fsync_directory(self.path)
 
     @property
     def initial_records_path(self) -> Path:

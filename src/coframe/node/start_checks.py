@@ -17,6 +17,7 @@ from coframe.node.settings import (
     recover_node_set,
     save_node_set,
 )
+from coframe.node.state.rollback_check import find_newest_report_round
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.errors import CoframeError, RefusalError
 from coframe.protocol.nodes import check_distinct_ports, check_host
@@ -48,6 +49,9 @@ def _check_certificate(directory: NodeDirectory, settings: NodeSettings) -> None
 
 def prepare_stored_state(directory: NodeDirectory) -> None:
     """The caller holds the directory's lock. A node set spreads to every node on which it is the newest."""
+    has_start_files = directory.is_first_start or directory.initial_records_path.exists()
+    if has_start_files and (directory.has_served_data() or find_newest_report_round(directory)):
+        directory.record_service()  # The administrator's copy was installed again, over data that must be kept.
     is_restored = directory.initial_records_path.exists()
     is_intact = is_node_set_file_intact(directory.path)
     if not is_intact and not is_restored and (node_set := recover_node_set(directory.path)) is not None:

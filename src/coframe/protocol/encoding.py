@@ -48,7 +48,8 @@ def decode_message(data: Bytes, message_type: type[T]) -> T:
         message: T = _get_decoder(message_type).decode(data)  # type: ignore[arg-type]
     except DECODE_ERRORS as error:
         cause = describe_decode_error(data, error)
-        raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid {message_type.__name__}: {cause}") from error
+        type_name = getattr(message_type, "__name__", message_type)  # A union has no name.
+        raise RefusalError(Reason.MALFORMED_REQUEST, f"invalid {type_name}: {cause}") from error
     return message
 
 

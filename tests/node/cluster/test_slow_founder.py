@@ -70,6 +70,22 @@ async def test_a_founder_that_was_silent_while_it_created_its_log_is_left_out(
     assert sum(map(bool, run_ids)) == expected_run_count
 
 
+async def test_a_founder_whose_foundings_others_keep_ending_gets_the_long_timeout(tmp_path, monkeypatch):
+    node_set, settings = NodeSet.build_initial(ADDRESSES[:3]), SimpleNamespace(node_index=2)
+    state = SimpleNamespace(directory=NodeDirectory(tmp_path), settings=settings, node_set=node_set, poll_nodes=None)
+    member, long_timeouts = EtcdMember(state, None, lambda: None), asyncio.Queue()
+    process = AsyncMock(run_while_alive=AsyncMock(side_effect=UnavailableError("node 0 has left the founding")))
+    monkeypatch.setattr(member_module, "complete_founding", lambda *arguments: long_timeouts.put_nowait(arguments[-1]))
+    monkeypatch.setattr(member_module, "raise_on_lost_founder", lambda *_: None)
+    monkeypatch.setattr(member, "_start_log", lambda _: None)
+    monkeypatch.setattr(member, "_start_etcd", lambda *_: nullcontext(process))
+    monkeypatch.setattr(member, "_start_member", lambda stack: member._found_cluster(stack, Founding(1, tuple("abc"))))
+    task = asyncio.create_task(member.run())
+    async with asyncio.timeout(60):
+        assert [await long_timeouts.get() for _ in range(3)] == [False, False, True]
+    task.cancel()
+
+
 async def test_a_node_that_cannot_replay_its_log_in_time_yields_to_an_equally_recent_log(tmp_path, monkeypatch):
     process = AsyncMock(run_while_alive=lambda coroutine: coroutine)
     monkeypatch.setattr(extraction, "REPLAY_TIMEOUT_S", 0.01)

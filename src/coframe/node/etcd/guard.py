@@ -124,7 +124,14 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
     if is_first_start(statuses):
         return Decision(Action.FOUND if node_index == 0 else Action.WAIT, "no node has served this pool yet")
     if (log_count := sum(status.log_position is not None for status in serving)) < majority:
-        return Decision(Action.WAIT, f"{log_count} nodes have a log, but {majority} are needed; restore a backup")
+        reason = f"{log_count} nodes have a log, but {majority} are needed; restore a backup"
+        if log_count == 0 and any(status.is_first_start for status in serving):
+            replaced = [index for index, status in reachable.items() if not status.is_first_start]
+            reason += (
+                f". If the pool has not run since `pool init` or `pool restore`, nodes {replaced} need the directories "
+                "that it wrote, not replacements"
+            )
+        return Decision(Action.WAIT, reason)
     # Every committed entry was on a majority of the disks. One of those is intact, so the best log has the entry.
     excused = _list_excused_nodes(node_set, statuses)
     ranks = [

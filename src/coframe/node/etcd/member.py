@@ -67,6 +67,7 @@ MAX_RETRY_DELAY_S = 2 * TAKEOVER_TIMEOUT_S  # A node whose rejoins keep failing 
 MIN_REREAD_DELAY_S = 1.0
 MAX_REREAD_DELAY_S = 15.0  # Between two reads of a log that counts as lost.
 PROMOTION_TIMEOUT_S = 60.0
+MAX_SHORT_FOUNDING_COUNT = 2  # The first finds a slow minority, and the second does without it.
 # A new member serves once it has applied its own announcement. If that entry arrives inside a snapshot, etcd repeats
 # it only after 6 s, or after a restart.
 ANNOUNCEMENT_TIMEOUT_S = 1.0
@@ -112,6 +113,7 @@ class EtcdMember:
         self._scrubber: Scrubber | None = None
         self._epoch = 0
         self._has_failed = False
+        self._founding_count = 0  # Since the member last had a quorum.
         self._retry_delay_s = MIN_RETRY_DELAY_S
         self._next_rejoin_at = 0.0
 
@@ -155,7 +157,7 @@ class EtcdMember:
         self._state.member = MemberStatus(
             "waiting",
             secrets.token_hex(8),
-            self._directory.is_first_start,
+            self._directory.is_first_start and not self._state.has_served,
             log_position=best_log.position if best_log and best_log != self._damaged_log else None,
             log_epoch=log_epoch,
             last_epoch=max(log_epoch, self._logs.read_last_epoch()),
@@ -286,13 +288,16 @@ class EtcdMember:
             "joining", state.member.run_id, founder_run_ids=founding.run_ids, last_epoch=founding.epoch
         )
         peer_urls = [state.node_set.nodes[index].etcd_peer_url for index in members]
+        self._founding_count += 1
+        # If all disks are slow, one founder's timeout ends the founding, and the others record no local failure.
+        is_needed = self._has_failed or self._founding_count > MAX_SHORT_FOUNDING_COUNT
         started_at = time.monotonic()
         self._start_log(EpochFile(founding.epoch, is_complete=False))
         with attribute_failure_to_disk(time.monotonic() - started_at):
             process = await stack.enter_async_context(self._start_etcd(peer_urls, "".join(founding.run_ids)))
             reach_crash_point(FoundingStep.AFTER_FOUNDER_STARTED)
             await process.run_while_alive(
-                complete_founding(self._gateway, self._logs, founding, self._settings.node_index, self._has_failed),
+                complete_founding(self._gateway, self._logs, founding, self._settings.node_index, is_needed),
                 raise_on_lost_founder(founding, state.poll_nodes),
             )
         log.info("etcd_cluster_founded", epoch=founding.epoch)
@@ -377,7 +382,7 @@ class EtcdMember:
             state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)
             if has_quorum:
                 self._on_caught_up()
-                self._retry_delay_s, self._has_failed = MIN_RETRY_DELAY_S, False
+                self._retry_delay_s, self._has_failed, self._founding_count = MIN_RETRY_DELAY_S, False, 0
                 if self._settings.node_index >= state.node_set.serving_count:
                     await state.poll_nodes()  # The pool may have abandoned this cluster, and returned to SQLite.
             else:

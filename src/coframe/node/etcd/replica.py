@@ -34,7 +34,7 @@ from coframe.node.state.start_check import begin_start_check
 from coframe.protocol.errors import CoframeError, IntegrityError, UnavailableError
 from coframe.protocol.nodes import NodeSet
 from coframe.protocol.releases import RELEASE
-from coframe.storage.files import fsync_directory, read_message_file
+from coframe.storage.files import read_message_file
 from coframe.storage.metadata import MetadataStore
 from coframe.storage.metadata.gateway import EtcdGateway
 
@@ -234,11 +234,7 @@ class MetadataReplica:
             initial = read_message_file(directory.initial_records_path, InitialRecords)
             records = {key: value.encode() for key, value in initial.records.items()}
             await import_records(store, records, initial.final_key)
-        # In this order: a first start may be repeated with an empty store, and then needs the records again.
-        for path in (directory.first_start_path, directory.initial_records_path):
-            if path.exists():
-                path.unlink()
-                await asyncio.to_thread(fsync_directory, directory.path)
+        await asyncio.to_thread(directory.record_service)
 
     async def _follow_node_set(self, store: MetadataStore) -> None:
         backend = self._get_backend()

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -62,6 +62,13 @@ class Archive(ABC):
     @abstractmethod
     async def delete_blob(self, blob: BlobRef) -> None: ...
 
+    @abstractmethod
+    async def confirm_blob(self, blob: BlobRef) -> None:
+        """Make an object that has been read durable. Another node's upload of it may not have ended."""
+
+    @abstractmethod
+    async def delete_partial_uploads(self, blobs: Collection[BlobRef]) -> None: ...
+
     async def list_keys(self, round_number: int) -> set[str]:
         return set(await self.list_sizes(round_number))
 
@@ -104,6 +111,20 @@ class DirectoryArchive(Archive):
 
     async def delete_blob(self, blob: BlobRef) -> None:
         await self._run_in_archive(partial((self._root / format_key(blob)).unlink, missing_ok=True))
+
+    async def confirm_blob(self, blob: BlobRef) -> None:
+        await self._run_in_archive(partial(fsync_directory, (self._root / format_key(blob)).parent), blob.size)
+
+    async def delete_partial_uploads(self, blobs: Collection[BlobRef]) -> None:
+        paths = {self._root / format_key(blob) for blob in blobs}
+
+        def delete_files(directory: Path) -> None:
+            for path in directory.glob(".*.*.tmp"):  # Those of ``write_file_atomically``.
+                if directory / path.name.split(".")[1] in paths:
+                    path.unlink(missing_ok=True)
+
+        for directory in {path.parent for path in paths}:
+            await self._run_in_archive(partial(delete_files, directory))
 
     async def list_sizes(self, round_number: int) -> dict[str, int]:
         prefixes = [f"{format_round_prefix(round_number)}/{kind}" for kind in BlobKind]
@@ -242,6 +263,12 @@ class S3Archive(Archive):
     async def delete_blob(self, blob: BlobRef) -> None:
         with self._convert_errors():
             await self._store.delete_async(format_key(blob))
+
+    async def confirm_blob(self, blob: BlobRef) -> None:
+        """An object is durable before it is visible."""
+
+    async def delete_partial_uploads(self, blobs: Collection[BlobRef]) -> None:
+        """The parts of an incomplete upload are no objects: only the bucket's lifecycle rule removes them."""
 
     async def list_sizes(self, round_number: int) -> dict[str, int]:
         return await self._list_prefix(format_round_prefix(round_number))

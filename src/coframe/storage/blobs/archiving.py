@@ -73,8 +73,11 @@ class Archiver:
 
     async def evict_piece(self, piece: Piece, is_read_back: bool) -> None:
         """Delete ``piece`` once this node has read its whole blob back from the archive."""
-        if not is_read_back and not await self.is_object_intact(piece.blob):
-            await self._upload_blob(piece.blob)
+        if not is_read_back:
+            if await self.is_object_intact(piece.blob):
+                await self._archive.confirm_blob(piece.blob)
+            else:
+                await self._upload_blob(piece.blob)
         await run_disk_task(self._store.directory.delete_piece, piece)
 
     async def delete_blobs(self, round_number: int, blobs: set[BlobRef]) -> None:
@@ -82,6 +85,7 @@ class Archiver:
         for blob in blobs:
             if format_key(blob) in keys:
                 await self._archive.delete_blob(blob)
+        await self._archive.delete_partial_uploads(blobs)
 
     async def list_records(self, round_number: int) -> set[BlobRef]:
         prefix = format_key(BlobRef(BlobKind.RECORD, round_number, "", 0))

@@ -675,14 +675,21 @@ class Maintenance:
                     self._postpone_report_eviction()
 
         check.is_work_left |= bool(unarchived_blobs)
+        failure = None
         if must_purge or unarchived_blobs or due_pieces:
-            await self._run_transfer(round_number, archive_round, check)
+            try:
+                await self._run_transfer(round_number, archive_round, check)
+            except RefusalError as error:
+                failure = error
         else:
             await archive_round()  # It sends no request.
         if is_evictable:
             await run_disk_task(self._directory.delete_empty_directories, round_number)
-        elif inventory.is_complete:
-            await self._repairer.recode_blobs(self._list_degraded_blobs(kept_blobs, inventory), inventory, check)
+        if inventory.is_complete and (not is_evictable or failure or self._transfer_error):
+            degraded_blobs = self._list_degraded_blobs(unarchived_blobs if is_evictable else kept_blobs, inventory)
+            await self._repairer.recode_blobs(degraded_blobs, inventory, check)
+        if failure is not None:
+            raise failure
 
     async def _run_transfer(
         self, round_number: int, archive_round: Callable[[], Coroutine[object, None, None]], check: RoundCheck

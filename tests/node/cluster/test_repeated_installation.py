@@ -1,0 +1,56 @@
+"""The administrator's copy of a node directory keeps the files of the first start, and can be installed again."""
+
+import shutil
+
+import pytest
+
+from coframe.admin.pool_directory import create_pool
+from coframe.node import start_checks
+from coframe.node.etcd.guard import Action, MemberStatus, choose_action
+from coframe.node.node_directory import NodeDirectory
+from coframe.node.settings import read_node_set
+from coframe.node.state.initial_records import InitialRecords
+from coframe.protocol.encoding import encode_message
+from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
+
+
+@pytest.fixture
+def directory(pool_path) -> NodeDirectory:
+    create_pool(pool_path, build_untrained_definition(), 3)
+    return NodeDirectory(pool_path / "node-0")
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+async def test_reinstalled_files_of_the_first_start_erase_no_record(pool_path, node_count):
+    async with MetadataCluster(pool_path, node_count) as cluster:
+        await cluster.create_record(0, "saved", b"current")
+        await cluster.stop()
+        for directory in map(cluster.get_node_directory, range(node_count)):
+            directory.first_start_path.touch()
+            directory.initial_records_path.write_bytes(encode_message(InitialRecords({"saved": "old"}, "saved")))
+            start_checks.prepare_stored_state(directory)  # As `coframe node` does.
+        cluster.start()
+        await cluster.wait_until_ready()
+        assert await cluster.read_record(0, "saved") == b"current"
+
+
+def test_data_that_served_before_a_restore_does_not_end_the_first_start(directory, pool_path):
+    directory.record_service()
+    directory.first_start_path.touch()
+    create_pool(other_path := pool_path.with_name("other"), build_untrained_definition(), 3)
+    shutil.copy(NodeDirectory(other_path / "node-0").secrets_path, directory.secrets_path)  # A new peer token.
+    start_checks.prepare_stored_state(directory)
+    assert directory.is_first_start
+
+
+@pytest.mark.parametrize("report_round", [0, 4])
+def test_a_report_shows_that_an_earlier_release_has_served(directory, monkeypatch, report_round):
+    monkeypatch.setattr(start_checks, "find_newest_report_round", lambda _: report_round)
+    start_checks.prepare_stored_state(directory)
+    assert directory.is_first_start == (report_round == 0)
+
+
+def test_a_replacement_before_the_first_start_is_named(directory):
+    statuses = [MemberStatus("waiting", str(index), index < 2, last_epoch=0) for index in range(3)]
+    action, reason = choose_action(0, read_node_set(directory.path), statuses)
+    assert action is Action.WAIT and "nodes [2] need the directories that it wrote" in reason

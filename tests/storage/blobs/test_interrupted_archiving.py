@@ -1,0 +1,52 @@
+"""Uploads to an archive directory that are not yet durable, fail, or are killed."""
+
+import asyncio
+import errno
+import os
+
+from coframe.storage.blobs import archive as archive_module
+from coframe.storage.blobs.archive import DirectoryArchive, format_key
+from coframe.storage.blobs.directory import PieceDirectory
+from tests.storage.blobs.test_archive_faults import SIZE, root, start_pool
+
+__all__ = ["root"]
+
+
+async def test_piece_is_evicted_only_after_an_fsync_of_its_object_name(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, node_count=1, local_round_count=0)
+    blob = await pool.save_blob(SIZE)
+    (path := root / format_key(blob)).parent.mkdir(parents=True)
+    path.write_bytes(await pool.cluster.stores[0].get(blob))  # Another node has just renamed it.
+    events, delete_piece = [], PieceDirectory.delete_piece
+    monkeypatch.setattr(archive_module, "fsync_directory", events.append)
+    monkeypatch.setattr(
+        PieceDirectory, "delete_piece", lambda self, piece: events.append(piece.blob) or delete_piece(self, piece)
+    )
+    await pool.end_round()
+    assert path.parent in events[: events.index(blob)]
+
+
+async def test_degraded_write_is_recoded_while_the_archive_is_full(start_cluster, root, monkeypatch):
+    def refuse_write(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    pool = await start_pool(start_cluster, root, local_round_count=0)
+    monkeypatch.setattr(DirectoryArchive, "_write_file", refuse_write)
+    monkeypatch.setattr("coframe.storage.blobs.archiving.TAKEOVER_DELAY_S", 0)
+    await pool.cluster.stop_node(2)
+    blob = await pool.save_blob(SIZE)
+    await pool.cluster.start_node(2)
+    pool.ended_round_number += 1
+    async with asyncio.timeout(60):
+        while pool.cluster.get_holdings(blob) != {node: [2] for node in range(3)}:
+            await pool.run_passes()
+
+
+async def test_retention_deletes_the_temporary_file_of_a_killed_upload(start_cluster, root):
+    pool = await start_pool(start_cluster, root, retention_round_count=2)
+    path = root / format_key(await pool.save_blob(SIZE))
+    await pool.end_round()
+    path.rename(path.with_name(f".{path.name}.{0:016}.tmp"))
+    for _ in range(3):
+        await pool.end_round()
+    assert list(path.parent.iterdir()) == []
