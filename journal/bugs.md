@@ -59,7 +59,9 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-f 7 | open in part | [one-large-episode-stops-site](bug-one-large-episode-stops-site.md) | `logs/test_rescanned_logs.py` |
 | clients-f lead: action rotation | fixed | [rotation-lost-with-held-out-files](bug-rotation-lost-with-held-out-files.md) | `site/test_exports.py` |
 | clients-f lead: bundle | fixed | [bundle-blobs-not-durable](bug-bundle-blobs-not-durable.md) | `administration/test_replay.py` |
-| clients-f lead: held-out sides | open in part | [grown-episode-changes-side](bug-grown-episode-changes-side.md) | `logs/test_changed_logs.py` |
+| clients-f lead: held-out sides | fixed | [grown-episode-changes-side](bug-grown-episode-changes-side.md) | `logs/test_changed_logs.py` |
+| clients-f lead: split bags | fixed | [joined-bag-changes-side](bug-joined-bag-changes-side.md) | `logs/test_changed_logs.py` |
+| clients-g 12 | fixed | [optional-reply-ends-site](bug-optional-reply-ends-site.md) | `protocol/test_tolerant_decoding.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -129,6 +131,10 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | core-e lead: room for the revision | fixed | [round-opens-without-room-for-revision](bug-round-opens-without-room-for-revision.md) | `storage/blobs/test_round_capacity.py` |
 | core-f 1 | open in part | [slow-founder](bug-slow-founder.md) | `node/cluster/test_slow_founder.py` |
 | core-f 2 | fixed | [failing-rejoin-holds-lock](bug-failing-rejoin-holds-lock.md) | `node/cluster/test_failing_rejoin.py` |
+| core-g 1 | fixed | [eviction-before-archive-fsync](bug-eviction-before-archive-fsync.md) | `storage/blobs/test_interrupted_archiving.py` |
+| core-g 2 | fixed | [slow-disks-never-found](bug-slow-disks-never-found.md) | `node/cluster/test_slow_founder.py` |
+| core-g 3 | fixed | [full-archive-prevents-recoding](bug-full-archive-prevents-recoding.md) | `storage/blobs/test_interrupted_archiving.py` |
+| core-g 4 | fixed | [retention-leaves-temporary-files](bug-retention-leaves-temporary-files.md) | `storage/blobs/test_interrupted_archiving.py` |
 | damage that only a read revealed | fixed | [damage-known-only-after-a-read](bug-damage-known-only-after-a-read.md) | `storage/blobs/test_archive_faults.py`, `storage/blobs/test_margin.py` |
 | dashboard 1 | fixed | [growth-shows-errors](bug-growth-shows-errors.md) | `administration/test_dashboard_growth.py`, `administration/test_dashboard_statements.py`, `storage/blobs/test_margin.py` |
 | dashboard 2 | fixed | [late-refusal](bug-late-refusal.md) | `node/test_late_uploads.py`, `administration/test_explanation_causes.py`, `administration/test_dashboard_history.py` |
@@ -219,6 +225,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | logs review 5 | fixed | [camera-rename-refuses-second-stream](bug-camera-rename-refuses-second-stream.md) | `logs/test_camera_rename.py` |
 | logs review 6 | open in part | [renumbered-copy-trained-after-upgrade](bug-renumbered-copy-trained-after-upgrade.md) | `logs/test_reencoded_copies.py` |
 | logs review 7 | fixed | [fast-start-omitted-from-frame-rate](bug-fast-start-omitted-from-frame-rate.md) | `logs/test_frame_bursts.py` |
+| logs review 8 | fixed | [idle-episodes-count-as-other-unit](bug-idle-episodes-count-as-other-unit.md) | `logs/test_rescanned_logs.py` |
 | logs review lead: frame rate | fixed | [recorder-stalls-raise-frame-rate](bug-recorder-stalls-raise-frame-rate.md) | `logs/test_frame_bursts.py` |
 | marker review 1 | fixed | [expired-marker-stops-eviction](bug-expired-marker-stops-eviction.md) | `storage/blobs/test_archive_markers.py` |
 | marker review 2 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |
@@ -303,6 +310,8 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-f 2 | fixed | [reconcile-ignores-unreachable-archive](bug-reconcile-ignores-unreachable-archive.md) | `node/cluster/test_backup.py` |
 | operator-f 3 | fixed | [lost-report-hides-status](bug-lost-report-hides-status.md) | `node/cluster/test_backup.py` |
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
+| operator-g 1 | fixed | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 3 | fixed | [replacement-before-first-start](bug-replacement-before-first-start.md) | `node/cluster/test_repeated_installation.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |

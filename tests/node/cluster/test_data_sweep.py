@@ -42,6 +42,7 @@ PIECE_PATTERNS = tuple(
 COMMON_PATTERNS = (
     *PIECE_PATTERNS,
     "owner.json",
+    "served",
     "blobs/owner.json",
     "blobs/status.json",
     "blobs/recoding.json",
