@@ -48,3 +48,9 @@ It ran 3 real nodes under libfaketime, once for each row, at a load of about 70.
 
 So the correction is not exact below the factor of 8: at a rate of 6, rounds were up to 20% short. The likely cause is that the measured rate is an upper bound which includes the heartbeats' latency, and a fast clock's samples are shorter.
 `tests/node/test_round_clock.py::test_fast_clock_shortens_no_round_while_the_third_node_is_down[16]` is expected to fail.
+
+**A third fix, for the latency.** With a simulated clock at a rate of 6 and heartbeats of 33 ms, 30 s counted as 34.9 s. A node now also measures the rate over its last 32 samples, where the latency counts once.
+The bounds of the last interval limit that mean, so a change of the rate counts as soon as before. The 30 s now count correctly within 1%. It was not run again on real nodes.
+
+**Still open.** The heartbeat's timeout runs on the fast clock, so it is 0.33 s at a rate of 6. Each timeout discards the peer's rate, and the clock is uncorrected until the next sample. With one timeout in 50 heartbeats,
+the same test counts 30 s as 43 s; it omits the time that sites get back for a lost node. `test_fast_clock_shortens_no_round_with_slow_heartbeats` has both cases, the second as an expected failure.

@@ -43,3 +43,12 @@ def test_no_delay_of_a_request_or_reply_lowers_the_factor():
         rates.record_reply(0, int(1000 * (now + request_s + 77)), now, now + request_s + reply_s)
         now += request_s + reply_s + idle_s
         assert rates.correction_factor == 1
+
+
+@pytest.mark.parametrize(("earlier_rate", "later_rate"), [(0.25, 1), (1, 0.25)])
+def test_change_of_the_rate_counts_within_two_samples(earlier_rate, later_rate):
+    rates, peer_time_s = ClockRates(majority=2), 0.0
+    for index, rate in enumerate([earlier_rate] * 40 + [later_rate] * 2):
+        peer_time_s += 2 * rate
+        rates.record_reply(0, int(1000 * peer_time_s), 2 * index, 2 * index + 0.02)
+    assert later_rate <= rates.correction_factor <= 1.02 * later_rate

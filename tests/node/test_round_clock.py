@@ -1,6 +1,7 @@
 """The round's time on one node of three, with a simulated monotonic clock."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -182,3 +183,32 @@ def test_fast_clock_shortens_no_round_while_the_third_node_is_down(node, clock_r
         node.clock_rates.record_reply(1, 1000 * elapsed_s, node.now, node.now)
     started_at = node.clock.get_time()
     assert node.advance_time(clock_rate * 30) - started_at == 30
+
+
+@pytest.mark.parametrize(
+    "timeout_period",
+    [
+        None,
+        pytest.param(
+            50, marks=pytest.mark.xfail(strict=True, reason="a timeout discards the peer's rate", raises=AssertionError)
+        ),
+    ],
+)
+def test_fast_clock_shortens_no_round_with_slow_heartbeats(node, timeout_period):
+    """The clock's rate is 6, node 2 is down, and a heartbeat takes 33 ms. One of ``timeout_period`` times out."""
+    clock_rate, heartbeat_indices = 6, itertools.count(1)
+
+    def exchange_heartbeats(duration_s):
+        end_time = node.now + clock_rate * duration_s
+        while (sent_at := node.now) < end_time:
+            node.advance_time(0.2)
+            if timeout_period and next(heartbeat_indices) % timeout_period == 0:
+                node.clock_rates.remove_peer(1)
+            else:
+                node.clock_rates.record_reply(1, int(1000 * (sent_at + 0.1) / clock_rate), sent_at, node.now)
+            node.advance_time(0.3)
+        return node.clock.get_time()
+
+    del node.available[2]
+    started_at = exchange_heartbeats(10)
+    assert exchange_heartbeats(30) - started_at == pytest.approx(30, rel=0.01)

@@ -1,10 +1,12 @@
 """Compares the rate of this node's monotonic clock with those of its peers."""
 
+from collections import deque
 from statistics import median_low
 
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S
 
 MIN_SAMPLE_INTERVAL_S = FAILURE_TIMEOUT_S / 2
+MAX_SAMPLE_COUNT = 32  # The heartbeats' latency raises a rate that is measured over n intervals by 1/n as much.
 # Without a majority of slower clocks, either side may be wrong. A slow clock then lengthens a round at most 8 times.
 MIN_TIE_FACTOR = 1 / 8
 
@@ -18,19 +20,30 @@ class ClockRates:
     def __init__(self, majority: int) -> None:
         self.correction_factor = 1.0
         self._majority = majority
-        self._samples: dict[int, tuple[int, float]] = {}  # By peer: its clock in ms, and when that reply arrived.
+        # By peer, oldest first: its clock in ms, when the request was sent and when the reply arrived.
+        self._samples: dict[int, deque[tuple[int, float, float]]] = {}
         self._max_rates: dict[int, float] = {}  # By peer: an upper bound of its seconds in one of this node's.
         self._stopped_nodes: set[int] = set()  # Their last two readings were equal.
 
     def record_reply(self, node_index: int, monotonic_ms: int, sent_at: float, received_at: float) -> None:
         """The peer's two readings enclose the interval between the requests, so no delay can lower its rate."""
-        previous_ms, previous_at = self._samples.setdefault(node_index, (monotonic_ms, received_at))
+        sample = monotonic_ms, sent_at, received_at
+        samples = self._samples.setdefault(node_index, deque([sample], MAX_SAMPLE_COUNT))
+        (first_ms, _, first_at), (previous_ms, previous_sent_at, previous_at) = samples[0], samples[-1]
         if (interval_s := sent_at - previous_at) < MIN_SAMPLE_INTERVAL_S:
             return
         elapsed_ms = monotonic_ms - previous_ms
-        self._samples[node_index] = monotonic_ms, received_at
-        # A reboot resets the peer's clock, and its readings are rounded down.
-        self._max_rates[node_index] = 1.0 if elapsed_ms < 0 else (elapsed_ms + 1) / 1000 / interval_s
+        if elapsed_ms < 0:  # A reboot resets the peer's clock.
+            self._max_rates[node_index] = 1.0
+            samples.clear()
+        else:
+            # The readings are rounded down. The last interval's bounds limit the mean after a change of the rate.
+            mean_rate = (monotonic_ms - first_ms + 1) / 1000 / (sent_at - first_at)
+            min_rate = (elapsed_ms + 1) / 1000 / (received_at - previous_sent_at)
+            self._max_rates[node_index] = min(max(mean_rate, min_rate), (elapsed_ms + 1) / 1000 / interval_s)
+            if mean_rate < min_rate:  # The peer's clock was slower, or paused, during the earlier samples.
+                samples.clear()
+        samples.append(sample)
         if elapsed_ms == 0:
             self._stopped_nodes.add(node_index)
         else:
