@@ -6,7 +6,7 @@
 
 A site that restarts during its audit gets this offense if:
 
-- `credentials.json` is damaged. The site stops and names it.
+- `credentials.json`, `site.toml` or one of the two files of its limits is damaged. The site [names it](bug-unnamed-damaged-site-files.md).
 - Two files that it needs are lost, or damaged at the same offsets or in more than four ranges. The site names one.
 - Several segments of `tensors.bin` are damaged in that way, and training again exceeds `challenge_timeout_s` (74 CPU-seconds for `full` at 500 steps).
 

@@ -26,8 +26,8 @@ from coframe.site.attempt import CLOCK_ADVICE
 from coframe.site.capacity_monitor import record_pool_capacity
 from coframe.site.checkpoint_file import CHECKPOINT_FILE_NAME, update_checkpoint
 from coframe.site.client import Round, SiteClient
-from coframe.site.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials
-from coframe.site.disclosure_policy import check_submission, load_confirmed_quorum
+from coframe.site.credentials import CREDENTIALS_FILE_NAME, Credentials, load_credentials, save_member_name
+from coframe.site.disclosure_policy import PINNED_LIMITS_FILE_NAME, check_submission, load_confirmed_quorum
 from coframe.site.enrollment import complete_key_change
 from coframe.site.evidence import ForkError
 from coframe.site.export_writer import ExportedRevision, ExportWriter, remove_partial_exports
@@ -184,8 +184,10 @@ class SiteAgent:
                 site.delay_cause = RefusalError(exchange.reply.reason, exchange.reply.message)
 
         client_options = build_client_options(settings.network, credentials.identity, retry_timeout_s=None)
+        path = self._directory / CREDENTIALS_FILE_NAME
+        outage_advice = f"if other sites reach the pool, check the network, and node_urls and ca_certificate in {path}"
         options = SiteOptions(
-            replace(client_options, observer=record_delay_cause),
+            replace(client_options, observer=record_delay_cause, outage_advice=outage_advice),
             max_submissions_per_day=settings.max_submissions_per_day,
             max_disk_bytes=int(settings.max_disk_gb * 1e9),
         )
@@ -196,8 +198,8 @@ class SiteAgent:
                 asyncio.create_task(follow_node_urls(site.pool, self._directory)),
             ]
             try:
-                await self._connect_site(site)
-                await self._run_rounds(site, contributor)
+                if await self._connect_site(site):
+                    await self._run_rounds(site, contributor)
             except RefusalError as error:
                 if error.reason == Reason.UNAUTHENTICATED:
                     with suppress(RefusalError, OSError):
@@ -209,6 +211,7 @@ class SiteAgent:
                         "the administrator to reinstate the site or to reissue its invitation; the site keeps retrying."
                     )
                     save_notice(self._directory, NoticeKind.KEY, notice)
+                    logger.warning("the pool refuses the site's key", path=str(path))
                 await self._wait_after_error(error)
                 if error.reason == Reason.UNAUTHENTICATED:
                     await report_lock.acquire()  # A revoked site's upload to a restored pool may outlast the delay.
@@ -217,19 +220,31 @@ class SiteAgent:
                     poller.cancel()
                 await asyncio.wait(pollers)
 
-    async def _connect_site(self, site: SiteClient) -> None:
+    async def _connect_site(self, site: SiteClient) -> bool:
+        """Return False after a repair of the credentials, which the next session loads."""
         credentials = site.pool.credentials
         logger.info("connecting", name=credentials.name, nodes=" ".join(credentials.identity.node_urls))
         await recover_key(site.pool, self._directory)
-        if (role := (await site.pool.get_member()).role) != Role.SITE:
+        member = await site.pool.get_member()
+        if (role := member.role) != Role.SITE:
             raise CoframeError(f"{credentials.name!r} has the role {role}, but only a site can submit deltas")
+        if member.name != credentials.name:  # No member is renamed, so the file is damaged.
+            await asyncio.to_thread(save_member_name, self._directory, credentials.key.public_key, member.name)
+            path = self._directory / CREDENTIALS_FILE_NAME
+            await self._wait_after_error(
+                IntegrityError(f"{path} had the name {credentials.name!r}, expected {member.name!r}; it is corrected")
+            )
+            return False
         save_notice(self._directory, NoticeKind.KEY, None)
         await save_certificate(site.pool, self._directory)
         policy = self._settings.disclosure
         if not load_confirmed_quorum(self._directory):
             policy = pin_disclosure_policy(self._directory, policy, await site.options.cache.get_next_terms(site.pool))
+        elif not (path := self._directory / PINNED_LIMITS_FILE_NAME).exists():
+            logger.warning("a file is missing, so the limits that site.toml omits have their defaults", path=str(path))
         self._settings = msgspec.structs.replace(self._settings, disclosure=policy)
         site.options = replace(site.options, disclosure_limits=policy)
+        return True
 
     async def _run_rounds(self, site: SiteClient, contributor: LogContributor) -> None:
         logs = contributor.logs

@@ -133,7 +133,8 @@ class Connection(ClientState):
         if timeout_s is None:
             if duration_s >= FIRST_WARNING_DELAY_S and time.monotonic() - self._warned_at >= WARNING_INTERVAL_S:
                 self._warned_at = time.monotonic()
-                logger.warning("no node is available; retrying", duration_s=round(duration_s), cause=causes)
+                details = {"advice": advice} if (advice := self.options.outage_advice) else {}
+                logger.warning("no node is available; retrying", duration_s=round(duration_s), cause=causes, **details)
         elif duration_s >= timeout_s:
             message = f"no node completed the request within {timeout_s:g} s ({causes})"
             raise UnavailableError(message, failure.reason)

@@ -62,6 +62,13 @@ def save_node_urls(directory: Path, node_urls: tuple[str, ...]) -> None:
             save_credentials(directory, load_credentials(directory).with_node_urls(node_urls))
 
 
+def save_member_name(directory: Path, public_key: str, name: str) -> None:
+    """Set ``name`` in the credentials in ``directory``, if they still have the key with ``public_key``."""
+    with lock_credentials(directory):
+        if (current := load_credentials(directory)).key.public_key == public_key:
+            save_credentials(directory, Credentials(current.identity, name, current.key))
+
+
 def load_credentials(directory: Path, file_name: str = CREDENTIALS_FILE_NAME) -> Credentials:
     path = directory / file_name
     try:

@@ -40,6 +40,7 @@ class ClientOptions:
     observer: Callable[[Exchange], None] | None = None  # Called when each request ends, in any way.
     monitor: NodeMonitor | None = None  # A shared monitor, which its creator closes.
     middlewares: Sequence[aiohttp.ClientMiddlewareType] = ()
+    outage_advice: str | None = None  # Logged with the causes while no node is available.
 
 
 @dataclass(frozen=True)

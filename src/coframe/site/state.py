@@ -113,6 +113,9 @@ class History(Message, frozen=True):
 def read_state(directory: Path) -> SiteState:
     """Raises ``IntegrityError`` with the file's path if it is damaged, unless the pending round has an intact copy."""
     path = directory / STATE_FILE_NAME
+    if not path.exists() and (copy := _read_state_copy(directory)) is not None:
+        logger.warning("using the pending round's copy of a missing file", path=str(path))
+        return copy
     try:
         state = _read_state_file(directory, path)
     except (IntegrityError, OSError) as error:
@@ -144,22 +147,39 @@ def _read_state_copy(directory: Path) -> SiteState | None:
 def _is_signed_by_site(directory: Path, pending: PendingSubmission) -> bool:
     if not (directory / CREDENTIALS_FILE_NAME).exists():
         return True
+    return _is_signed_by(pending.commitment, load_credentials(directory).key.public_key)
+
+
+def _is_signed_by(signed: Signed[Any], public_key: str) -> bool:
     try:
-        verify_message(pending.commitment, load_credentials(directory).key.public_key)
+        verify_message(signed, public_key)
     except RefusalError:
         return False
     return True
+
+
+def _check_pool_key(directory: Path, path: Path, record: Signed[RoundRecord] | None) -> None:
+    """A record that is signed by the key that it names is intact, so the operator must not be told to delete it."""
+    if record is None or not (credentials_path := directory / CREDENTIALS_FILE_NAME).exists():
+        return
+    actual, expected = load_credentials(directory).identity.public_key, record.message.pool
+    if actual != expected and _is_signed_by(record, expected):
+        raise IntegrityError(
+            f"{credentials_path} is damaged or belongs to another pool: its public_key is {actual}, but {path} is "
+            f"signed by {expected}; restore {CREDENTIALS_FILE_NAME}, or use another site directory for another pool"
+        )
 
 
 def _read_state_file(directory: Path, path: Path) -> SiteState:
     state = _read_file(path, SiteState)
     if state == SiteState() and path.exists() and not is_message_file(path, SiteState):
         raise IntegrityError(f"{path} was not written by Coframe; move it, or use another site directory")
+    _check_pool_key(directory, path, state.record)
     messages: list[Signed[Any] | None] = [state.head, state.record]
     for submission in filter(None, (state.pending, *(state.unchecked or ()))):
         messages += [submission.record, submission.receipt]
     if defect := _find_missing_key(path, state) or _find_forgery(directory, messages) or _find_contradiction(state):
-        raise IntegrityError(f"{path} is damaged: {defect}; delete it once the pool's current round has ended")
+        raise IntegrityError(f"{path} is damaged: {defect}; delete {path.name} once the pool's current round has ended")
     if field_name := _find_checksum_mismatch(state):
         raise IntegrityError(
             f"{path} is damaged: {field_name} does not match its checksum; delete the file once the pool's current "
@@ -217,9 +237,7 @@ def _find_forgery(directory: Path, messages: Iterable[Signed[Any] | None]) -> st
         return None
     pool_key = load_credentials(directory).identity.public_key
     for signed in filter(None, messages):
-        try:
-            verify_message(signed, pool_key)
-        except RefusalError:
+        if not _is_signed_by(signed, pool_key):
             name = type(signed.message).__name__
             return f"a {name} is not signed by the pool's key in {directory / CREDENTIALS_FILE_NAME}"
     return None
