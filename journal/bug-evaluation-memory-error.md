@@ -13,7 +13,7 @@ After a difference, the node records nothing and evaluates the delta again from 
 Both runs share the round's references, such as the base weights' scores, so the loader computes those twice too. [A checksum](bug-changed-verdict-inputs.md) covers their arrays from then on.
 The publisher had the same gap in the round's review, so it computes the comparison of the deltas twice, and repeats its attempt after a difference.
 
-**Still open.** An error that occurs identically in both runs, as from a defective processor. Only a second node could find it, which changes the slots' protocol, and was not built.
+**Still open.** An error that [different cores of one node repeat](bug-repeated-processor-error.md).
 No check covers the small Python objects between a confirmation and its write, such as a verdict's fields.
 
 **Test.** `tests/deterministic/test_stripe_faults.py::test_bit_flip_during_an_evaluation_is_not_published`, `::test_bit_flip_during_an_audit_refuses_no_honest_delta` and `::test_bit_flip_during_the_review_is_not_published`, `tests/aggregation/test_confirmed_verdicts.py`,

@@ -9,9 +9,7 @@ Suspected by the model that fixed [the damaged update stripe](bug-damaged-update
 **Fix.** The node encodes its stripe twice and compares the digests. It then checks both inputs against the hashes in the round's record.
 Different encodings fail the attempt. A damaged input ends the core worker, whose restart loads it again.
 
-**Still open.** A processor that makes the same error in both encodings. It has an expected failure in the test below, and no fix was built.
-A memory error in an evaluation, which one node does too, is [fixed](bug-evaluation-memory-error.md) by a repetition with the same limit.
-A sound fix needs a second node to confirm each verdict before it is recorded, and to encode each stripe. That changes the slots' states and the reduction's protocol, also between releases, and cannot help a single node.
+An error that a processor makes in both encodings has [its own entry](bug-repeated-processor-error.md), as does [an error in an evaluation](bug-evaluation-memory-error.md).
 
 **Test.** `tests/deterministic/test_stripe_faults.py`, and `test_context_detects_an_input_that_changed_in_memory` in `tests/aggregation/test_version3_rounds.py`.
 

@@ -1,10 +1,13 @@
 """A node's repeated evaluation, on the real audit and gates."""
 
+import os
 from types import SimpleNamespace
 
 import pytest
 
 from coframe.aggregation import gates
+from coframe.concurrency import core_groups
+from coframe.node.rounds.active_round import create_confirmed_context
 from coframe.node.rounds.confirmation import VerdictConfirmer
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import IntegrityError, Reason
@@ -67,3 +70,38 @@ def test_error_in_either_evaluation_gets_no_verdict(context, submission, monkeyp
     with pytest.raises(IntegrityError, match="two evaluations"):
         confirmer.evaluate_submission(build_slot(commitment, answers), payload, answers, 1, None)
     assert confirmer.is_sum_damaged
+
+
+@pytest.fixture
+def defective_core(monkeypatch, tmp_path):
+    """Of two simulated cores, a thread runs on the first that it may use. Core 0 always computes a wrong norm."""
+    masks, measure_network = [{0, 1}], gates.measure_network
+
+    def measure_with_defect(*arguments):
+        scores = measure_network(*arguments)
+        return scores._replace(latent_norm=scores.latent_norm ^ (0 in masks[-1]) << 10)
+
+    monkeypatch.setattr(core_groups, "CPU_DIRECTORY", tmp_path)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: masks[-1])
+    monkeypatch.setattr(os, "sched_setaffinity", lambda _, cpus: masks.append(cpus))
+    monkeypatch.setattr(gates, "measure_network", measure_with_defect)
+
+
+def test_error_that_one_core_repeats_gets_no_verdict(context, submission, defective_core):
+    commitment, payload, answers = submission
+    confirmer = VerdictConfirmer(context, context.create_partial_sum())
+    with pytest.raises(IntegrityError, match="two evaluations"):
+        confirmer.evaluate_gates(commitment, payload, 1)
+    with pytest.raises(IntegrityError, match="two evaluations"):
+        confirmer.evaluate_submission(build_slot(commitment, answers), payload, answers, 1, None)
+
+
+def test_other_cores_confirm_the_references(defective_core):
+    masks = []
+
+    def create_context():
+        masks.append(os.sched_getaffinity(0))
+        return SimpleNamespace(confirm_references=lambda: masks.append(os.sched_getaffinity(0)))
+
+    create_confirmed_context(create_context)
+    assert masks in ([{0}, {1}], [{1}, {0}])

@@ -127,6 +127,9 @@ class SimulatedContext:
         total = sum(np.frombuffer(export, np.int32) for export in exports)
         return total.tobytes(), int(total.sum())
 
+    def confirm_references(self) -> None:
+        """The simulated gates have no references."""
+
     def verify_inputs(self) -> None:
         verify_blob(self.record.base_weights, self.base_weights.tobytes())
 

@@ -6,13 +6,14 @@ import secrets
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import cache, partial
 from types import ModuleType, SimpleNamespace
 
 from structlog._config import BoundLoggerLazyProxy
 
 from coframe.aggregation.rules import CombiningRules
+from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.concurrency.resources import count_available_cores
 from coframe.formats import RoundFormat
 from coframe.formats.loading import ContextLoader
@@ -85,6 +86,8 @@ def inject_edges(world: World, loop: VirtualLoop, create_site_session) -> Iterat
         ),
         BoundLoggerLazyProxy: _TraceLogger(world),
         count_available_cores: lambda: CORE_COUNT,
+        split_cores: lambda: ({0}, {1}),
+        restrict_thread: nullcontext,
         send_buffer: control.send_buffer,
         create_session: create_site_session,
         measure_receive_idle_time: lambda exchange: (

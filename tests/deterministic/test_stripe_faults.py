@@ -25,6 +25,7 @@ from tests.deterministic.test_node_faults import POLICY, ROUND_TIMEOUT_S, SEEDS,
 from tests.deterministic.world import World
 
 SLOW_STRIPE_S = 80.0
+SUM_TRANSFER_COUNT = 3 * 2 * 2  # In one attempt, each of 3 nodes gets 2 stripes from each of 2 peers.
 
 
 def run_honest_round(world: World):
@@ -46,17 +47,18 @@ def test_bit_flip_during_the_encoding_of_a_stripe_is_not_published(seed):
     assert report.revision is not None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node encodes each stripe")
-def test_error_that_one_node_repeats_in_both_encodings_is_not_published():
+@pytest.mark.parametrize(("node_count", "faulty_index"), [(3, 0), (3, 1), (3, 2), (5, 0), (5, 4)])
+def test_error_that_one_node_repeats_in_both_encodings_is_not_published(node_count, faulty_index):
     combine_stripe = SimulatedContext.combine_stripe
 
     def combine_with_bit_flip(*arguments):
         data, checksum = combine_stripe(*arguments)
-        return bytes([data[0] ^ (PROCESS.get().host == 1)]) + data[1:], checksum
+        return bytes([data[0] ^ (PROCESS.get().host == faulty_index)]) + data[1:], checksum
 
     with replace_attributes([(SimulatedContext, "combine_stripe", combine_with_bit_flip)]):
-        _, _, violation = run_honest_round(World(0, node_count=3))
+        report, _, violation = run_honest_round(World(0, node_count=node_count))
     assert violation is None
+    assert report.revision is not None
 
 
 @pytest.mark.parametrize("intact_count", range(6))
@@ -72,6 +74,20 @@ def test_bit_flip_during_an_evaluation_is_not_published(intact_count):
     with replace_attributes([(SimulatedContext, "_run_gates", run_gates_with_bit_flip)]):
         report, _, violation = run_honest_round(World(0, node_count=3))
     assert (violation, remaining_flips) == (None, [])
+    assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one node evaluates each delta")
+def test_error_that_all_cores_of_a_node_repeat_in_an_evaluation_is_not_published():
+    run_gates = SimulatedContext._run_gates
+
+    def run_gates_with_bit_flip(context, commitment, payload, partial_sum):
+        payload = bytes(payload[:-1]) + bytes([payload[-1] ^ (PROCESS.get().host == 0)])
+        return run_gates(context, commitment, payload, partial_sum)
+
+    with replace_attributes([(SimulatedContext, "_run_gates", run_gates_with_bit_flip)]):
+        report, _, violation = run_honest_round(World(0, node_count=3))
+    assert violation is None
     assert [submission.verdict.refusal for submission in report.submissions] == [None] * 3
 
 
@@ -168,7 +184,7 @@ def test_second_director_joins_an_attempt_whose_stripes_are_arriving(seed, monke
 
     monkeypatch.setattr(Peers, "build_heartbeat", hide_publication)
     assert len(run_round_with_slow_stripes(world, read_and_count)) > 1
-    assert transfer_count == 6
+    assert transfer_count == SUM_TRANSFER_COUNT
 
 
 def test_reduction_whose_stripes_stop_arriving_is_taken_over():
@@ -176,7 +192,7 @@ def test_reduction_whose_stripes_stop_arriving_is_taken_over():
 
     async def read_or_hang(data):
         nonlocal hung_transfer_count
-        if hung_transfer_count < 6:  # Every sum stripe of the first attempt.
+        if hung_transfer_count < SUM_TRANSFER_COUNT:  # Every sum stripe of the first attempt.
             hung_transfer_count += 1
             await asyncio.sleep(10)
             yield data[:1], True

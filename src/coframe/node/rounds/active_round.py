@@ -8,7 +8,9 @@ from dataclasses import dataclass
 import structlog
 from msgspec.structs import replace
 
+from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
+from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.concurrency.resources import count_available_cores
 from coframe.concurrency.tasks import Notifier, run_until_first
 from coframe.concurrency.timing import FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S, SLOW_NODE_EXPIRY_S, TICK_S
@@ -42,6 +44,16 @@ class ActiveRound:
     accumulator: Accumulator
 
 
+def create_confirmed_context(create_context: Callable[[], RoundContext]) -> RoundContext:
+    """Both evaluations of a delta share the context's references, so other cores compute those again too."""
+    first_cpus, second_cpus = split_cores()
+    with restrict_thread(first_cpus):
+        context = create_context()
+    with restrict_thread(second_cpus):
+        context.confirm_references()
+    return context
+
+
 class RoundFollower:
     def __init__(
         self,
@@ -61,7 +73,9 @@ class RoundFollower:
         self._thread_count = runtime.settings.evaluator_thread_count
         self._core_count = count_node_cores(runtime.settings, count_available_cores())
         self._threads = SumThreads(self._thread_count, self._core_count)
-        self._loader = ContextLoader(runtime.blobs.get, asyncio.to_thread)
+        self._loader = ContextLoader(
+            runtime.blobs.get, lambda create: asyncio.to_thread(create_confirmed_context, create)
+        )
         self._initial_round_number = view.state.round_number
         self._spare_sum: PartialSum | None = None
         self._changes = Notifier()

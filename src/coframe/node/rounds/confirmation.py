@@ -1,9 +1,10 @@
-"""Repeats an evaluation before its verdict counts. No other node checks a verdict, and a recorded one is final."""
+"""Repeats an evaluation on other cores. No other node checks a verdict, and a recorded one is final."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from coframe.aggregation.context import RoundContext
 from coframe.aggregation.partial_sum import PartialSum
+from coframe.concurrency.core_groups import restrict_thread, split_cores
 from coframe.node.state.ledger import Slot
 from coframe.protocol.blobs import verify_blob
 from coframe.protocol.encoding import Bytes
@@ -12,7 +13,7 @@ from coframe.protocol.rounds import Commitment, Verdict
 
 
 class VerdictConfirmer:
-    """The evaluations of a ``RoundContext``, which raise ``IntegrityError`` after a transient error. Thread-safe.
+    """The evaluations of a ``RoundContext``, which raise ``IntegrityError`` if two executions differ. Thread-safe.
 
     The first evaluation adds nothing to the sum. The hashes that follow it show that it has read the stored blobs.
     """
@@ -22,9 +23,11 @@ class VerdictConfirmer:
         self.is_sum_damaged = False  # The sum holds the contribution of a discarded verdict.
 
     def evaluate_gates(self, commitment: Commitment, payload: Bytes, thread_count: int) -> Verdict:
-        first = self._context.evaluate_gates(commitment, payload, None, thread_count)
+        first_cpus, second_cpus = split_cores()
+        with restrict_thread(first_cpus):
+            first = self._context.evaluate_gates(commitment, payload, None, thread_count)
         verify_blob(commitment.payload, payload)
-        return self._repeat_gates(first, commitment, payload, thread_count)
+        return self._repeat_gates(first, commitment, payload, thread_count, second_cpus)
 
     def evaluate_submission(
         self, slot: Slot, payload: Bytes, answers: Sequence[Bytes], thread_count: int, gate_verdict: Verdict | None
@@ -32,18 +35,24 @@ class VerdictConfirmer:
         """Only a refusal repeats the audit: a random error does not make false answers satisfy its equations."""
         commitment = slot.commitment.message
         arguments = commitment, payload, answers, None, thread_count, gate_verdict
-        first = self._context.evaluate_submission(*arguments)
+        first_cpus, second_cpus = split_cores()
+        with restrict_thread(first_cpus):
+            first = self._context.evaluate_submission(*arguments)
         verify_blob(commitment.payload, payload)
         if first == gate_verdict:
             return first
         if first.refusal is None:
-            return self._repeat_gates(first, commitment, payload, thread_count)
+            return self._repeat_gates(first, commitment, payload, thread_count, second_cpus)
         for blob, answer in zip(slot.answers, answers, strict=True):
             verify_blob(blob, answer)
-        return _require_equal_verdicts(commitment, first, self._context.evaluate_submission(*arguments))
+        with restrict_thread(second_cpus):
+            return _require_equal_verdicts(commitment, first, self._context.evaluate_submission(*arguments))
 
-    def _repeat_gates(self, first: Verdict, commitment: Commitment, payload: Bytes, thread_count: int) -> Verdict:
-        second = self._context.evaluate_gates(commitment, payload, self._partial_sum, thread_count)
+    def _repeat_gates(
+        self, first: Verdict, commitment: Commitment, payload: Bytes, thread_count: int, cpus: Set[int]
+    ) -> Verdict:
+        with restrict_thread(cpus):
+            second = self._context.evaluate_gates(commitment, payload, self._partial_sum, thread_count)
         if second != first and second.refusal is None:
             self.is_sum_damaged = True
         return _require_equal_verdicts(commitment, first, second)

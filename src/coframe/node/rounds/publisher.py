@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 import structlog
 from msgspec import UnsetType
 
+from coframe.concurrency.core_groups import repeat_on_other_cores
 from coframe.concurrency.tasks import start_task
 from coframe.concurrency.timing import MIN_LAG_S
 from coframe.formats import get_round_format
@@ -58,7 +59,7 @@ class Publisher:
 
         def review_deltas_twice() -> RoundReview | UnsetType:
             """No other node computes the review that this one reports."""
-            first, second = (rules.review_deltas(active.config.gates, history, verdicts) for _ in range(2))
+            first, second = repeat_on_other_cores(lambda: rules.review_deltas(active.config.gates, history, verdicts))
             if first != second:
                 raise IntegrityError(f"two reviews of round {record.round_number} differ; test this machine's memory")
             return first

@@ -2,6 +2,7 @@
 
 The i-th node of a plan collects stripe i of every partial sum and turns it into stripe i of the update. Every node
 then collects the whole update, applies it and stores the revision. No node moves more bytes than any other.
+Each node also encodes the preceding node's stripe, and sends the digest with its own, so two nodes compute each stripe.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from xxhash import xxh3_64_hexdigest
 
 from coframe.aggregation.input_checksum import ChangedInputError
 from coframe.aggregation.partial_sum import Stripe
+from coframe.concurrency.core_groups import repeat_on_other_cores
 from coframe.concurrency.tasks import TaskCache, run_until_first, start_task
 from coframe.concurrency.timing import FAILOVER_S, FAILURE_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 from coframe.formats import get_round_format
@@ -44,6 +46,7 @@ UPDATE_STRIPE_PATH = "/update-stripe"
 REVISION_PATH = "/revision"
 CHECKSUM_HEADER = "Coframe-Checksum"
 DIGEST_HEADER = "Coframe-Stripe-Digest"  # Releases before 0.4.0 send none.
+PRECEDING_DIGEST_HEADER = "Coframe-Preceding-Stripe-Digest"  # Likewise.
 REBUILT_WEIGHTS_PER_S = 400e6  # By one node that fetches deltas and adds them to its sum.
 
 T = TypeVar("T")
@@ -69,6 +72,7 @@ class UpdateStripe(NamedTuple):
     data: Bytes
     sum_checksum: int  # Of the sums that ``data`` encodes.
     digest: str  # The XXH3 of ``data`` when it was encoded.
+    preceding_digest: str | None = None  # The same node's result for the preceding stripe of the plan, cyclically.
 
 
 def join_update_stripes(node_indices: Sequence[int], stripes: Sequence[UpdateStripe]) -> bytes:
@@ -80,6 +84,16 @@ def join_update_stripes(node_indices: Sequence[int], stripes: Sequence[UpdateStr
             raise IntegrityError(f"the update stripe of node {node_index} has XXH3 {digest}, expected {stripe.digest}")
         offset += len(stripe.data)
     return update
+
+
+def compare_stripe_digests(node_indices: Sequence[int], stripes: Sequence[UpdateStripe]) -> None:
+    """Either node can be the faulty one. The director's later attempts leave out each minority in turn."""
+    for index, stripe in enumerate(stripes):
+        if stripe.preceding_digest not in (None, digest := stripes[index - 1].digest):
+            raise IntegrityError(
+                f"nodes {node_indices[index - 1]} and {node_indices[index]} encoded one stripe differently: XXH3 "
+                f"{digest} and {stripe.preceding_digest}; test the processors and memory of both machines"
+            )
 
 
 def estimate_rebuild_time(active: ActiveRound, node_count: int) -> float:
@@ -136,8 +150,11 @@ class Reducer:
         return await send_buffer(request, data)
 
     async def _handle_update_stripe(self, request: web.Request) -> web.StreamResponse:
-        data, checksum, digest = await self._get_update_stripe(await _read_plan(request), self._node_index)
-        return await send_buffer(request, data, {CHECKSUM_HEADER: str(checksum), DIGEST_HEADER: digest})
+        stripe = await self._get_update_stripe(await _read_plan(request), self._node_index)
+        headers = {CHECKSUM_HEADER: str(stripe.sum_checksum), DIGEST_HEADER: stripe.digest}
+        if stripe.preceding_digest is not None:
+            headers[PRECEDING_DIGEST_HEADER] = stripe.preceding_digest
+        return await send_buffer(request, stripe.data, headers)
 
     async def _handle_revision(self, request: web.Request) -> web.StreamResponse:
         plan = await _read_plan(request)
@@ -198,10 +215,10 @@ class Reducer:
             self._input_errors.put_nowait(error)
             raise
 
-    async def _get_sum_stripe(self, plan: Plan, source_index: int) -> Bytes:
+    async def _get_sum_stripe(self, plan: Plan, source_index: int, owner_index: int) -> Bytes:
         if source_index == self._node_index:
-            return await self._export_sum_stripe(plan, self._node_index)
-        async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{self._node_index}", plan) as response:
+            return await self._export_sum_stripe(plan, owner_index)
+        async with self._control.open_reply(source_index, f"{SUM_STRIPE_PATH}/{owner_index}", plan) as response:
             return await self._receive_stripe(plan, response)
 
     async def _get_update_stripe(self, plan: Plan, source_index: int) -> UpdateStripe:
@@ -209,7 +226,8 @@ class Reducer:
             return await self._update_stripes.get_result(plan.attempt_id, partial(self._combine_stripe, plan))
         async with self._control.open_reply(source_index, UPDATE_STRIPE_PATH, plan) as response:
             data, headers = await self._receive_stripe(plan, response), response.headers
-        return UpdateStripe(data, int(headers[CHECKSUM_HEADER]), headers.get(DIGEST_HEADER) or xxh3_64_hexdigest(data))
+        digest = headers.get(DIGEST_HEADER) or xxh3_64_hexdigest(data)
+        return UpdateStripe(data, int(headers[CHECKSUM_HEADER]), digest, headers.get(PRECEDING_DIGEST_HEADER))
 
     async def _receive_stripe(self, plan: Plan, response: ClientResponse) -> Bytes:
         started_at = time.monotonic()
@@ -224,18 +242,32 @@ class Reducer:
 
     async def _combine_stripe(self, plan: Plan) -> UpdateStripe:
         active, accepted = await self._get_sealed_round(plan)
-        stripe, times = _get_stripe(active, plan, self._node_index), StageTimes()
-        exports = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, self._get_sum_stripe))
+        preceding_index, times = plan.node_indices[plan.node_indices.index(self._node_index) - 1], StageTimes()
+        owner_indices = list(dict.fromkeys((self._node_index, preceding_index)))
+
+        async def get_sum_stripes(plan: Plan, source_index: int) -> dict[int, Bytes]:
+            tasks = [start_task(self._get_sum_stripe(plan, source_index, index)) for index in owner_indices]
+            try:
+                return dict(zip(owner_indices, await asyncio.gather(*tasks), strict=True))
+            finally:
+                for task in tasks:
+                    task.cancel()
+
+        replies = await times.measure_stage("exchange_s", self._collect_stripes(active, plan, get_sum_stripes))
+        exports = {index: [reply[index] for reply in replies] for index in owner_indices}
         capped = active.accumulator.context.list_capped_deltas(accepted)
         payloads = await asyncio.gather(*(self._blobs.get(item.commitment.message.payload) for item in capped))
 
-        def encode_stripe() -> UpdateStripe:
-            data, checksum = active.accumulator.context.combine_stripe(stripe, exports, accepted, payloads)
+        def encode_stripe(owner_index: int) -> UpdateStripe:
+            stripe = _get_stripe(active, plan, owner_index)
+            data, checksum = active.accumulator.context.combine_stripe(stripe, exports[owner_index], accepted, payloads)
             return UpdateStripe(data, checksum, xxh3_64_hexdigest(data))
 
-        def encode_stripe_twice() -> UpdateStripe:
-            """No other node encodes this stripe, and its digest does not cover an error during the encoding."""
-            first, second = encode_stripe(), encode_stripe()
+        def encode_stripes() -> UpdateStripe:
+            """The node repeats its own stripe, because the plan may have no other node, or one of an older release."""
+            first, second = repeat_on_other_cores(partial(encode_stripe, self._node_index))
+            if preceding_index != self._node_index:
+                first = first._replace(preceding_digest=encode_stripe(preceding_index).digest)
             try:
                 active.accumulator.context.verify_inputs()
             except IntegrityError as error:
@@ -248,8 +280,9 @@ class Reducer:
             return first
 
         with self._resign_after_failure(), self._report_changed_input():
-            result = await times.measure_stage("encoding_s", asyncio.to_thread(encode_stripe_twice))
-        logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum(map(len, exports)), **times.summarize())
+            result = await times.measure_stage("encoding_s", asyncio.to_thread(encode_stripes))
+        sum_bytes = sum(len(export) for reply in replies for export in reply.values())
+        logger.info("stripe_combined", round=plan.round_number, sum_bytes=sum_bytes, **times.summarize())
         reach_crash_point(CrashPoint.AFTER_STRIPE_COMBINED)
         return result
 
@@ -267,6 +300,7 @@ class Reducer:
             # Some node's sum has a torn or repeated addition. Every node gets here, and rebuilds its sum.
             await active.accumulator.clear_sum()
             raise
+        compare_stripe_digests(plan.node_indices, stripes)
         # The blobs are stored while the weights are validated. Any that the report does not name are collected.
         with self._report_changed_input():
             finished, blobs = await asyncio.gather(
