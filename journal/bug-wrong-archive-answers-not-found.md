@@ -25,3 +25,6 @@ A moved or copied archive has the markers. After a restore or an upgrade the poo
 **Test.** `tests/node/cluster/test_mixed_archives.py` and `tests/storage/blobs/test_archive_markers.py`. In the latter, `test_outdated_copy_of_the_archive_reports_no_loss` and `test_restored_pool_with_a_wrong_archive_on_all_nodes_reports_no_loss` are expected to fail.
 
 **Cost.** A metadata read and a listing of the markers for each `not_found` of a round's blob, and two of each for a node's eviction of a round. An emptied archive looks like a wrong one, so eviction stops and no loss is counted until the operator creates the marker that the status names.
+
+**An emptied archive.** `test_emptied_archive_degrades_the_status_and_counts_as_lost_once_it_has_the_marker` deletes all objects and restarts the nodes. The status is then degraded, says "No loss is known", and names the marker and the remedy for a lost archive.
+The margin stays 1, since no node holds a piece of an evicted blob. The blobs count in `coframe_node_degraded_blobs`, so the only alert is the warning `CoframeRepairStalled`, after 2 hours. With the marker, they count in `coframe_node_lost_blobs`.

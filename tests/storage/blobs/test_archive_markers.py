@@ -10,6 +10,8 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
+from coframe.node.dashboard.durability import assess_durability
+from coframe.node.dashboard.metrics import render_metrics
 from coframe.node.state.archives import (
     ARCHIVE_PREFIX,
     NODE_MARKER_PREFIX,
@@ -19,6 +21,7 @@ from coframe.node.state.archives import (
 )
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.errors import UnavailableError
+from coframe.protocol.status import Durability, NodeHealth, NodeStatus
 from coframe.storage.blobs.archive import MARKER_PREFIX, S3Archive, format_key
 from coframe.storage.blobs.archiving import Archiver
 from coframe.storage.blobs.maintenance import Maintenance
@@ -107,6 +110,30 @@ async def test_archive_without_the_evicted_blobs_gets_no_more_and_reports_no_los
     await pool.restart_nodes("aaa")
     await pool.run_until_idle()
     await pool.check_reads(0)
+
+
+async def test_emptied_archive_degrades_the_status_and_counts_as_lost_once_it_has_the_marker(pool):
+    async def assess_pool() -> tuple[Durability, str]:
+        await pool.restart_nodes("aaa")
+        for _ in range(4):
+            statuses = await pool.run_passes()
+        healths = [NodeHealth(True, True, 1, 1, 1, 1 << 40, status) for status in statuses]
+        nodes = [NodeStatus(index, "", "follower", health) for index, health in enumerate(healths)]
+        return assess_durability(nodes, 0, 1), render_metrics({}, healths[0], None, []).decode()
+
+    await pool.restart_nodes("aaa")
+    await pool.evict_blob()
+    assert (await assess_pool())[0].tolerated_failure_count == 1
+    shutil.rmtree(pool.directory / "a")
+    durability, metrics = await assess_pool()
+    assert durability.is_degraded and durability.lost_blob_count == 0
+    assert durability.tolerated_failure_count == 1  # No node holds a piece of the evicted blob.
+    marker_key = f"{MARKER_PREFIX}/{(await pool.metadata.get(POOL_MARKER_KEY)).decode()}"
+    assert f"lacks {marker_key}" in durability.description and "Nothing is lost" not in durability.description
+    assert "\ncoframe_node_degraded_blobs 1.0" in metrics  # CoframeRepairStalled
+    (pool.directory / "a" / marker_key).touch()
+    durability, metrics = await assess_pool()
+    assert durability.lost_blob_count == 1 and "\ncoframe_node_lost_blobs 1.0" in metrics  # CoframeBlobsLost
 
 
 async def test_archive_can_change_until_the_first_eviction(pool):
