@@ -1,5 +1,7 @@
+import asyncio
 import os
-from collections.abc import Generator, Iterator
+import time
+from collections.abc import AsyncIterator, Generator, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -10,6 +12,8 @@ import structlog
 from tests.fixed_secrets import secret_patches
 
 SKIP_REASONS_ALLOWED_IN_CI = ("this processor lacks the instruction set",)
+CLOCK_TICK_S = 0.01
+MAX_CLOCK_STEP_S = 0.05
 
 # Before NumPy loads: the thread pools of parallel test workers would spin against each other.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -62,6 +66,32 @@ def fixed_challenges(fixed_secrets: None) -> Iterator[None]:
     """Also give every run the same traces, audit challenges and verdicts. An unpatched process cannot verify them."""
     with patch_all_processes(secret_patches.CHALLENGE_PATCHES):
         yield
+
+
+@pytest.fixture
+async def stall_free_clock() -> AsyncIterator[None]:
+    """``time.monotonic`` and the event loop's timers count at most ``MAX_CLOCK_STEP_S`` of each stall of that loop.
+
+    For a client and mock servers in one loop: the client would take a stall of the process for a silent server.
+    """
+    loop, get_real_time = asyncio.get_running_loop(), time.monotonic
+    last_tick = get_real_time(), 0.0  # Its real time, and the sum of the stalls before it.
+
+    def get_time() -> float:
+        ticked_at, stalled_s = last_tick
+        return min(get_real_time(), ticked_at + MAX_CLOCK_STEP_S) - stalled_s
+
+    def record_tick() -> None:
+        nonlocal last_tick, timer
+        (ticked_at, stalled_s), now = last_tick, get_real_time()
+        last_tick = now, stalled_s + max(0.0, now - ticked_at - MAX_CLOCK_STEP_S)
+        timer = loop.call_later(CLOCK_TICK_S, record_tick)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(time, "monotonic", get_time)
+        timer = loop.call_later(CLOCK_TICK_S, record_tick)
+        yield
+        timer.cancel()
 
 
 @pytest.fixture(autouse=True)

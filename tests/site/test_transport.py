@@ -26,6 +26,8 @@ from tests.site.mock_pool import wait_until
 DATA = np.random.default_rng(0).bytes(2 << 20)
 FAULTS = ["kill", "pause", "cut_off"]
 
+pytestmark = pytest.mark.usefixtures("stall_free_clock")
+
 
 @pytest.fixture
 def exchanges():
@@ -115,7 +117,7 @@ async def test_download_resumes_on_another_node(pool, nodes, client, exchanges, 
 @pytest.mark.parametrize("fault", FAULTS)
 async def test_long_poll_moves_to_another_node(pool, nodes, client, exchanges, fault):
     poll = asyncio.create_task(client.get_round(0, 25_000))
-    await asyncio.sleep(0.1)
+    await wait_until(lambda: nodes[0].targets)
     await nodes[0].inject_fault(fault)
     record = pool.open_round()
     assert (await poll).record.message == record
