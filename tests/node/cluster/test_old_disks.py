@@ -145,6 +145,7 @@ async def test_the_override_publishes_nothing_before_the_reconciliation(pool_pat
         if not is_rolled_back:
             await site.answer_audit(submission, status)
             assert await administrator.get_outcome(1, 3000) is None
+        await cluster.wait_until_ready([A, B])  # A recovery can outlast a command's RETRY_TIMEOUT_S.
         with pytest.raises(CoframeError, match="sites 'a' have not reported"):
             await run_command(pool_path, "reconcile", "--wait-s", 0)
         await report_heads(pool, "a")
