@@ -1,5 +1,7 @@
 """Which stored column is read as each of the pool's, in data sets with other names, spellings or widths."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, o
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import open_site_logs
 from tests.logs.test_mixed_logs import match_site_logs
+from tests.logs.test_rescanned_logs import build_export_stem
 from tests.logs.writers import write_lerobot_episodes
 
 
@@ -84,3 +87,61 @@ def test_unit_check_is_repeated_after_the_column_names_are_corrected(tmp_path):
     info_path = path / "meta/info.json"
     info_path.write_text(info_path.read_text().replace('"tilt", "pan"', '"pan","tilt"'))
     assert match_logs(open_site_logs(tmp_path, SiteSettings(path)), stem).logs.episode_count == 1
+
+
+@pytest.mark.parametrize(
+    "other_options",
+    [
+        {"names": ("lift", "grip"), "camera": "cam_high"},
+        {"names": ("lift", "grip"), "camera": "cam_high", "episode_count": 9},
+        {"names": ("lift", "grip"), "camera": "wrist", "episode_count": 9},
+        {"camera": "wrist"},
+    ],
+    ids=["columns", "columns of most episodes", "columns and camera of most episodes", "camera"],
+)
+def test_new_data_sets_with_other_inputs_do_not_replace_the_matching_one(tmp_path, other_options):
+    stem = fit_stem(tmp_path / "public")
+    write_data_set(tmp_path / "logs/picking", episode_count=5, camera="cam_high")
+    for name in ("calibration", "checks"):
+        write_data_set(tmp_path / "logs" / name, **other_options)
+        logs, _, adjustments = match_site_logs(tmp_path / "logs", stem)
+        assert (logs.episode_count, logs.selected_cameras) == (5, ("observation.images.cam_high",))
+        assert "calibration" in logs.unreadable[0] and "cam_high is read as" in adjustments[0]
+
+
+def test_scale_of_most_recordings_is_valid_beside_a_larger_data_set_with_other_columns(tmp_path):
+    for name in ("b", "c"):
+        write_data_set(tmp_path / name)
+    write_data_set(tmp_path / "a", ("lift", "grip"), episode_count=3)
+    assert open_logs(tmp_path, LogOptions(action_scale={"pan": 2})).actions.names == ("pan", "tilt")
+
+
+@pytest.mark.parametrize("ambiguous_count", [1, 8])
+def test_ambiguous_data_set_is_refused_only_if_it_is_large(tmp_path, ambiguous_count):
+    actions = write_data_set(tmp_path / "picking", episode_count=8)
+    frames = np.random.default_rng(0).integers(0, 256, (60, 4, 4, 3), np.uint8)
+    episode = {"observation.images.top": frames, "action.left": actions, "action.right": actions}
+    write_lerobot_episodes(tmp_path / "calibration", [episode] * ambiguous_count)
+    if ambiguous_count == 1:
+        assert open_logs(tmp_path).episode_count == 8
+    else:
+        with pytest.raises(LogError, match="2 candidates for `action`"):
+            open_logs(tmp_path)
+
+
+def test_larger_data_set_with_another_camera_does_not_replace_the_camera_of_a_site(tmp_path):
+    stem = fit_stem(tmp_path / "public")
+    write_data_set(tmp_path / "logs/picking", camera="cam_high")
+    expected_cameras = build_export_stem(tmp_path, stem)[0].inputs.cameras
+    write_data_set(tmp_path / "logs/sorting", episode_count=2, camera="wrist")
+    assert build_export_stem(tmp_path, stem)[0].inputs.cameras == expected_cameras
+    assert build_export_stem(tmp_path, stem, camera="wrist")[0].inputs.cameras == ("observation.images.wrist",)
+
+
+def test_kept_camera_does_not_permute_the_action_of_a_pool_without_a_specification(tmp_path):
+    stem = replace(fit_stem(tmp_path / "public"), inputs=None)
+    write_data_set(tmp_path / "logs/picking")
+    assert build_export_stem(tmp_path, stem)[1] == ("pan", "tilt")
+    write_data_set(tmp_path / "logs/calibration", ("tilt", "pan"))
+    write_data_set(tmp_path / "logs/sorting", episode_count=3, camera="wrist")
+    assert build_export_stem(tmp_path, stem)[1] == ("pan", "tilt")

@@ -146,6 +146,7 @@ def test_one_episode_in_a_larger_unit_is_left_out_and_named(tmp_path, stem):
         (57, 57, 0.5, 0.5, 0.5),
         (57, *[0.5] * 8),
         (57, *[0] * 9),
+        (57, 0.5, *[0.01] * 8),
         pytest.param(
             (57, *[0.5] * 9),
             marks=pytest.mark.xfail(

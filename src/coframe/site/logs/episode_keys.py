@@ -14,6 +14,7 @@ from coframe.site.logs.episode_table import EpisodeTable, IndexedEpisode
 from coframe.site.logs.reader import BagReader, Frame, LogError, Values
 
 EpisodeKeys = NDArray[np.uint64]
+NO_KEYS: EpisodeKeys = np.empty(0, np.uint64)
 
 _HASHED_ROW_COUNT = 16
 _PREFIX_ROW_COUNTS = (64, 256, 1024)  # A growing recording keeps its first rows.
@@ -66,6 +67,12 @@ def compute_frame_key(reader: BagReader, log_time: int) -> int:
     return _derive_key("bag frame", str(log_time).encode(), reader.read_frame(log_time).tobytes())
 
 
+def _read_actions(episode: IndexedEpisode, frames: range) -> Values:
+    """Omit a bag's columns without a value, so that a column that starts later does not change earlier keys."""
+    actions = episode.source.reader.read_vectors(episode.location, frames).actions
+    return actions[:, ~np.isnan(actions).all(axis=0)] if isinstance(episode.source.reader, BagReader) else actions
+
+
 def _compute_content_key(
     episode: IndexedEpisode, episode_id: int, short_keys: Mapping[int, Set[int]]
 ) -> ContentKeys | LogError:
@@ -74,14 +81,14 @@ def _compute_content_key(
     if not frames:
         return ContentKeys(episode_id, episode_id, episode_id, False, False)
     try:
-        actions = first_actions = reader.read_vectors(episode.location, frames[:_HASHED_ROW_COUNT]).actions
+        actions = first_actions = _read_actions(episode, frames[:_HASHED_ROW_COUNT])
         reader.read_images(episode.location, 0, [frames[:1]], images.append)
     except LogError as error:
         return error
     start_key = _derive_key("episode content", first_actions.tobytes(), *(image.tobytes() for image in images))
     with suppress(LogError):  # Damage further on costs only its clips.
         for row_count in _PREFIX_ROW_COUNTS:
-            actions = reader.read_vectors(episode.location, frames[:row_count]).actions
+            actions = _read_actions(episode, frames[:row_count])
             if row_count >= len(frames) or len(np.unique(actions, axis=0)) >= _MIN_DISTINCT_ROW_COUNT:
                 break
         reader.read_images(episode.location, 0, [frames[len(actions) - 1 : len(actions)]], images.append)
@@ -114,7 +121,7 @@ def _compute_ending_key(episode: IndexedEpisode, content_key: int) -> int:
     frames = range(episode.frame_count)[-_HASHED_ROW_COUNT:]
     if len(frames) == _HASHED_ROW_COUNT:
         with suppress(LogError):
-            actions = episode.source.reader.read_vectors(episode.location, frames).actions
+            actions = _read_actions(episode, frames)
             if len(np.unique(actions, axis=0)) == len(frames):  # Unrelated episodes can end with a robot at rest.
                 return _derive_key("episode ending", _encode_actions(actions))
     return content_key

@@ -156,6 +156,11 @@ class HeldOutSplit:
         """Holding out an episode never takes the training side below `min_transition_count`."""
         self._path, self._min_transition_count, self._thread_count = path, min_transition_count, thread_count
 
+    def load_known_keys(self) -> EpisodeKeys:
+        """Return the keys of both sides, which include the id of each episode that the site has used."""
+        training_keys, held_out_keys, *_ = self._load_keys()
+        return np.concatenate([training_keys, held_out_keys])
+
     def divide_joined_episodes(self, episodes: EpisodeTable) -> EpisodeTable:
         """Divide each episode of a bag that joins earlier episodes of both sides, so that each part keeps its side."""
         stored = self._load_keys()

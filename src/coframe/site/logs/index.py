@@ -3,11 +3,11 @@
 import importlib
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
-from itertools import chain, pairwise
+from itertools import chain, pairwise, tee
 from pathlib import Path
 from types import ModuleType
 
@@ -16,6 +16,7 @@ import numpy as np
 
 from coframe.site.logs.discovery import BAG_MODULE, EXPECTED_LOGS, Findings, FoundRecording, find_recordings
 from coframe.site.logs.disk_cache import DiskCache, load_or_read
+from coframe.site.logs.episode_keys import NO_KEYS, EpisodeKeys
 from coframe.site.logs.episode_table import ROW_TYPE, EpisodeFile, EpisodeSource, EpisodeTable
 from coframe.site.logs.logs import Logs, is_match
 from coframe.site.logs.naming import (
@@ -23,6 +24,7 @@ from coframe.site.logs.naming import (
     find_counterparts,
     format_names,
     format_rename_advice,
+    has_expected_columns,
     is_equivalent_camera,
     is_renamed_to,
     list_camera_words,
@@ -35,8 +37,11 @@ from coframe.site.logs.options import LogOptions
 from coframe.site.logs.reader import ChoiceError, Columns, LogError, Recording
 from coframe.site.logs.workers import Workers
 
+PoolNames = tuple[tuple[str, ...], tuple[str, ...]]  # Of the pool's action columns and state columns.
+
 _LISTED_EPISODE_COUNT = 20
 _FRAME_RATE_TOLERANCE = 1.1
+_MAX_AMBIGUOUS_SHARE = 1 / 3  # Of the logs' bytes.
 _BAG_FORMATS = ("mcap", "rosbag2_sqlite", "rosbag1")
 _EPISODE_WORDS = frozenset(("demo", "ep", "episode", "trial"))
 
@@ -50,10 +55,10 @@ def _import_reader(module_name: str, path: Path) -> ModuleType:
 
 
 def _index_usable_camera(
-    module: ModuleType, paths: Sequence[Path], options: LogOptions, allow_any_camera: bool
+    index_files: Callable[..., Recording], paths: Sequence[Path], options: LogOptions, allow_any_camera: bool
 ) -> Recording:
     """If any camera is allowed and the first has no episode, as a slow debug topic does, use the next that has one."""
-    first: Recording = module.index_recording(paths, options, allow_any_camera)
+    first = index_files(paths, options, allow_any_camera)
     if first.episodes or first.reader is None or not allow_any_camera or options.camera is not None:
         return first
     for camera in first.available_cameras:
@@ -62,7 +67,7 @@ def _index_usable_camera(
             continue
         with suppress(LogError):
             camera_options = msgspec.structs.replace(options, camera=name)
-            recording: Recording = module.index_recording(paths, camera_options, False)
+            recording = index_files(paths, camera_options, False)
             first.linked_paths |= recording.linked_paths
             if recording.episodes:
                 causes = chain((problem.message for problem in first.unreadable + first.missing), first.dropped_frames)
@@ -73,12 +78,24 @@ def _index_usable_camera(
     return first
 
 
+def _list_optional_columns(recording: Recording, used_columns: Sequence[Columns]) -> frozenset[tuple[str, int]]:
+    """Return those of the recording's `incomplete_columns` that are not among `used_columns`."""
+    return frozenset(recording.incomplete_columns).difference(
+        (kind, columns.names.index(name))
+        for kind, columns, used in zip(VECTOR_KINDS, (recording.actions, recording.states), used_columns, strict=True)
+        for name in filter(None, find_counterparts(used.names, columns.names))
+    )
+
+
 def _index_recording(
-    options: LogOptions, allow_any_camera: bool, cache: DiskCache | None, found: FoundRecording
+    options: LogOptions,
+    allow_any_camera: bool,
+    cache: DiskCache | None,
+    used_columns: tuple[Columns, Columns] | None,
+    found: FoundRecording,
 ) -> Recording | LogError:
-    try:
-        module = _import_reader(found.module_name, found.paths[0])
-        index_files = partial(_index_usable_camera, module, found.paths, options, allow_any_camera)
+    def load_recording(**arguments: frozenset[tuple[str, int]]) -> Recording:
+        index_files = partial(_import_reader(found.module_name, found.paths[0]).index_recording, **arguments)
         # The other options apply after indexing.
         read_options = msgspec.structs.replace(options, episodes=(), frame_stride=None, check_ranges=True)
         is_any_camera = allow_any_camera and options.camera is None
@@ -86,12 +103,19 @@ def _index_recording(
             cache,
             found.paths[0],
             found.iterate_files(),
-            index_files,
+            partial(_index_usable_camera, index_files, found.paths, options, allow_any_camera),
             read_options,
             is_any_camera,
+            *map(sorted, arguments.values()),
             list_linked_files=lambda result: sorted(result.linked_paths),
         )
         actions, states = (rename_columns(recording, kind, options.rename) for kind in VECTOR_KINDS)
+        return replace(recording, actions=actions, states=states)
+
+    try:
+        recording = load_recording()
+        if used_columns and (optional_columns := _list_optional_columns(recording, used_columns)):
+            recording = load_recording(optional_columns=optional_columns)
     except LogError as error:
         return error
     except OSError as error:  # `Path.is_file` raises it in a directory without search permission.
@@ -99,7 +123,7 @@ def _index_recording(
     keys = recording.available_cameras
     available_cameras = [rename_camera(camera, keys, options) for camera in keys]
     cameras = tuple(rename_camera(camera, keys, options) for camera in recording.cameras)
-    return replace(recording, available_cameras=available_cameras, cameras=cameras, actions=actions, states=states)
+    return replace(recording, available_cameras=available_cameras, cameras=cameras)
 
 
 def _get_split_key(found: FoundRecording | None) -> tuple[Path, str] | None:
@@ -157,7 +181,11 @@ class _Group:
 
     example: Recording  # Without its reader and its episodes.
     recording_count: int = 0
+    episode_count: int = 0  # A bag counts once, because damage can split it into any number of episodes.
     rows: bytearray = field(default_factory=bytearray)
+
+    def count_frames(self) -> int:
+        return int(np.frombuffer(self.rows, ROW_TYPE)["frame_count"].sum())
 
     def describe_recordings(self) -> str:
         return str(self.example.path) + (f" (and {self.recording_count - 1} more)" if self.recording_count > 1 else "")
@@ -205,6 +233,7 @@ class _IndexBuilder:
         self._first_names: list[str] = []
         self._unselected_count = 0
         self._uses_swap_red_blue = False
+        self._incomplete_names: set[tuple[str, str]] = set()
 
     def _is_selected(self, recording: Recording, name: str) -> bool:
         """A bag's name selects all of its episodes, which get the suffix :N when the bag gains a second one."""
@@ -221,6 +250,9 @@ class _IndexBuilder:
         ]
         self._named_problems.update(message for name, message in recording.unreadable if name)
         self._uses_swap_red_blue |= recording.uses_swap_red_blue
+        self._incomplete_names.update(
+            (kind, getattr(recording, f"{kind}s").names[index]) for kind, index in recording.incomplete_columns
+        )
         findings.notes |= dict.fromkeys(recording.notes)
         findings.dropped_frames += recording.dropped_frames
         self._cameras |= dict.fromkeys(recording.available_cameras)
@@ -245,6 +277,7 @@ class _IndexBuilder:
             source = EpisodeSource(recording.reader, recording.actions.names, recording.states.names, str(name))
             group.rows += self._file.append_episodes(source, episodes).tobytes()
             group.recording_count += 1
+            group.episode_count += 1 if recording.format in _BAG_FORMATS else len(episodes)
 
     def _can_be_same_camera(self, recording: Recording, reference: Recording) -> bool:
         """Compare the default cameras of two formats. A key such as /camera/image_raw can name any camera."""
@@ -281,24 +314,45 @@ class _IndexBuilder:
         used_columns = self._used_columns or (reference.actions, reference.states)
         return all(map(_has_columns, (recording.actions, recording.states), used_columns))
 
-    def _choose_reference(self, prefer_commands: bool) -> Recording:
-        """Prefer commands to joint states, and then the inputs of the most recordings."""
+    def _choose_reference(
+        self, prefer_commands: bool, pool_names: PoolNames | None, known_ids: EpisodeKeys
+    ) -> Recording:
+        """Prefer commands, then the columns `pool_names`, then the inputs of the most `known_ids` and episodes."""
 
         def get_inputs(recording: Recording) -> object:
             return recording.cameras, *(
                 frozenset(map(normalize_name, item.names)) for item in (recording.actions, recording.states)
             )
 
-        def get_rank(recording: Recording) -> tuple[int, bool]:
+        def get_rank(recording: Recording, are_commands_first: bool, counts: Counter[object]) -> tuple[int, ...]:
             """Of several spellings of the same columns, prefer one that the scales' patterns match."""
-            return counts[get_inputs(recording)], self._describe_unmatched_scale(recording) is None
+            inputs, vectors = get_inputs(recording), (recording.actions, recording.states)
+            return (
+                are_commands_first and not recording.has_measured_action,
+                pool_names is not None and all(map(has_expected_columns, vectors, pool_names)),
+                known_counts[inputs],
+                counts[inputs],
+                self._describe_unmatched_scale(recording) is None,
+                not recording.has_measured_action,
+                frame_counts[inputs],
+            )
 
-        counts: Counter[object] = Counter()
+        def find_most_common(are_commands_first: bool) -> Recording:
+            """Scales that match only the columns of most recordings show that those are the intended ones."""
+            by_episodes, by_recordings = (
+                max(examples, key=partial(get_rank, are_commands_first=are_commands_first, counts=counts))
+                for counts in (episode_counts, recording_counts)
+            )
+            return by_recordings if self._describe_unmatched_scale(by_episodes) else by_episodes
+
+        known_counts, recording_counts, episode_counts, frame_counts = (Counter[object]() for _ in range(4))
         for group in self._groups.values():
-            counts[get_inputs(group.example)] += group.recording_count
+            recording_counts[inputs := get_inputs(group.example)] += group.recording_count
+            episode_counts[inputs] += group.episode_count
+            known_counts[inputs] += int(np.isin(np.frombuffer(group.rows, ROW_TYPE)["id"], known_ids).sum())
+            frame_counts[inputs] += group.count_frames()
         examples = [group.example for group in self._groups.values()]
-        preferred = max(examples, key=lambda example: (not example.has_measured_action, *get_rank(example)))
-        common = max(examples, key=lambda example: (*get_rank(example), not example.has_measured_action))
+        preferred, common = find_most_common(are_commands_first=True), find_most_common(are_commands_first=False)
         # Scales that name only the joints show that the joint states are the intended action.
         if not prefer_commands or (
             self._describe_unmatched_scale(preferred) and not self._describe_unmatched_scale(common)
@@ -333,9 +387,10 @@ class _IndexBuilder:
                     return f"`{option}` has {pattern!r}, which matches none of: {format_names(candidates)}"
         return None
 
-    def build_logs(self, prefer_commands: bool) -> Logs:
+    def build_logs(self, prefer_commands: bool, pool_names: PoolNames | None, known_ids: EpisodeKeys) -> Logs:
         self._check_selection()
-        reference, findings, rows, formats = self._choose_reference(prefer_commands), self.findings, bytearray(), set()
+        reference = self._choose_reference(prefer_commands, pool_names, known_ids)
+        findings, rows, formats = self.findings, bytearray(), set()
         if message := self._describe_unmatched_scale(reference):
             raise LogError(message)
         has_camera_choice = any(len(group.example.available_cameras) > 1 for group in self._groups.values())
@@ -349,8 +404,7 @@ class _IndexBuilder:
                 )
                 actual, expected = _describe_inputs(example), _describe_inputs(reference)
                 if example.has_measured_action and not reference.has_measured_action:
-                    frame_count = int(np.frombuffer(group.rows, ROW_TYPE)["frame_count"].sum())
-                    findings.dropped_frames["the bag has joint states, but no command"] += frame_count
+                    findings.dropped_frames["the bag has joint states, but no command"] += group.count_frames()
                     findings.add_note(f"{recordings} has no message of {format_names(reference.actions.keys)}")
                 else:
                     message = f"{recordings} has {actual}, expected {expected} as elsewhere"
@@ -383,6 +437,7 @@ class _IndexBuilder:
             findings,
             has_camera_choice,
             has_column_choice,
+            incomplete_names=frozenset(self._incomplete_names),
         )
 
     def _add_summary_notes(self, reference: Recording, episodes: EpisodeTable) -> None:
@@ -402,6 +457,14 @@ class _IndexBuilder:
             self.findings.add_note(f"`episodes` leaves out {self._unselected_count:,} episodes")
 
 
+def _compute_total_size(recordings: Iterable[FoundRecording]) -> int:
+    total_size = 0
+    for path in chain.from_iterable(found.iterate_files() for found in recordings):
+        with suppress(OSError):
+            total_size += path.stat().st_size
+    return total_size
+
+
 def open_logs(
     path: Path,
     options: LogOptions | None = None,
@@ -411,6 +474,8 @@ def open_logs(
     index_cache: DiskCache | None = None,
     used_columns: tuple[Columns, Columns] | None = None,
     prefer_commands: bool = True,
+    pool_names: PoolNames | None = None,
+    known_ids: EpisodeKeys = NO_KEYS,
 ) -> Logs:
     """Index a LeRobot data set, an HDF5 file, a bag, or a directory tree of those.
 
@@ -418,21 +483,28 @@ def open_logs(
     With `index_cache`, unchanged recordings are not read, and `workers` are not used.
     With `used_columns`, a recording needs only those action and state columns, and not all that most recordings have.
     Without `prefer_commands`, the default action is that of most recordings, also if it is a joint state.
+    With `pool_names`, recordings that have those columns take precedence over more common ones.
+    After that, the inputs of the episodes in `known_ids` do.
     """
     options, workers = options or LogOptions(), workers if workers and not index_cache else Workers()
     if not path.exists():
         raise LogError(f"{path} does not exist")
     builder = _IndexBuilder(path, options, used_columns)
     found = find_recordings(path, builder.findings, set(), index_cache)
-    found = _join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache)
-    choice_errors, recording_count = [], 0
-    for result in workers.map_items(partial(_index_recording, options, allow_any_camera, index_cache), found):
+    found, listed = tee(_join_split_bags(found, options.maximum_gap_ms * 10**6, workers, index_cache))
+    results = workers.map_items(partial(_index_recording, options, allow_any_camera, index_cache, used_columns), found)
+    choice_errors, recording_count = {}, 0
+    for result, found_recording in zip(results, listed, strict=True):
         if isinstance(result, LogError):
             builder.findings.unreadable.append(str(result))
-            choice_errors += [result] if isinstance(result, ChoiceError) else []
+            if isinstance(result, ChoiceError):
+                choice_errors[found_recording] = result
         else:
             builder.add_recording(result)
             recording_count += bool(result.episodes)
-    if choice_errors and len(choice_errors) >= recording_count:  # A few ambiguous recordings do not cost the others.
-        raise choice_errors[0]
-    return replace(builder.build_logs(prefer_commands), index_cache=index_cache)
+    # A few ambiguous recordings do not cost the others. Their episodes are unknown, so file sizes are compared too.
+    if choice_errors and len(choice_errors) >= recording_count:
+        total_size = _compute_total_size(find_recordings(path, Findings(), set(), index_cache))
+        if not recording_count or _compute_total_size(choice_errors) >= _MAX_AMBIGUOUS_SHARE * total_size:
+            raise next(iter(choice_errors.values()))
+    return replace(builder.build_logs(prefer_commands, pool_names, known_ids), index_cache=index_cache)

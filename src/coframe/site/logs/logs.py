@@ -97,6 +97,7 @@ class Logs:
     has_camera_choice: bool = False  # Some recording has, or is left out for, another camera than it is read with.
     has_column_choice: bool = False  # Some recording is left out, and lacks one of the columns.
     index_cache: DiskCache | None = None  # For indexing the same path with other options.
+    incomplete_names: frozenset[tuple[str, str]] = frozenset()  # The (kind, name) of `Recording.incomplete_columns`.
 
     @property
     def action_width(self) -> int:

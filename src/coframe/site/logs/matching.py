@@ -11,14 +11,16 @@ import numpy as np
 
 from coframe.model.inputs import InputColumn, InputSpecification
 from coframe.model.stem import Stem
+from coframe.site.logs.episode_keys import NO_KEYS, EpisodeKeys
 from coframe.site.logs.episode_units import find_unit_mismatches
-from coframe.site.logs.index import open_logs
+from coframe.site.logs.index import PoolNames, open_logs
 from coframe.site.logs.logs import Logs, get_column_factor
 from coframe.site.logs.naming import (
     VectorKind,
     choose_default_camera,
     find_counterparts,
     format_names,
+    has_expected_columns,
     is_alias,
     is_equivalent_camera,
     is_same_camera,
@@ -116,7 +118,8 @@ class _Matcher:
         self.logs, self._stem = logs, stem
         self.mismatches: list[str] = []
         self.adjustments: list[str] = []
-        self._prefer_commands = True
+        self._prefer_commands, self._known_ids = True, NO_KEYS
+        self._pool_names: PoolNames | None = None
 
     def select_pool_keys(self, inputs: InputSpecification) -> None:
         """Index the logs again if the pool's cameras or state keys select other data than the options do."""
@@ -124,14 +127,8 @@ class _Matcher:
         candidates = logs.selected_cameras if options.camera else logs.cameras
         cameras = tuple(filter(None, (_find_camera(name, candidates) for name in inputs.cameras)))
         is_matched = len(set(cameras)) == len(inputs.cameras)
-        if not is_matched:
-            cameras = logs.selected_cameras
-        elif cameras != logs.selected_cameras or (options.camera is None and logs.has_camera_choice):
+        if is_matched and (cameras != logs.selected_cameras or (options.camera is None and logs.has_camera_choice)):
             options = msgspec.structs.replace(options, camera=cameras)
-        if cameras != inputs.cameras:
-            self.adjustments.append(
-                f"camera {format_names(cameras)} is read as the pool's {format_names(inputs.cameras)}"
-            )
         if inputs.state_keys and not options.state:
             options = msgspec.structs.replace(options, state=inputs.state_keys)
         if options == logs.options:
@@ -140,6 +137,22 @@ class _Matcher:
             self.logs = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
+
+    def keep_known_camera(self, known_ids: EpisodeKeys) -> None:
+        """If neither the options nor the pool name the camera, new recordings with another one do not replace it."""
+        logs = self.logs
+        if len(known_ids) and logs.options.camera is None and logs.has_camera_choice:
+            with suppress(LogError):  # The scales match only the columns of the new recordings.
+                indexed = open_logs(
+                    logs.path, logs.options, allow_any_camera=True, index_cache=logs.index_cache, known_ids=known_ids
+                )
+                has_same_action = (
+                    set(indexed.actions.stored_order) <= set(logs.actions.names) <= set(indexed.actions.names)
+                )
+                if self._stem.inputs is None and has_same_action:
+                    indexed = replace(indexed, actions=logs.actions)  # Has the site's stored order.
+                if not np.isin(indexed.episodes.ids, logs.episodes.ids).all():
+                    self.logs, self._known_ids = indexed, known_ids
 
     def select_pool_action(self, inputs: InputSpecification) -> None:
         """Use the joint states of most recordings if they have the pool's columns, which the others' commands lack."""
@@ -151,10 +164,40 @@ class _Matcher:
         ):
             with suppress(LogError):  # `match_columns` reports the mismatch.
                 indexed = open_logs(
-                    logs.path, logs.options, allow_any_camera=True, index_cache=logs.index_cache, prefer_commands=False
+                    logs.path,
+                    logs.options,
+                    allow_any_camera=True,
+                    index_cache=logs.index_cache,
+                    prefer_commands=False,
+                    known_ids=self._known_ids,
                 )
                 if None not in find_counterparts(names, indexed.actions.names):
                     self.logs, self._prefer_commands = indexed, False
+
+    def select_pool_columns(self, inputs: InputSpecification) -> None:
+        """Use the recordings that have the pool's columns, if most episodes lack them."""
+
+        def has_pool_columns(logs: Logs) -> bool:
+            return all(map(has_expected_columns, (logs.actions, logs.states), names))
+
+        logs = self.logs
+        names = tuple(column.name for column in inputs.actions), tuple(column.name for column in inputs.states)
+        if logs.has_column_choice and not has_pool_columns(logs):
+            with suppress(LogError):  # `match_columns` reports the mismatch.
+                indexed = open_logs(
+                    logs.path,
+                    logs.options,
+                    allow_any_camera=True,
+                    index_cache=logs.index_cache,
+                    pool_names=names,
+                    known_ids=self._known_ids,
+                )
+                if has_pool_columns(indexed):
+                    self.logs, self._pool_names = indexed, names
+                    self.adjustments.append(
+                        "the most common recordings lack columns of the pool, and are left out; if only the names "
+                        "differ, set `rename`, `action_names` or `state_names`"
+                    )
 
     def check_cameras(self) -> None:
         logs, stem = self.logs, self._stem
@@ -202,9 +245,13 @@ class _Matcher:
         return columns._replace(names=names, logged_names=columns.logged_names or columns.names)
 
     def include_narrower_recordings(self) -> None:
-        """Index the logs again if recordings may be left out for a column that the pool does not use."""
+        """Index the logs again if recordings or frames may be left out for a column that the pool does not use."""
         logs, used_columns = self.logs, (self.logs.actions, self.logs.states)
-        if logs.has_column_choice and any(len(item.names) < len(item.logged_names) for item in used_columns):
+        has_unused_columns = any(len(item.names) < len(item.logged_names) for item in used_columns)
+        has_optional_columns = any(
+            None in find_counterparts((name,), getattr(logs, f"{kind}s").names) for kind, name in logs.incomplete_names
+        )
+        if has_optional_columns or (logs.has_column_choice and has_unused_columns):
             indexed = open_logs(
                 logs.path,
                 logs.options,
@@ -212,6 +259,8 @@ class _Matcher:
                 index_cache=logs.index_cache,
                 used_columns=used_columns,
                 prefer_commands=self._prefer_commands,
+                pool_names=self._pool_names,
+                known_ids=self._known_ids,
             )
             self.logs = replace(indexed, actions=logs.actions, states=logs.states)
 
@@ -277,7 +326,9 @@ class _Matcher:
         mismatch_count = sum(problem.ratio > min(min_ratio, 1) for problem in problems.values())
         large_count = sum(problem.ratio > 1 for problem in problems.values())
         remaining = replace(logs, episodes=logs.episodes[~np.isin(np.arange(logs.episode_count), list(problems))])
-        has_few_outliers = _MIN_EPISODES_PER_OUTLIER * large_count <= logs.episode_count - large_count
+        # Idle episodes show no unit, so they must not outnumber those that have the pool's.
+        idle_count = min(len(problems) - large_count, remaining.episode_count)
+        has_few_outliers = _MIN_EPISODES_PER_OUTLIER * large_count <= remaining.episode_count + idle_count
         if self.mismatches and remaining.episode_count and has_few_outliers and _has_pool_unit(remaining, inputs):
             self.mismatches.clear()  # `check_ranges` sampled the episodes that are left out too.
         if self.mismatches or 2 * mismatch_count > logs.episode_count or len(problems) == logs.episode_count:
@@ -308,18 +359,26 @@ def exclude_unfit_episodes(logs: Logs, step: Step) -> tuple[Logs, list[str]]:
     return replace(logs, episodes=episodes[~is_unfit]) if is_unfit.any() else logs, messages
 
 
-def match_logs(logs: Logs, stem: Stem) -> MatchedLogs:
+def match_logs(logs: Logs, stem: Stem, known_ids: EpisodeKeys = NO_KEYS) -> MatchedLogs:
     """Select the pool's cameras and state, reorder columns by name, and choose the step by time.
 
+    `known_ids` has the ids of the episodes that the site has used before.
     Raises MismatchError with every mismatch that has no unambiguous correction.
     """
     matcher = _Matcher(logs, stem)
     if (inputs := stem.inputs) is None:
+        matcher.keep_known_camera(known_ids)
         matcher.match_action_width()
         matcher.logs = replace(matcher.logs, states=matcher.match_columns("state", logs.states, ()))
     else:
         matcher.select_pool_keys(inputs)
+        matcher.keep_known_camera(known_ids)
         matcher.select_pool_action(inputs)
+        matcher.select_pool_columns(inputs)
+        if (cameras := matcher.logs.selected_cameras) != inputs.cameras:
+            matcher.adjustments.insert(
+                0, f"camera {format_names(cameras)} is read as the pool's {format_names(inputs.cameras)}"
+            )
         actions = matcher.match_columns("action", matcher.logs.actions, inputs.actions)
         states = matcher.match_columns("state", matcher.logs.states, inputs.states)
         matcher.logs = replace(matcher.logs, actions=actions, states=states)

@@ -281,5 +281,10 @@ def list_surplus_positions(columns: Columns, expected_names: Iterable[str]) -> l
     ]
 
 
+def has_expected_columns(columns: Columns, expected_names: tuple[str, ...]) -> bool:
+    names = set(filter(None, find_counterparts(expected_names, columns.names)))
+    return len(names) == len(expected_names) and not list_surplus_positions(columns, names)
+
+
 def describe_nan_columns(key: str, labels: Iterable[str | int]) -> str:
     return f"the columns {format_names(map(str, labels))} of {key} are always NaN, and are left out"

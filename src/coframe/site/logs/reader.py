@@ -101,6 +101,8 @@ class Recording:
     cameras: tuple[str, ...] = ()
     actions: Columns = field(default_factory=Columns)
     states: Columns = field(default_factory=Columns)
+    # The (kind, index) of each column that has no value for longer than `maximum_gap_ms`.
+    incomplete_columns: set[tuple[str, int]] = field(default_factory=set)
     has_measured_action: bool = False  # No command was recorded, so the default action is a joint state.
     uses_swap_red_blue: bool = False  # A camera's format does not settle the channel order.
     reader: EpisodeReader | None = None  # None if there is no episode.

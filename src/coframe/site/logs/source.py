@@ -20,7 +20,7 @@ from coframe.protocol.errors import CoframeError
 from coframe.site.background import BackgroundGate
 from coframe.site.logs.clips import ClipReader, count_windows, join_windows, permute_lazily
 from coframe.site.logs.disk_cache import READER_VERSION, DiskCache
-from coframe.site.logs.episode_keys import compute_version_keys
+from coframe.site.logs.episode_keys import NO_KEYS, compute_version_keys
 from coframe.site.logs.episode_table import EpisodeTable
 from coframe.site.logs.features import FeatureReader
 from coframe.site.logs.held_out import MIN_EPISODE_COUNT, HeldOutSplit
@@ -62,7 +62,8 @@ class LogSource:
         thread_count: int = 1,
     ) -> None:
         """Raises MismatchError if the logs do not have the inputs of `stem`. Without `split`, nothing is held out."""
-        self.logs, self._step, self.adjustments = match_logs(logs, stem)
+        known_ids = split.load_known_keys() if split is not None and logs.has_camera_choice else NO_KEYS
+        self.logs, self._step, self.adjustments = match_logs(logs, stem, known_ids)
         self._stem, self._feature_cache, self._thread_count = stem, feature_cache, thread_count
         episodes = self.logs.episodes if split is None else split.divide_joined_episodes(self.logs.episodes)
         self.logs = replace(self.logs, episodes=episodes)

@@ -39,6 +39,7 @@ from coframe.site.logs.ros.signals import Signal, choose_timeout, find_expired_f
 from coframe.site.logs.ros.topics import is_camera, is_command, is_joint_state
 
 _NS_PER_MS = 10**6
+_ColumnIndices = frozenset[tuple[str, int]]  # See `Recording.incomplete_columns`.
 
 
 @dataclass(frozen=True)
@@ -91,10 +92,14 @@ def _find_nearest(times: Times, targets: Times) -> Times:
 class _EpisodeFinder:
     """Narrows the first camera's frames to episodes. Counts each dropped frame under its first cause."""
 
-    def __init__(self, recording: Recording, bag: BagIndex, options: LogOptions) -> None:
+    def __init__(
+        self, recording: Recording, bag: BagIndex, options: LogOptions, optional_columns: _ColumnIndices
+    ) -> None:
         self._recording, self._bag, self._options = recording, bag, options
+        self._optional_columns = optional_columns
         self._times = np.unique(bag.times[recording.cameras[0]])
         self._is_usable = np.ones(len(self._times), bool)
+        self._is_incomplete = np.zeros(len(self._times), bool)
         repeated_count = len(bag.times[recording.cameras[0]]) - len(self._times)
         self._count_dropped(repeated_count, "an earlier frame has the same log time")
 
@@ -109,7 +114,8 @@ class _EpisodeFinder:
     def select_vector(self, kind: VectorKind, topics: Sequence[str]) -> tuple[Columns, list[Signal]]:
         """Find the columns of `topics`, and drop the frames at which one of them has no value in force."""
         path, field_paths = self._recording.path, split_names(getattr(self._options, f"{kind}_field"))
-        signals, stored_labels, available_paths, unmatched_paths = [], {}, [], set(field_paths)
+        signals: list[Signal] = []
+        stored_labels, available_paths, unmatched_paths = {}, [], set(field_paths)
         for name in topics:
             topic = self._bag.topics[name]
             survey = survey_topic(topic, kind, field_paths)
@@ -124,12 +130,10 @@ class _EpisodeFinder:
             fields = [field for field in survey.columns.values() if field.label in survey.start_times]
             stored_labels[name] = [field.label for field in fields]
             labels = tuple(field.label for field in sorted(fields, key=lambda field: field.build_order_key()))
-            signals.append(Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels))
-            self.drop_frames(self._times < max(survey.start_times.values()), f"{name} has no value yet")
-            self._drop_expired_frames(name, self._bag.times[name])
-            if survey.has_partial_messages:
-                for label, update_times in signals[-1].iterate_update_times():
-                    self._drop_expired_frames(f"{label} of {name}", update_times)
+            start_times = tuple(survey.start_times[label] for label in labels)
+            signal = Signal(topic, kind, tuple(sorted(survey.matched_field_paths)), labels, start_times)
+            self._drop_unset_frames(signal, sum(len(item.labels) for item in signals), survey.has_partial_messages)
+            signals.append(signal)
         if topics and unmatched_paths:
             raise LogError(
                 f"{path}: `{kind}_field` {min(unmatched_paths)!r} selects no number of {format_names(topics)}; "
@@ -141,11 +145,41 @@ class _EpisodeFinder:
             columns = columns._replace(stored_order=tuple(names[label] for label in stored_labels[topics[0]]))
         return columns, signals
 
-    def _drop_expired_frames(self, source_name: str, message_times: Times) -> None:
+    def _find_expired_frames(self, message_times: Times) -> NDArray[np.bool_]:
         timeout_ms = self._options.command_timeout_ms
         if timeout := timeout_ms * _NS_PER_MS if timeout_ms else choose_timeout(message_times):
-            is_expired = find_expired_frames(message_times, self._times, timeout)
-            self.drop_frames(is_expired, f"{source_name} has been silent for longer than `command_timeout_ms`")
+            return find_expired_frames(message_times, self._times, timeout)
+        return np.zeros(len(self._times), bool)
+
+    def _exceeds_maximum_gap(self, is_unset: NDArray[np.bool_]) -> bool:
+        starts, stops = np.flatnonzero(np.diff(is_unset, prepend=False, append=False)).reshape(-1, 2).T
+        return bool((self._times[stops - 1] - self._times[starts] > self._options.maximum_gap_ms * _NS_PER_MS).any())
+
+    def _drop_unset_frames(self, signal: Signal, first_column_index: int, has_partial_messages: bool) -> None:
+        """Drop the frames at which a column has no value in force. If it is optional, mark them as incomplete."""
+
+        def exclude_frames(is_unset: NDArray[np.bool_], is_optional: bool, cause: str) -> None:
+            self._is_incomplete |= is_unset
+            self.drop_frames(is_unset & (not is_optional), cause)
+
+        name, silence = signal.topic.name, "has been silent for longer than `command_timeout_ms`"
+        columns = [(signal.kind, first_column_index + index) for index in range(len(signal.labels))]
+        has_any_value = self._times >= min(signal.start_times)
+        self.drop_frames(~has_any_value, f"{name} has no value yet")
+        for column, start_time in zip(columns, signal.start_times, strict=True):
+            is_unset = has_any_value & (self._times < start_time)
+            exclude_frames(is_unset, column in self._optional_columns, f"{name} has no value yet")
+            if self._exceeds_maximum_gap(is_unset):
+                self._recording.incomplete_columns.add(column)
+        # An optional column's messages can make the topic a stream. Each other column then has its own timeout.
+        is_optional = has_partial_messages and not self._optional_columns.isdisjoint(columns)
+        exclude_frames(self._find_expired_frames(self._bag.times[name]), is_optional, f"{name} {silence}")
+        if has_partial_messages:
+            for column, (label, update_times) in zip(columns, signal.iterate_update_times(), strict=True):
+                is_unset = self._find_expired_frames(update_times)
+                exclude_frames(is_unset, column in self._optional_columns, f"{label} of {name} {silence}")
+                if self._exceeds_maximum_gap(is_unset):
+                    self._recording.incomplete_columns.add(column)
 
     def _remove_duplicates(self, camera: Camera) -> None:
         """Unlike a dropped frame, a duplicate does not end the episode."""
@@ -181,6 +215,8 @@ class _EpisodeFinder:
         is_boundary = (np.diff(indices) > 1) | (
             np.diff(self._times[indices]) > self._options.maximum_gap_ms * _NS_PER_MS
         )
+        # Optional columns only add episodes. The others keep their frames and their numbers, and so their sides.
+        is_boundary |= np.diff(self._is_incomplete[indices])
         episodes = []
         for times in np.split(camera_times[:, indices], np.flatnonzero(is_boundary) + 1, axis=1):
             for row, video in videos.items():
@@ -193,7 +229,7 @@ class _EpisodeFinder:
                 episodes.append(times)
             else:
                 self._count_dropped(times.shape[1], "no usable frame is adjacent within `maximum_gap_ms`")
-        return episodes
+        return sorted(episodes, key=lambda times: bool(self._is_incomplete[np.searchsorted(self._times, times[0, 0])]))
 
 
 def _choose_action_topics(recording: Recording, options: LogOptions, channels: Sequence[Channel]) -> tuple[str, ...]:
@@ -225,12 +261,14 @@ def _find_clock_steps(bag: BagIndex, cameras: Sequence[str], signals: Sequence[s
     return sorted(intervals)
 
 
-def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, allow_any_camera: bool) -> None:
+def _index_episodes(
+    recording: Recording, bag: BagIndex, options: LogOptions, allow_any_camera: bool, optional_columns: _ColumnIndices
+) -> None:
     path, channels = recording.path, sorted(bag.channels.values())
     recording.available_cameras = [channel.topic for channel in channels if is_camera(channel)]
     recording.cameras = choose_cameras(path, options, recording.available_cameras, allow_any_camera)
     channels = [channel for channel in channels if not is_camera(channel)]
-    finder = _EpisodeFinder(recording, bag, options)
+    finder = _EpisodeFinder(recording, bag, options, optional_columns)
     try:
         action_topics = _choose_action_topics(recording, options, channels)
     except ChoiceError:
@@ -263,8 +301,10 @@ def _index_episodes(recording: Recording, bag: BagIndex, options: LogOptions, al
         recording.notes.append(f"{path} has no episode, because {' or '.join(recording.dropped_frames)}")
 
 
-def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera: bool) -> Recording:
-    """`paths` are the files of one bag, consecutive in time."""
+def index_recording(
+    paths: Sequence[Path], options: LogOptions, allow_any_camera: bool, optional_columns: _ColumnIndices = frozenset()
+) -> Recording:
+    """`paths` are the files of one bag, consecutive in time. A frame needs no value for `optional_columns`."""
     requested_topics = split_names(options.action) + split_names(options.state)
 
     def is_needed(channel: Channel) -> bool:
@@ -275,7 +315,7 @@ def index_recording(paths: Sequence[Path], options: LogOptions, allow_any_camera
     recording = Recording(paths[0], get_format(paths[0])[0], notes=bag.notes)
     if bag.channels:
         with attribute_errors(paths[0]):
-            _index_episodes(recording, bag, options, allow_any_camera)
+            _index_episodes(recording, bag, options, allow_any_camera, optional_columns)
     else:
         recording.notes.append(f"{paths[0]} has no message")
     return recording

@@ -131,6 +131,7 @@ class Signal:
     kind: VectorKind
     field_paths: tuple[str, ...]
     labels: tuple[str | int, ...]
+    start_times: tuple[int, ...]  # Of each column. A read that starts earlier returns NaN for that column.
 
     def iterate_update_times(self) -> Iterator[tuple[str | int, Times]]:
         """Yield each label with the sorted times of the messages that set it. Decodes the whole topic."""
@@ -162,14 +163,16 @@ class Signal:
 
     def _read_steps(self, first_time: int, last_time: int) -> tuple[Times, Values]:
         """Return the times at which values change, from `first_time` on, and all columns' values from each."""
+        has_started = np.array(self.start_times) <= first_time
         for start_time in self.topic.iterate_earlier_times(first_time, _INITIAL_LOOKBACK_NS):
             _, earlier_values, was_set = self._read_updates(start_time, first_time)
-            if was_set.any(axis=0).all():
+            if was_set[:, has_started].any(axis=0).all():
                 break
         else:
             raise ValueError(f"{self.topic.name} has no value for every column at log time {first_time} ns")
         times, values, is_set = self._read_updates(first_time + 1, last_time)
         values, is_set = np.concatenate([earlier_values, values]), np.concatenate([was_set, is_set])
+        values[:, ~has_started] = np.nan
         latest_rows = np.maximum.accumulate(np.where(is_set, np.arange(len(values))[:, None], 0))
         return np.append(first_time, times), np.take_along_axis(values, latest_rows, axis=0)[len(was_set) - 1 :]
 
