@@ -38,6 +38,7 @@ SIGNED_ENDPOINTS = {
     ("GET", "/v1/rounds/{round_number}/proof"): SITE,
     ("POST", "/v1/rounds/{round_number}/proof"): SITE,
     ("GET", "/v1/rounds/{round_number}/extract"): SITE,
+    ("GET", "/v1/rounds/{round_number}/open-report"): SITE,
     ("GET", "/v1/checkpoint"): MEMBERS,
     ("POST", "/v1/restore/checkpoint"): MEMBERS,
     ("GET", "/v1/readers"): MEMBERS,

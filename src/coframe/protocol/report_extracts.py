@@ -1,9 +1,12 @@
 """The part of a round report that one site may read, which is enough for its replay."""
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from coframe.protocol.encoding import Digest, Message
 from coframe.protocol.entry_proofs import SiteEntry, build_site_entry
 from coframe.protocol.report_proofs import AcceptedIndex
-from coframe.protocol.rounds import RoundRecord
+from coframe.protocol.rounds import RoundRecord, RoundReport
 
 
 class ReportExtract(Message, frozen=True):
@@ -21,3 +24,23 @@ def build_extract(index: AcceptedIndex, participant: str) -> ReportExtract:
     record = report.record.with_penalties({})
     entry = None if submission is None else build_site_entry(report, submission)
     return ReportExtract(record, record == report.record, report.secret, tuple(index.accepted_hashes), entry)
+
+
+def build_open_report(report: RoundReport) -> RoundReport:
+    """Return what sites may read of a round with open deltas: ``report`` itself, unless it describes earlier rounds.
+
+    The penalties of the round's own sites stay, since they decide its weights. A version 2 record shows all penalties.
+    """
+    redacted = replace(report, standings={}, refused_attempts=report.refused_attempts and UNSET)
+    if report.penalties is not UNSET:
+        participants = {submission.participant for submission in report.submissions}
+
+        def select_penalties(penalties: dict[str, int]) -> dict[str, int]:
+            return {name: penalty for name, penalty in penalties.items() if name in participants}
+
+        redacted = replace(redacted, penalties=select_penalties(report.penalties))
+        if (review := report.review) is not UNSET:
+            history = replace(review.history, penalties=select_penalties(review.history.penalties))
+            redacted = replace(redacted, review=replace(review, history=history))
+    # With the salt, a site could test guesses of the standings against the result's summary.
+    return report if redacted == report else replace(redacted, salt=UNSET)

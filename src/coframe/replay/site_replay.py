@@ -10,16 +10,16 @@ from coframe.protocol.entry_proofs import EntryProof, SiteEntry
 from coframe.protocol.errors import IntegrityError, Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
-from coframe.protocol.rounds import Receipt, RoundReport, RoundResult
+from coframe.protocol.rounds import Receipt, RoundResult
 from coframe.replay.history_checks import (
     check_chain,
     check_previous_update,
     check_record,
-    check_report,
     is_blob_missing,
     locate_errors,
     require_equal,
 )
+from coframe.replay.open_reports import fetch_open_report
 from coframe.replay.pool_history import PoolHistory, ProgressCallback, is_recomputable, is_round_aborted, is_round_lost
 from coframe.replay.recomputation import Recomputer
 from coframe.replay.round_replay import recompute_header, recompute_open_round, recompute_verdicts
@@ -139,8 +139,7 @@ class SiteReplay:
             return extract
         await check_base_weights(recomputer, history, record, config)
         if config.has_open_deltas:
-            report = await recomputer.read_message(result.report, RoundReport)
-            check_report(history, result, report, config)
+            report = await fetch_open_report(self._client, recomputer, history, result, extract)
             start_useful_workers(len(history.results), recomputer, report)
             await recompute_open_round(recomputer, report)
         else:

@@ -31,7 +31,7 @@ from coframe.protocol.members import Member
 from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.report_extracts import ReportExtract
 from coframe.protocol.report_proofs import ReportProof
-from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundResult
+from coframe.protocol.rounds import Commitment, Receipt, Revision, RoundReport, RoundResult
 from coframe.protocol.signatures import Signed, verify_message
 from coframe.site.attempt import Attempt
 from coframe.site.connection import Connection
@@ -174,6 +174,9 @@ class PoolClient:
 
     async def get_report_extract(self, round_number: int) -> ReportExtract:
         return await self.request("GET", f"/v1/rounds/{round_number}/extract", ReportExtract)
+
+    async def get_open_report(self, round_number: int) -> RoundReport:
+        return await self.request("GET", f"/v1/rounds/{round_number}/open-report", RoundReport)
 
     async def list_readers(self) -> list[DeltaReader]:
         return await self.request("GET", "/v1/readers", list[DeltaReader])

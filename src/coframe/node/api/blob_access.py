@@ -66,7 +66,9 @@ async def _is_readable_round_blob(context: ApiContext, state: RoundState, member
     if own_submission is not None and blob in own_submission.list_blobs():
         return True
     config = await context.records.get_config(ended.report.record.config)
-    return config.has_open_deltas and (blob == ended.result.report or blob in ended.submitted_blobs)
+    if not config.has_open_deltas:
+        return False
+    return ended.open_report is ended.report if blob == ended.result.report else blob in ended.submitted_blobs
 
 
 async def _is_public_pool_blob(context: ApiContext, blob: BlobRef) -> bool:

@@ -2,6 +2,7 @@
 
 from coframe.formats import get_round_format
 from coframe.node.api.calls import ANY_ROLE, SITE_ROLE, Call, Route
+from coframe.node.state.ledger import RoundState
 from coframe.protocol.api import DeltaReader, RosterEntry
 from coframe.protocol.blobs import BlobRef
 from coframe.protocol.cosignatures import Cosignature
@@ -11,7 +12,7 @@ from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.members import Member, Role
 from coframe.protocol.report_extracts import ReportExtract, build_extract
 from coframe.protocol.report_proofs import ReportIndex, ReportProof
-from coframe.protocol.rounds import Receipt
+from coframe.protocol.rounds import Receipt, RoundReport
 from coframe.protocol.signatures import Signed, verify_message
 
 COSIGNATURE_PREFIX = "cosignatures/"  # An auditor's name to its cosignature with the highest round number.
@@ -47,13 +48,18 @@ async def get_roster_entry(call: Call, member: Member) -> RosterEntry:
     return RosterEntry(public_keys.get(member.name), indices.get(member.name, len(indices)), len(indices))
 
 
-async def _get_report_index(call: Call) -> ReportIndex | EntryIndex:
+async def _get_state_after_round(call: Call) -> RoundState:
     context, round_number, state = call.context, call.get_count("round_number"), call.context.view.state
     if state.ended_round_number < round_number:
         state = await context.view.refresh()
     if not 1 <= round_number <= state.ended_round_number:
         message = f"round {round_number} has no report; the newest ended round is {state.ended_round_number}"
         raise RefusalError(Reason.WRONG_ROUND, message)
+    return state
+
+
+async def _get_report_index(call: Call) -> ReportIndex | EntryIndex:
+    context, round_number, state = call.context, call.get_count("round_number"), await _get_state_after_round(call)
 
     async def build_index() -> ReportIndex | EntryIndex:
         report = (await context.records.get_ended_round(state, round_number)).report
@@ -79,6 +85,15 @@ async def prove_receipt(call: Call, member: Member) -> ReportProof | EntryProof:
 
 async def get_report_extract(call: Call, member: Member) -> ReportExtract:
     return build_extract(await _get_report_index(call), member.name)
+
+
+async def get_open_report(call: Call, member: Member) -> RoundReport:
+    await call.context.membership.fetch_current_member(member)
+    records, round_number = call.context.records, call.get_count("round_number")
+    ended = await records.get_ended_round(await _get_state_after_round(call), round_number)
+    if not (await records.get_config(ended.report.record.config)).has_open_deltas:
+        raise RefusalError(Reason.FORBIDDEN, f"round {round_number} has restricted deltas, so no site reads its report")
+    return ended.open_report
 
 
 async def list_readers(call: Call, _: Member) -> list[DeltaReader]:
@@ -117,6 +132,7 @@ ROUTES = [
     Route("GET", "/v1/rounds/{round_number}/proof", SITE_ROLE, get_report_proof),
     Route("POST", "/v1/rounds/{round_number}/proof", SITE_ROLE, prove_receipt),
     Route("GET", "/v1/rounds/{round_number}/extract", SITE_ROLE, get_report_extract),
+    Route("GET", "/v1/rounds/{round_number}/open-report", SITE_ROLE, get_open_report),
     Route("GET", "/v1/readers", ANY_ROLE, list_readers),
     Route("GET", "/v1/cosignatures", ANY_ROLE, list_cosignatures),
     Route("PUT", "/v1/cosignature", frozenset({Role.AUDITOR}), put_cosignature),

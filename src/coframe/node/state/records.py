@@ -11,6 +11,7 @@ from coframe.protocol.blobs import BlobKind, BlobRef, describe_blob
 from coframe.protocol.encoding import Message, decode_message, encode_message
 from coframe.protocol.members import Roster, Standing
 from coframe.protocol.pool_config import PoolConfig
+from coframe.protocol.report_extracts import build_open_report
 from coframe.protocol.rounds import Revision, RoundRecord, RoundReport, RoundResult, Submission
 from coframe.storage.blobs import BlobStore
 
@@ -28,6 +29,10 @@ class EndedRound:
     @cached_property
     def submitted_blobs(self) -> frozenset[BlobRef]:
         return frozenset(self.report.list_submitted_blobs())
+
+    @cached_property
+    def open_report(self) -> RoundReport:
+        return build_open_report(self.report)
 
 
 class Records:

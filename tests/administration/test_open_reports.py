@@ -1,0 +1,64 @@
+"""The report of a round with open deltas, in a pool whose earlier rounds were restricted."""
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from coframe.protocol.blobs import BlobKind, describe_blob
+from coframe.protocol.encoding import encode_message
+from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.report_extracts import build_open_report
+from coframe.site.disclosure_policy import DisclosurePolicy
+from coframe.site.options import SiteOptions
+from coframe.site.transport import PoolClient
+from tests.administration.live_pool import OPEN_GATES, create_definition, start_pool
+from tests.administration.test_delta_access import is_readable, run_replay
+from tests.node.api_pool import expect_refusal
+
+pytestmark = pytest.mark.xdist_group("open_reports")
+
+
+@pytest.fixture(scope="module")
+def pool_and_report(tmp_path_factory, fixed_secrets):
+    """A site fails its audit in the restricted round 1, and takes no part in the open round 2."""
+    with start_pool(tmp_path_factory.mktemp("open_reports"), create_definition(20, 2, format_version=4)) as pool:
+        for name in ("a", "b", "private-site"):
+            pool.add_site(name)
+            pool.sites[name].options = SiteOptions(disclosure_limits=DisclosurePolicy(allow_open_deltas=True))
+        pool.run_command("configure", *OPEN_GATES)
+        client = pool.sites["private-site"].pool
+        send_answer = client.send_answer
+        client.send_answer = lambda number, index, *_, **__: send_answer(number, index, bytes(64))
+        assert "private-site" in pool.run_round().standings
+        pool.run_command("configure", "--set=delta_access=open")
+        yield pool, pool.run_round(["a", "b"])
+
+
+def test_site_replays_an_open_round_without_the_standings_of_a_restricted_one(pool_and_report):
+    pool, report = pool_and_report
+    site, blob = pool.sites["a"], describe_blob(BlobKind.RECORD, 2, encode_message(report))
+    assert is_readable(pool, pool.admin_directory, blob) and not is_readable(pool, site.store.directory, blob)
+    redacted = pool.run_coroutine(site.pool.get_open_report(2))
+    assert b"private-site" not in encode_message(redacted) and redacted.salt is UNSET
+    with expect_refusal(Reason.FORBIDDEN, "restricted"):
+        pool.run_coroutine(site.pool.get_open_report(1))
+    assert report.revision is not None
+    assert "deltas of other sites" not in str(run_replay(site.store.directory, "--first-round=2")["unchecked"])
+
+
+def test_redacted_report_that_omits_a_delta_fails_the_replay(pool_and_report, monkeypatch):
+    pool, report = pool_and_report
+
+    async def get_forged_report(*_):
+        return replace(build_open_report(report), submissions=report.submissions[:1])
+
+    monkeypatch.setattr(PoolClient, "get_open_report", get_forged_report)
+    with pytest.raises(IntegrityError, match="accepted commitments"):
+        run_replay(pool.sites["a"].store.directory, "--first-round=2")
+
+
+def test_only_the_penalties_of_the_sites_with_a_delta_stay(pool_and_report):
+    report, penalties = pool_and_report[1], {"a": 5, "private-site": 7}
+    review = replace(report.review, history=replace(report.review.history, penalties=penalties))
+    redacted = build_open_report(replace(report, penalties=penalties, review=review))
+    assert redacted.penalties == redacted.review.history.penalties == {"a": 5}
