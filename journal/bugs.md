@@ -26,6 +26,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | a lead of the core report | fixed | [evicted-handshake](bug-evicted-handshake.md) | `node/test_connection_guard.py` |
 | alert lead | fixed | [upload-errors-raise-no-alert](bug-upload-errors-raise-no-alert.md) | `administration/test_dashboard_statements.py` |
 | backup review 1 | fixed | [backup-with-expired-rounds-and-node-down](bug-backup-with-expired-rounds-and-node-down.md) | `node/cluster/test_backup.py` |
+| backup review 2 | fixed | [backup-with-missing-blobs-and-node-down](bug-backup-with-missing-blobs-and-node-down.md) | `administration/test_backup_with_node_down.py`, `node/cluster/test_backup.py` |
 | clients review 1 | fixed | [copies-count-toward-held-out-minimum](bug-copies-count-toward-held-out-minimum.md) | `logs/test_duplicate_logs.py` |
 | clients review 2 | fixed | [camera-rename-ignores-default-camera](bug-camera-rename-ignores-default-camera.md) | `logs/test_camera_rename.py` |
 | clients review 3 | open in part | [reencoded-training-episode-held-out](bug-reencoded-training-episode-held-out.md) | `logs/test_reencoded_copies.py` |
@@ -61,6 +62,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-f lead: bundle | fixed | [bundle-blobs-not-durable](bug-bundle-blobs-not-durable.md) | `administration/test_replay.py` |
 | clients-f lead: held-out sides | fixed | [grown-episode-changes-side](bug-grown-episode-changes-side.md) | `logs/test_changed_logs.py` |
 | clients-f lead: split bags | fixed | [joined-bag-changes-side](bug-joined-bag-changes-side.md) | `logs/test_changed_logs.py` |
+| clients-g 4 | fixed | [open-report-shows-standings](bug-open-report-shows-standings.md) | `administration/test_open_reports.py` |
 | clients-g 12 | fixed | [optional-reply-ends-site](bug-optional-reply-ends-site.md) | `protocol/test_tolerant_decoding.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -326,6 +328,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | random secrets, ports | fixed | [nondeterministic-tests](bug-nondeterministic-tests.md) | In the entry |
 | repeated commands: abort, revert, replace-node | fixed | [repeated-abort-and-revert](bug-repeated-abort-and-revert.md) | `administration/test_repeated_commands.py`, `administration/test_node_replacement.py` |
 | repeated commands: enroll | fixed | [overlapping-enrollments](bug-overlapping-enrollments.md) | `administration/test_repeated_commands.py` |
+| repeated processor error | open in part | [repeated-processor-error](bug-repeated-processor-error.md) | `deterministic/test_stripe_faults.py`, `aggregation/test_confirmed_verdicts.py`, `concurrency/test_core_groups.py` |
 | restore review: replaced administrator | fixed | [trusted-disks-replaced-administrator](bug-trusted-disks-replaced-administrator.md) | `node/cluster/test_old_disks.py` |
 | restore review: trusted disks | fixed | [trusted-disks-from-before-restore](bug-trusted-disks-from-before-restore.md) | `node/cluster/test_old_disks.py` |
 | revert review 1 | fixed | [cancelled-revert-replaces-best-copy](bug-cancelled-revert-replaces-best-copy.md) | `node/cluster/test_reconciliation.py` |
@@ -389,6 +392,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | site 17 | fixed | [killed-export-leaves-file](bug-killed-export-leaves-file.md) | `site/test_local_faults.py` |
 | site 18, pilot 11 | fixed | [site-replay-omits-aborted-round](bug-site-replay-omits-aborted-round.md) | `administration/test_delta_access.py` |
 | site 19, pilot 15 | fixed | [python-api-raises-numpy-errors](bug-python-api-raises-numpy-errors.md) | `model/test_export.py` |
+| site directory sweep | open in part | [unnamed-damaged-site-files](bug-unnamed-damaged-site-files.md) | `site/test_directory_sweep.py` |
 | site leads (--follow batches, --auditor-key) | fixed | [auditor-never-catches-up](bug-auditor-never-catches-up.md) | `administration/test_delta_access.py` |
 | site leads (join, rotate-key) | fixed | [interrupted-key-change](bug-interrupted-key-change.md) | `site/test_enrollment.py` |
 | site review 1 | open in part | [damaged-trace-suspends-site](bug-damaged-trace-suspends-site.md) | `site/test_damaged_trace.py` |
