@@ -34,13 +34,27 @@ The message now does, and the test is unchanged. No wrong record was served.
 
 With seed 2, on the source of f26b0aa, the 72 cases of 3 nodes that all restart passed, and so did the long form of `test_damage_sweep.py`. Each ran once.
 
-The sweep has these limits:
+### The extended long form
 
-- It damages no temporary file, no snapshot in transfer, no copy for a recovery and no log that was set aside (`UNSWEPT_PATTERNS`).
-- Without a restart, failing reads do not reach etcd itself, which is linked statically.
-- A case damages at most four files of its kind, at a nonzero byte of their first 256 KiB.
-- The load is one round of two sites, and the node is paused while its files are damaged.
-- A single node that neither recovers nor exits within 30 s passes. Only one that exits must name the cause.
+Those runs paused the node, had two sites, and damaged at most four files of a kind, in their first 256 KiB. The short form still does. The long form now differs:
+
+- It also damages temporary files, a received snapshot, a recovery's copy and logs that were set aside. It creates them as copies, so it does not damage one during its use.
+- It damages every file of the kind, at any offset. No node is paused, and two of four sites submit meanwhile.
+- Failing reads reach a running etcd: its files become unreadable, and a process that maps the file gets `SIGBUS`.
+- A single node that does not recover must exit with the cause, or report lost blobs.
+
+`COFRAME_DAMAGE_SEED=3 pytest -s tests/node/cluster/test_data_sweep.py` runs all of it. **That has not been run whole.** These are all runs, with seed 3 on 5303cbd and a selection in `COFRAME_DAMAGE_CASES`:
+
+| Nodes | Restarted | Selection | Result |
+|---|---|---|---|
+| 3 | All | `tmp\|snap\.db\|extraction\|discarded\|retained` | 13 of 15 recovered. Two failed before their damage, because the sweep's own list of file kinds lacked a `.snap.db` in the previous log. |
+| 3 | All | `(retained\|extraction).* fail_reads\|snap.db flip`, with that list corrected | 5 of 5 recovered, including those two |
+| 3 | None | `state/member.* fail_reads\|tmp` | 7 of 7 recovered |
+| 1 | One | `tmp\|metadata` | 15 of 15 passed: 10 recovered, and 5 reported the cause |
+| 1 | None | `tmp\|metadata` | 11 recovered and 2 failed. The run was stopped in case 14 of 15, failing reads of `metadata.sqlite-wal`, which has no result. |
+
+**Open.** In both failures `metadata.sqlite-shm` was truncated or unreadable under a running single node. SQLite maps that file, so processes got `SIGBUS`, and the node exited without naming the file. No wrong record was served.
+The node recovers from both kinds of damage if they precede a start. No fix was tried, so these two cases still fail.
 
 ## 2,000 rounds
 

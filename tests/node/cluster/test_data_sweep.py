@@ -1,23 +1,29 @@
 """Each kind of file under one node's ``data/`` gets a changed bit, is truncated, or fails its reads, during a round.
 
-By default only ``SHORT_CASES`` run. ``COFRAME_DAMAGE_SEED=N`` runs all of them, with that seed.
+By default only ``SHORT_CASES`` run. ``COFRAME_DAMAGE_SEED=N`` runs all of them, with that seed, on a ``LoadedPool``.
+``COFRAME_DAMAGE_CASES=REGEX`` then selects those whose "PATTERN DAMAGE" matches.
 """
 
 import asyncio
 import os
 import random
+import re
 import shutil
+import signal
 import subprocess
+import traceback
 from contextlib import AsyncExitStack, suppress
 from fnmatch import fnmatch
 from itertools import count, product
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
-from coframe.admin.local_cluster import LocalCluster
+from coframe.admin.local_cluster import LocalCluster, list_group_processes
 from coframe.concurrency.tasks import run_until_first
 from coframe.node.etcd.process import SNAPSHOT_ENTRY_COUNT
 from coframe.node.runtime import open_metadata
@@ -27,6 +33,7 @@ from coframe.protocol.errors import IntegrityError, Reason, RefusalError, Unavai
 from coframe.protocol.status import STATUS_PATH, PoolStatus
 from coframe.replay.verification import replay_pool
 from coframe.site.credentials import Credentials
+from coframe.site.state import HistoryEntry
 from coframe.site.transport import ClientOptions, PoolClient
 from coframe.storage.blobs import StorageOptions
 from tests.node.cluster.metadata_cluster import wait_until
@@ -59,8 +66,19 @@ FILE_PATTERNS = {
     1: (*COMMON_PATTERNS, *(f"metadata.sqlite{suffix}" for suffix in ("", "-wal", "-shm", "-revision"))),
     3: (*COMMON_PATTERNS, *(f"etcd/{pattern}" for pattern in (*ETCD_FILE_PATTERNS, *SNAPSHOT_PATTERNS))),
 }
-# Files that are being written or deleted, a recovery's copy of a log, and logs that earlier cases have set aside.
-UNSWEPT_PATTERNS = ("*.tmp", "*.snap.db", "etcd/discarded-*", "etcd/extraction/*", "etcd/retained-*")
+# Files that exist only briefly, or after a crash. A case first creates them as copies: {target: source}.
+LEFTOVER_PATTERNS = ("*.tmp", "*.snap.db", "etcd/discarded-*", "etcd/extraction/*", "etcd/retained-*")
+TEMPORARY_COPIES = {"blobs/status.json.tmp": "blobs/status.json", f".owner.json.{0:016}.tmp": "owner.json"}
+LEFTOVER_COPIES = {
+    1: {"**/*.tmp": {**TEMPORARY_COPIES, ".metadata.sqlite.tmp": "metadata.sqlite"}},
+    3: {
+        "**/*.tmp": {**TEMPORARY_COPIES, f"etcd/state/.epoch.json.{0:016}.tmp": "etcd/state/epoch.json"},
+        "etcd/state/member/snap/*.snap.db": {f"etcd/state/member/snap/{1:016}.snap.db": "etcd/state/member/snap/db"},
+        "etcd/extraction/**/*": {"etcd/extraction": "etcd/state"},
+        "etcd/discarded-*/**/*": {f"etcd/discarded-{0:016}": "etcd/state"},
+        "etcd/retained-*/**/*": {f"etcd/retained-{0:016}": "etcd/state"},
+    },
+}
 
 SHORT_CASES = {  # By the node count and the restarted nodes.
     (3, "none"): [("blobs/working-v1/files/*", "flip_bit"), ("blobs/pieces-v1/record/0/*", "fail_reads")],
@@ -77,6 +95,10 @@ class Case(NamedTuple):
     restarted_nodes: str
 
 
+def list_patterns(node_count: int) -> list[str]:
+    return [*FILE_PATTERNS[node_count], *LEFTOVER_COPIES[node_count]]
+
+
 def list_files(directory: Path, *patterns: str) -> set[Path]:
     """Return the files that have a set bit."""
     paths = set()
@@ -89,11 +111,13 @@ def list_files(directory: Path, *patterns: str) -> set[Path]:
 class SweptPool(AsyncExitStack):
     """Two sites run rounds, while a client of each node compares the signed messages of all nodes."""
 
+    site_names = "ab"
+
     def __init__(self, directory: Path, node_count: int, library_path: Path) -> None:
         super().__init__()
         storage = StorageOptions(scrub_interval_s=2, scrub_bytes_per_s=200_000_000)
         options = NodeOptions(api_worker_count=1, evaluator_thread_count=1, storage=storage)
-        self.pool = TrainingPool(directory / "pool", node_count, quorum=2, options=options)
+        self.pool = TrainingPool(directory / "pool", node_count, quorum=len(self.site_names), options=options)
         self._fault_directory = directory / "read-faults"
         self._fault_directory.mkdir()
         environment = {"LD_PRELOAD": str(library_path), "READ_FAULT_DIRECTORY": str(self._fault_directory)}
@@ -106,7 +130,7 @@ class SweptPool(AsyncExitStack):
     async def start(self) -> None:
         await self.enter_async_context(self.pool)
         await self.enter_async_context(self.cluster)
-        await self.pool.enroll_sites("a", "b")
+        await self.pool.enroll_sites(*self.site_names)
         self._round_number += 1
         await self.pool.run_round(self._round_number)
 
@@ -153,14 +177,17 @@ class SweptPool(AsyncExitStack):
                 descriptors.callback(marker.unlink, missing_ok=True)
         return inodes
 
+    def _check_file_kinds(self) -> None:
+        patterns = (*FILE_PATTERNS[self.cluster.node_count], *LEFTOVER_PATTERNS)
+        for path in list_files(self._data_directory, "**/*"):
+            assert any(fnmatch(str(path.relative_to(self._data_directory)), pattern) for pattern in patterns), path
+
     async def _inject_fault(self, case: Case, generator: random.Random, descriptors: AsyncExitStack) -> dict[Path, int]:
-        directory, cluster = self._data_directory, self.cluster
+        cluster = self.cluster
         node_indices = {"none": [], "one": [0], "all": range(cluster.node_count)}[case.restarted_nodes]
         for node_index in {0, *node_indices}:
             cluster.pause_node(node_index)
-        patterns = (*FILE_PATTERNS[cluster.node_count], *UNSWEPT_PATTERNS)
-        for path in list_files(directory, "**/*"):
-            assert any(fnmatch(str(path.relative_to(directory)), pattern) for pattern in patterns), path
+        self._check_file_kinds()
         for node_index in node_indices:
             cluster.kill_node(node_index)
         inodes = self._damage_files(case, generator, descriptors)
@@ -216,23 +243,26 @@ class SweptPool(AsyncExitStack):
                 return
             await self.pool.run_round(self._round_number)
 
+    async def _run_sites(self) -> list[HistoryEntry]:
+        return await asyncio.gather(*(site.run_round() for site in self.pool.sites.values()))
+
+    async def _wait_for_refusal(self) -> bool:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._wait_for_exit(), SINGLE_NODE_TIMEOUT_S)
+            assert f"error: {self._data_directory}" in self.cluster.get_log_path(0).read_text()
+        return False
+
     async def run_case(self, case: Case, generator: random.Random) -> bool:
         """Return whether the pool has recovered."""
         await asyncio.wait_for(self._start_round(case.pattern), RECOVERY_TIMEOUT_S)
-        pool, round_number = self.pool, self._round_number
+        pool, round_number, site_count = self.pool, self._round_number, len(self.site_names)
 
         async def finish_round() -> bool:
-            entries = await asyncio.gather(*(site.run_round() for site in pool.sites.values()))
-            assert [(entry.revision, entry.verdict.refusal) for entry in entries] == [(round_number, None)] * 2
+            entries = await self._run_sites()
+            assert [(entry.revision, entry.verdict.refusal) for entry in entries] == [(round_number, None)] * site_count
             await self._wait_for_recovery(case, inodes)
-            assert (await replay_pool(pool.administrator, 1, first_round=round_number)).accepted_count == 2
+            assert (await replay_pool(pool.administrator, 1, first_round=round_number)).accepted_count == site_count
             return True
-
-        async def wait_for_refusal() -> bool:
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._wait_for_exit(), SINGLE_NODE_TIMEOUT_S)
-                assert f"error: {self._data_directory}" in self.cluster.get_log_path(0).read_text()
-            return False
 
         async with AsyncExitStack() as descriptors, asyncio.timeout(RECOVERY_TIMEOUT_S):
             inodes = await self._inject_fault(case, generator, descriptors)
@@ -240,11 +270,127 @@ class SweptPool(AsyncExitStack):
             if self.cluster.node_count > 1:
                 return await run_until_first(finish_round(), *checks)
             try:
-                return await run_until_first(finish_round(), wait_for_refusal(), *checks)
+                return await run_until_first(finish_round(), self._wait_for_refusal(), *checks)
             except (RefusalError, IntegrityError) as error:  # A single node has no other copy of a damaged file.
                 if isinstance(error, IntegrityError) and f"{Reason.NOT_FOUND}: no node has" not in str(error):
                     raise
                 return False
+
+
+def damage_content(path: Path, damage: str, generator: random.Random) -> None:
+    """Choose the offset in the whole file. Three times in four it is that of a nonzero byte, if there is one."""
+    with path.open("r+b", buffering=0) as file:
+        if not (content := file.readall()):
+            return
+        offset, used_offsets = generator.randrange(len(content)), np.flatnonzero(np.frombuffer(content, np.uint8))
+        if generator.randrange(4) and len(used_offsets):
+            offset = int(used_offsets[generator.randrange(len(used_offsets))])
+        if damage == "truncate_file":
+            file.truncate(offset)
+        else:
+            os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << generator.randrange(8)]), offset)
+
+
+class LoadedPool(SweptPool):
+    """The long form. Two more sites submit while every file of the kind is damaged, and no node is paused."""
+
+    site_names = "abcd"
+
+    async def _start_round(self, pattern: str) -> None:
+        is_leftover = pattern in LEFTOVER_COPIES[self.cluster.node_count]
+        await super()._start_round("owner.json" if is_leftover else pattern)
+
+    def _create_leftover_file(self, pattern: str) -> None:
+        super()._create_leftover_file(pattern)
+        # On 3 nodes, earlier cases may have left unreadable files on node 0.
+        source_directory = self.cluster.get_data_directory(self.cluster.node_count - 1)
+        for target_name, source_name in LEFTOVER_COPIES[self.cluster.node_count].get(pattern, {}).items():
+            source, target = source_directory / source_name, self._data_directory / target_name
+            if source.is_dir():
+                shutil.rmtree(target, ignore_errors=True)
+                shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.tmp"))
+            else:
+                target.unlink(missing_ok=True)
+                shutil.copy(source, target)
+
+    def _damage_files(self, case: Case, generator: random.Random, descriptors: AsyncExitStack) -> dict[Path, int]:
+        self._create_leftover_file(case.pattern)
+        inodes = {}
+        for path in sorted(self._data_directory.glob(case.pattern)):
+            if path.is_symlink() or not path.is_file():
+                continue
+            with suppress(FileNotFoundError):  # The running node has deleted the file.
+                inode = os.fstat(descriptors.enter_context(path.open("rb")).fileno()).st_ino
+                if case.damage == "fail_reads":
+                    self._fail_reads(path, inode, descriptors)
+                else:
+                    damage_content(path, case.damage, generator)
+                inodes[path] = inode
+        print(f"  damaged {len(inodes)} files")
+        return inodes
+
+    def _fail_reads(self, path: Path, inode: int, descriptors: AsyncExitStack) -> None:
+        """A failed read of a mapped page raises SIGBUS. etcd maps its database, and opens other files for each read."""
+        (marker := self._fault_directory / str(inode)).touch()
+        descriptors.callback(marker.unlink, missing_ok=True)
+        for process in list_group_processes([self.cluster.get_process_id(0)])[0]:
+            with suppress(psutil.NoSuchProcess):
+                if any(mapping.path == str(path) for mapping in process.memory_maps()):
+                    print(f"  SIGBUS to {process.name()}")
+                    process.send_signal(signal.SIGBUS)
+        if "member" in path.relative_to(self._data_directory).parts:
+            make_unreadable(path)  # etcd is linked statically, so LD_PRELOAD does not apply to it.
+
+    async def _inject_fault(self, case: Case, generator: random.Random, descriptors: AsyncExitStack) -> dict[Path, int]:
+        self._check_file_kinds()
+        self._load = asyncio.gather(*(self.pool.sites[name].run_round() for name in "cd"))
+        descriptors.callback(self._load.cancel)
+        while not await self._has_commitment("c"):  # Its upload and its audit follow.
+            await asyncio.sleep(0.01)
+        node_indices = {"none": [], "one": [0], "all": range(self.cluster.node_count)}[case.restarted_nodes]
+        for node_index in node_indices:
+            self.cluster.kill_node(node_index)
+        self._log_offset = self.cluster.get_log_path(0).stat().st_size
+        inodes = await asyncio.to_thread(self._damage_files, case, generator, descriptors)
+        for node_index in node_indices:
+            self.cluster.start_node(node_index)
+        return inodes
+
+    async def _has_commitment(self, site_name: str) -> bool:
+        with suppress(RefusalError):
+            return await self.pool.sites[site_name].pool.get_submission(self._round_number) is not None
+        return False
+
+    async def _fetch_status(self) -> PoolStatus:
+        return await self.pool.administrator.request("GET", STATUS_PATH, PoolStatus)
+
+    async def _run_sites(self) -> list[HistoryEntry]:
+        return [*await asyncio.gather(*(self.pool.sites[name].run_round() for name in "ab")), *await self._load]
+
+    async def _wait_for_refusal(self) -> bool:
+        """Return only once the node has exited with the cause, or its status reports a loss."""
+
+        async def wait_for_loss() -> None:
+            await asyncio.sleep(SINGLE_NODE_TIMEOUT_S)
+            while not (await self._fetch_status()).durability.lost_blob_count:
+                await asyncio.sleep(1)
+
+        await run_until_first(self._wait_for_exit(), wait_for_loss())
+        return False
+
+    async def run_case(self, case: Case, generator: random.Random) -> bool:
+        """A single node that does not recover must exit with the cause, or report lost blobs."""
+
+        async def is_cause_reported() -> bool:
+            if self.cluster.get_process_id(0) is not None:
+                return bool((await self._fetch_status()).durability.lost_blob_count)
+            log = self.cluster.get_log_path(0).read_bytes()[self._log_offset :]
+            assert f"error: {self._data_directory}".encode() in log
+            return True
+
+        if not (is_recovered := await super().run_case(case, generator)):
+            await wait_until(is_cause_reported, SINGLE_NODE_TIMEOUT_S)
+        return is_recovered
 
 
 @pytest.fixture(scope="module")
@@ -261,17 +407,29 @@ def library_path(tmp_path_factory) -> Path:
 async def test_one_damaged_file_changes_no_signed_message(pool_path, library_path, node_count, restarted_nodes):
     generator, pool_indices = random.Random(f"{SEED or 1} {node_count} {restarted_nodes}"), count()
     damages = ("flip_bit", "truncate_file", "fail_reads")
-    pairs = product(FILE_PATTERNS[node_count], damages) if SEED else SHORT_CASES[node_count, restarted_nodes]
-    cases = [Case(*pair, restarted_nodes) for pair in pairs]
+    pairs = product(list_patterns(node_count), damages) if SEED else SHORT_CASES[node_count, restarted_nodes]
+    selection = os.environ.get("COFRAME_DAMAGE_CASES", "") if SEED else ""
+    cases = [Case(*pair, restarted_nodes) for pair in pairs if re.search(selection, " ".join(pair))]
+    failed_cases = []
     generator.shuffle(cases)
     while cases:
         (directory := pool_path / str(next(pool_indices))).mkdir(parents=True)
-        async with SweptPool(directory, node_count, library_path) as pool:
+        async with (LoadedPool if SEED else SweptPool)(directory, node_count, library_path) as pool:
             await pool.start()
             is_recovered = True
             while cases and is_recovered:
                 print(case := cases.pop())
-                is_recovered = await pool.run_case(case, generator)
-            if node_count > 1:
+                try:
+                    is_recovered = await pool.run_case(case, generator)
+                    print("  recovered" if is_recovered else "  refused")
+                except Exception:  # The remaining cases run on a new pool.
+                    if not SEED:
+                        raise
+                    print(f"  failed in {directory}: {traceback.format_exc()}")
+                    failed_cases.append(case)
+                    is_recovered = False
+            if node_count > 1 and is_recovered:
                 await replay_pool(pool.pool.administrator, 1)
-        shutil.rmtree(directory)
+        if case not in failed_cases:
+            shutil.rmtree(directory)
+    assert not failed_cases
