@@ -1,3 +1,4 @@
+from contextlib import nullcontext
 from dataclasses import replace
 
 import numpy as np
@@ -5,7 +6,7 @@ import pytest
 
 from coframe.model.data import EpisodeSource
 from coframe.model.stem import StateMap
-from coframe.model.variety import InsufficientVarietyError, check_variety, measure_variety
+from coframe.model.variety import InsufficientVarietyError, check_camera_variety, check_variety, measure_variety
 from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.simulation.warehouse import Warehouse, create_stem, generate_episodes, generate_mixed_episodes
 
@@ -57,3 +58,16 @@ def test_image_and_state_each_need_variety(frozen_columns, expected):
     features[:, frozen_columns] = features[0, frozen_columns]
     with pytest.raises(InsufficientVarietyError, match=f"distinct {expected} is 1,"):
         check_variety(replace(VARIED, current=features), PUBLIC, stem)
+
+
+@pytest.mark.parametrize("frame_count", [9, 15, 16])
+@pytest.mark.parametrize("uses_thumbnails", [False, True])
+def test_rare_frames_beside_an_idle_frame_count_once(frame_count, uses_thumbnails):
+    generator, indices = np.random.default_rng(0), np.zeros(2000, int)
+    indices[:500] = np.sort(1 + np.arange(500) % (frame_count - 1))
+    with pytest.raises(InsufficientVarietyError, match=f" is {frame_count},") if frame_count < 16 else nullcontext():
+        if uses_thumbnails:
+            check_camera_variety(generator.integers(-99, 99, (16, 1, 256), np.int8)[indices], ["top"], generator)
+        else:
+            features = generator.integers(-2000, 2000, (16, STEM.feature_width), np.int16)
+            check_variety(replace(VARIED, current=features[indices]), PUBLIC)

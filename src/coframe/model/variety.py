@@ -42,8 +42,16 @@ class Variety(NamedTuple):
 
 
 def _compute_effective_count(is_equal: NDArray[np.bool_]) -> float:
-    """Return the largest n such that _VARIED_SHARE of the examples each equal at most 1/n of the examples."""
-    return 1 / float(np.quantile(is_equal.mean(axis=1), _VARIED_SHARE, method="higher"))
+    """Return the largest n such that _VARIED_SHARE of the examples each equal at most 1/n of the examples.
+
+    The number of distinct examples bounds n. Otherwise a rare value would count up to 1 / _VARIED_SHARE times.
+    """
+    distinct_count, is_counted = 0, np.zeros(len(is_equal), bool)
+    for index, row in enumerate(is_equal):
+        if not is_counted[index]:
+            distinct_count += 1
+            is_counted |= row
+    return min(distinct_count, 1 / float(np.quantile(is_equal.mean(axis=1), _VARIED_SHARE, method="higher")))
 
 
 def _count_distinct_rows(rows: Int16Array, squared_radius: float) -> float:
