@@ -1,10 +1,13 @@
 """Every export of a site takes its logged values, and scores them as ``site evaluate`` does."""
 
 import asyncio
+import fcntl
 import json
 import shutil
 import sys
+import threading
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +22,7 @@ from coframe.aggregation.assets import PROBE_COUNT, PoolAssets, encode_assets
 from coframe.aggregation.networks import embed_probes
 from coframe.aggregation.validation import HORIZON
 from coframe.model.data import EpisodeSource
+from coframe.model.formats import ShapeError
 from coframe.model.layout import initialize_weights, split_layers
 from coframe.model.step_table import BATCH_SIZE
 from coframe.model.trainer import train
@@ -27,6 +31,7 @@ from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.errors import CoframeError, IntegrityError
 from coframe.protocol.model_config import Recipe
 from coframe.simulation.warehouse import generate_raw_episodes
+from coframe.site import site_frame
 from coframe.site.evaluation_files import FILE_NAMES, StoredRotation
 from coframe.site.input_layout import INPUT_LAYOUT_FILE_NAME
 from coframe.site.logs import LogOptions, open_logs, read_public_data
@@ -414,3 +419,70 @@ def test_damaged_file_that_defines_the_exports_is_named_until_it_is_deleted(tmp_
             export_tensors(tmp_path, trained_model, data)
     path.unlink()
     assert export_tensors(tmp_path, trained_model, data) == expected
+
+
+async def test_restart_applies_changed_units_to_the_tuned_export_without_a_round(pool, site_directory, tmp_path):
+    def write_settings(name, variant):
+        (site_directory / "site.toml").write_text(
+            f'data = "{variant.write_logs(tmp_path / name)}"\ntuned_export_path = "tuned"\n'
+            f"[logs]\n{variant.options}\n[disclosure]\nmin_transition_count = 0\n"
+        )
+
+    write_settings("before.hdf5", LogVariant(SAME_NAMES, np.eye(3), np.eye(2)))
+    await run_audited_round(pool, site_directory)
+    expected = 0.02 * WorldModel.load(site_directory / "tuned").tensors["stem.action.scale"]
+    write_settings("after.hdf5", LogVariant(SAME_NAMES + '\naction_scale = { "*" = 0.02 }', 50 * np.eye(3), np.eye(2)))
+    content, agent = (site_directory / "tuned").read_bytes(), start_agent(site_directory)
+    try:
+        await wait_until(lambda: agent.done() or (site_directory / "tuned").read_bytes() != content)
+    finally:
+        agent.cancel()
+        await asyncio.wait([agent])
+    assert WorldModel.load(site_directory / "tuned").tensors["stem.action.scale"] == pytest.approx(expected)
+
+
+def test_export_accepts_nan_only_in_an_unused_column(tmp_path, trained_model):
+    write_named_recording(data := tmp_path / "logs", ["x", "unused", "y", "turn"])
+    config, weights, assets = trained_model
+    settings = SiteSettings(data, logs=LogOptions(state="joints", check_ranges=False))
+    with closing(SiteLogs(tmp_path, settings, is_daemon=True)) as logs:
+        layout = logs.resolve_layout(assets.stem)
+    export = build_site_export(tmp_path, settings, config, assets, weights, layout, None, {})
+    (tmp_path / "model").write_bytes(export.content)
+    model = WorldModel.load(tmp_path / "model")
+    latents = model.encode_frames(RAW.frames[0, 0], STATES[0, 0])
+    for value in (np.nan, np.inf):
+        assert np.array_equal(model.predict_step(latents, [1, value, 0, 1]), model.predict_step(latents, [1, 7, 0, 1]))
+        with pytest.raises(ShapeError, match="NaN or infinity"):
+            model.predict_step(latents, [value, 7, 0, 1])
+
+
+def test_concurrent_first_exports_use_one_anchor(tmp_path, trained_model, monkeypatch):
+    """The first export pauses before its write until the second requests the lock or has finished."""
+    model, weights, assets = trained_model
+    is_paused, may_continue = threading.Event(), threading.Event()
+
+    def embed_after_pause(*arguments):
+        if not is_paused.is_set():
+            is_paused.set()
+            may_continue.wait()
+        return embed_probes(*arguments)
+
+    def acquire_lock(*arguments, flock=fcntl.flock):
+        if is_paused.is_set():
+            may_continue.set()
+        flock(*arguments)
+
+    def compute_rotation(export_weights):
+        return site_frame.align_to_site_frame(tmp_path, model, assets, export_weights).rotation
+
+    monkeypatch.setattr(site_frame, "embed_probes", embed_after_pause)
+    monkeypatch.setattr(fcntl, "flock", acquire_lock)
+    with ThreadPoolExecutor(2) as executor:
+        first = executor.submit(compute_rotation, weights)
+        first.add_done_callback(lambda _: is_paused.set())
+        is_paused.wait()
+        second = executor.submit(compute_rotation, other_weights := initialize_weights(model, 2))
+        second.add_done_callback(lambda _: may_continue.set())
+    assert np.array_equal(first.result(), compute_rotation(weights))
+    assert np.array_equal(second.result(), compute_rotation(other_weights))

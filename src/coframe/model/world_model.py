@@ -171,6 +171,8 @@ class WorldModel:
 
     def _project_vectors(self, kind: str, values: NDArray[np.number]) -> Float32Array:
         center, scale = (self.tensors[f"stem.{kind}.{name}"] for name in ("center", "scale"))
+        check_shape(f"{kind}s", values, (*values.shape[:-1], len(center)))
+        values = np.where(scale == 0, 0, values)  # A column that the pool does not use may be NaN or infinite.
         return _apply_weight(quantize_actions(values, center, scale, f"{kind}s"), self._weights[f"stem.{kind}.weight"])
 
     def _round_values(self, values: Float32Array, limit: float) -> Float32Array:

@@ -129,6 +129,7 @@ class SiteAgent:
         self._remaining_round_count = round_count
         self._exported_revision: int | None = None
         self._scored_revision: int | None = None
+        self._needs_tuning = settings.tuned_export_path is not None  # The file may be of other settings or logs.
         self._export_writer = ExportWriter(directory, settings)
         self._revision_jobs = RevisionJobs(self._update_export)
         self._error_delay_s = MIN_ERROR_DELAY_S
@@ -341,7 +342,7 @@ class SiteAgent:
         # A skipped round downloads no weights. Before a round has ended, the stored head may be obsolete.
         if site.weights.digest != head.weights.digest and not (needs_export and self._has_ended_round):
             return
-        needs_jobs = self._has_ended_round and head.number != self._scored_revision
+        needs_jobs = head.number != self._scored_revision if self._has_ended_round else self._needs_tuning
         with self._record_failure(NoticeKind.EXPORT, "the newest revision was not exported or scored"):
             if not (needs_export or needs_jobs):
                 await self._export_writer.update_export()  # Training can have fitted the first rotation.
@@ -373,5 +374,9 @@ class SiteAgent:
             may_report = False
         model = replace(model, on_step=contributor.gate.wait_while_suspended)
         pool_key = site.pool.credentials.identity.public_key
-        self._revision_jobs.submit_revision(model, pool_key, hash_message(head), may_report)
-        self._scored_revision = head.number
+        if self._has_ended_round:
+            self._revision_jobs.submit_revision(model, pool_key, hash_message(head), may_report)
+            self._scored_revision = head.number
+        else:
+            self._revision_jobs.submit_tuning(model, pool_key, hash_message(head))
+            self._needs_tuning = False

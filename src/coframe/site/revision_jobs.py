@@ -49,6 +49,9 @@ class RevisionJobs:
     def submit_revision(self, model: SiteModel, pool_key: str, revision_hash: str, may_report: bool) -> None:
         """``model.weights`` must not change afterwards. ``may_report`` is false while the site declines rounds."""
         self._scoring.submit_job(partial(self._score_revision, model, may_report))
+        self.submit_tuning(model, pool_key, revision_hash)
+
+    def submit_tuning(self, model: SiteModel, pool_key: str, revision_hash: str) -> None:
         if (path := model.settings.tuned_export_path) is not None:
             self._tuning.submit_job(partial(asyncio.to_thread, _export_tuned, model, pool_key, revision_hash, path))
 

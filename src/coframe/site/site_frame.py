@@ -1,5 +1,6 @@
 """A fixed latent frame for one site. The pool's shared frame wanders from revision to revision."""
 
+import fcntl
 import json
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +22,7 @@ from coframe.protocol.releases import UPGRADE_ADVICE
 from coframe.storage.files import write_file_atomically
 
 ANCHOR_FILE_NAME = "frame-anchor.safetensors"
+_LOCK_FILE_NAME = ".coframe-frame-anchor.lock"
 _VERSION = 1
 
 
@@ -66,7 +68,10 @@ def align_to_site_frame(
     """
     path, layers = directory / ANCHOR_FILE_NAME, split_layers(model, weights)
     if not path.exists():
-        _save_anchor(path, assets.probes, embed_probes(model, assets.probes, layers))
+        with (directory / _LOCK_FILE_NAME).open("a") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)  # Training, each export and a command can all be the first.
+            if not path.exists():
+                _save_anchor(path, assets.probes, embed_probes(model, assets.probes, layers))
     probes, reference = _load_anchor(path)
     # An upgrade can add zero features, and ``weights`` can be from before or after it.
     probes = np.pad(probes, [(0, 0), (0, model.feature_width)])[:, : model.feature_width].copy()
