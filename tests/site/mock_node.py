@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 from msgspec.structs import replace
 
-from coframe.protocol.api import JoinRequest, RosterEntry, RoundStatus
+from coframe.protocol.api import JoinRequest, NextRound, RosterEntry, RoundStatus
 from coframe.protocol.authorization import verify_authorization
 from coframe.protocol.encoding import decode_message, encode_message, hash_bytes, hash_message
 from coframe.protocol.error_reports import ErrorReport
@@ -73,7 +73,7 @@ class MockNode:
                 web.get("/v1/head", self._get_head),
                 web.get("/v1/node-urls", self._get_node_urls),
                 web.get("/v1/time", self._get_time),
-                web.get("/v1/next-round", self._refuse_endpoint),
+                web.get("/v1/next-round", self._get_next_round),
                 web.get("/v1/revisions", self._list_revisions),
                 web.post("/v1/rounds/{round}/commitment", self._pin_commitment),
                 web.put("/v1/rounds/{round}/payload", self._receive_payload),
@@ -178,6 +178,11 @@ class MockNode:
 
     async def _refuse_endpoint(self, _: web.Request) -> web.Response:
         return build_reply(Refusal(Reason.NOT_FOUND, "there is no endpoint"), 404)
+
+    async def _get_next_round(self, request: web.Request) -> web.Response:
+        if (config := self.pool.next_config) is None:
+            return await self._refuse_endpoint(request)
+        return build_reply(NextRound(self.pool.add_blob(encode_message(config)), config.rounds.quorum))
 
     async def _get_time(self, _: web.Request) -> web.Response:
         return build_reply(get_unix_time_ms())

@@ -54,6 +54,7 @@ class MockPool:
     def __init__(self, config: PoolConfig, assets: bytes, weights: np.ndarray, roster: Roster) -> None:
         self.key = SigningKey(bytes(32))
         self.config = config
+        self.next_config: PoolConfig | None = None  # None imitates nodes without /v1/next-round.
         self.roster = roster
         self.blobs: dict[str, bytes] = {}
         self.records: list[RoundRecord] = []

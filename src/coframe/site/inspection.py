@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from coframe.aggregation.payload import get_delta_offset
 from coframe.audit.disclosure import DisclosureError, describe_disclosure
@@ -15,10 +16,11 @@ from coframe.model.frame_encoder import EncoderError
 from coframe.model.layout import LATENT_WIDTH, get_parameter_count
 from coframe.model.stem import Stem
 from coframe.model.step_table import BATCH_SIZE
-from coframe.protocol.api import DeltaReader
+from coframe.protocol.api import DeltaReader, RoundStatus
 from coframe.protocol.audit_policy import EXCHANGE_COUNT
 from coframe.protocol.error_reports import MAX_REPORT_SIZE, MAX_SCORE_COUNT
 from coframe.protocol.errors import CoframeError
+from coframe.protocol.pool_config import PoolConfig
 from coframe.protocol.rounds import Commitment, derive_trace_context
 from coframe.site.contributor import TrainingJob
 from coframe.site.disclosure_policy import (
@@ -28,7 +30,8 @@ from coframe.site.disclosure_policy import (
     get_required_transition_count,
 )
 from coframe.site.log_contributor import LogContributor
-from coframe.site.logs import LogError
+from coframe.site.logs import LogError, LogSource
+from coframe.site.logs.episode_keys import compute_prefix_key
 from coframe.site.payload_file import PAYLOAD_FILE_NAME
 from coframe.site.pool_cache import PoolCache, RoundTerms
 from coframe.site.settings import SiteSettings, pin_disclosure_policy
@@ -80,6 +83,32 @@ def describe_revision_disclosure(quorum: int) -> str:
     )
 
 
+def estimate_distinct_transitions(source: LogSource, config: PoolConfig, policy: DisclosurePolicy) -> int:
+    """Return ``source.transition_count`` without the share of the episodes that are copies.
+
+    It decodes two frames of each episode, and stops at the count that ``policy`` requires. A round compares all
+    transitions, and can find fewer.
+    """
+    required_count = get_required_transition_count(policy, config.recipe.local_steps * BATCH_SIZE)
+    episodes, frame_counts = source.logs.episodes, dict[int, int]()
+    total_frame_count, distinct_frame_count, transition_count = max(1, int(episodes.frame_counts.sum())), 0, 0
+    for index, frame_count in enumerate(episodes.frame_counts.tolist()):
+        if transition_count >= required_count:
+            break
+        distinct_frame_count += frame_count
+        if not isinstance(key := compute_prefix_key(episodes[index : index + 1]), LogError):
+            repeated_count, frame_counts[key] = sorted((frame_counts.get(key, 0), frame_count))
+            distinct_frame_count -= repeated_count
+        transition_count = source.transition_count * distinct_frame_count // total_frame_count
+    return transition_count
+
+
+async def _get_open_terms(pool: PoolClient, cache: PoolCache, status: RoundStatus) -> RoundTerms | None:
+    if status.record is None or status.phase != "open":
+        return None
+    return RoundTerms(await cache.get_config(pool, status.record.message.config), status.record.message.quorum)
+
+
 def _find_exceeded_limit(
     directory: Path, settings: SiteSettings, policy: DisclosurePolicy, terms: RoundTerms, stem: Stem
 ) -> str | None:
@@ -88,7 +117,8 @@ def _find_exceeded_limit(
         check_submission_rate(read_state(directory).commitment_times_ms, settings.max_submissions_per_day)
         if settings.data is not None:
             with closing(SiteLogs(directory, settings, round_config=terms.config)) as logs:
-                check_submission(terms.config, terms.quorum, logs.select_stem(stem).transition_count, policy)
+                transition_count = estimate_distinct_transitions(logs.select_stem(stem), terms.config, policy)
+            check_submission(terms.config, terms.quorum, transition_count, policy)
     except (DisclosureError, LogError, EncoderError) as error:
         return str(error)
     return None
@@ -99,8 +129,7 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
     cache, status = PoolCache(), await pool.get_round()
     terms = await cache.get_next_terms(pool)
     policy = pin_disclosure_policy(directory, settings.disclosure, terms)
-    if status.record is not None and status.phase == "open":
-        terms = RoundTerms(await cache.get_config(pool, status.record.message.config), status.record.message.quorum)
+    terms = await _get_open_terms(pool, cache, status) or terms
     config, quorum = terms.config, terms.quorum
     bounds = get_round_format(config.version).compute_audit_bounds(config)
     parameter_count = get_parameter_count(config.model)
@@ -159,15 +188,20 @@ async def build_disclosure_report(pool: PoolClient, directory: Path, settings: S
 async def write_sample_submission(
     pool: PoolClient, directory: Path, settings: SiteSettings, output_directory: Path
 ) -> list[Path]:
-    """Train as in the newest round, answer random challenges, and write the bytes that would be sent."""
+    """Train as in the open or next round, answer random challenges, and write the bytes that would be sent."""
     names = PAYLOAD_FILE_NAME, *(f"answer-{index}.bin" for index in range(EXCHANGE_COUNT))
     paths = [output_directory / name for name in names]
     if existing_path := next((path for path in paths if path.exists()), None):
         raise CoframeError(f"{existing_path} exists; delete it or choose another --output-directory")
-    cache = PoolCache()
-    config, record = await cache.get_current_config(pool)
-    if record is None:
+    cache, status = PoolCache(), await pool.get_round()
+    if status.record is None:
         raise CoframeError("the pool has not opened a round yet, so there are no base weights to train from")
+    config = (await _get_open_terms(pool, cache, status) or await cache.get_next_terms(pool)).config
+    record, weights_size = replace(status.record.message, version=config.version), 4 * get_parameter_count(config.model)
+    if status.phase != "open" and (head := (await pool.get_head()).message).weights.size == weights_size:
+        record = replace(record, base_revision=head.number, base_weights=head.weights)
+    if record.base_weights.size != weights_size:
+        raise CoframeError("the next round has another model, so there are no base weights until it opens")
     assets = await cache.get_assets(pool, config.assets)
     weights = np.frombuffer(await pool.download_blob(record.base_weights), np.int32)
     context = derive_trace_context(record, pool.credentials.name)

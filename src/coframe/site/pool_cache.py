@@ -36,6 +36,16 @@ class _Entry:
     value: Any = None
 
 
+async def _fetch_next_round(pool: PoolClient) -> NextRound | None:
+    """Return None if the node has no such endpoint."""
+    try:
+        return await pool.request("GET", "/v1/next-round", NextRound)
+    except RefusalError as error:
+        if error.reason != Reason.NOT_FOUND:
+            raise
+        return None
+
+
 class PoolCache:
     def __init__(self) -> None:
         self._entries: OrderedDict[str, _Entry] = OrderedDict()
@@ -56,11 +66,20 @@ class PoolCache:
         return await self._get_value(pool, blob, decode_config)
 
     async def get_current_config(self, pool: PoolClient) -> tuple[PoolConfig, RoundRecord | None]:
-        """Return the configuration of the newest round and its record, or the genesis's before the first round."""
+        """Return the configuration of the newest round and its record, or the genesis's before the first round.
+
+        If a restore has lost that configuration, return the next round's.
+        """
         signed = (await pool.get_round()).record
         record = None if signed is None else signed.message
         blob = (await pool.get_head()).message.config if record is None else record.config
-        return await self.get_config(pool, blob), record
+        try:
+            return await self.get_config(pool, blob), record
+        except RefusalError as error:
+            is_lost = error.reason in (Reason.NOT_FOUND, Reason.FORBIDDEN)
+            if not is_lost or (following := await _fetch_next_round(pool)) is None:
+                raise
+        return await self.get_config(pool, following.config), record
 
     async def get_revision_config(self, pool: PoolClient, revision: Revision) -> PoolConfig:
         """Return a configuration with the model and the assets of ``revision``, whose own a restore may have lost."""
@@ -76,11 +95,7 @@ class PoolCache:
 
     async def get_next_terms(self, pool: PoolClient) -> RoundTerms:
         """Return the terms of the next round. A node of release 0.3.0 tells only those of the newest round."""
-        try:
-            following = await pool.request("GET", "/v1/next-round", NextRound)
-        except RefusalError as error:
-            if error.reason != Reason.NOT_FOUND:
-                raise
+        if (following := await _fetch_next_round(pool)) is None:
             config, record = await self.get_current_config(pool)
             return RoundTerms(config, (record or config.rounds).quorum, record is not None)
         return RoundTerms(await self.get_config(pool, following.config), following.quorum)

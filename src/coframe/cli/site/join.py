@@ -30,7 +30,7 @@ from coframe.site.disclosure_policy import (
 )
 from coframe.site.encoder_process import isolate_encoder
 from coframe.site.enrollment import join_pool
-from coframe.site.inspection import describe_revision_disclosure
+from coframe.site.inspection import describe_revision_disclosure, estimate_distinct_transitions
 from coframe.site.invitations import load_invitation
 from coframe.site.logs import LogError, LogOptions, Logs, LogSource
 from coframe.site.network_settings import SETTINGS_FILE_NAME, NetworkSettings
@@ -57,12 +57,13 @@ async def _match_pool_inputs(pool: PoolClient, config: PoolConfig, logs: Logs, p
         if stem.encoder is not None:
             click.echo(f"The pool's pretrained encoder runs on {stem.encoder.model.load()}.", err=True)
         source = await asyncio.to_thread(LogSource, logs, stem)
+        transition_count = await asyncio.to_thread(estimate_distinct_transitions, source, config, policy)
     except (LogError, EncoderError) as error:
         raise LogError(f"{error}\nTo continue, repeat the command with the same invitation and directory.") from error
     for note in source.logs.findings.summarize() + source.adjustments:
         click.echo(f"Logs: {note}", err=True)
     with _warn_of_declined_rounds():
-        check_transition_count(source.transition_count, config.recipe.local_steps * BATCH_SIZE, policy)
+        check_transition_count(transition_count, config.recipe.local_steps * BATCH_SIZE, policy)
     return source.logs.options
 
 
