@@ -37,7 +37,6 @@ def test_unknown_state_alert_does_not_fire_for_a_healthy_pool():
     assert not evaluate_unknown_state_alert(render_metrics({}, HEALTH, STATUS, []))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lost-report-hides-status.md")
 async def test_refused_list_of_members_names_the_lost_report_and_the_remedy():
     read_report = AsyncMock(side_effect=RefusalError(Reason.NOT_FOUND, "no such blob"))
     context = Mock(records=Mock(get_standings=read_report, get_latest_report=read_report))

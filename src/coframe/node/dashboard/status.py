@@ -76,7 +76,13 @@ async def read_round_activity(context: ApiContext, site: str | None = None) -> R
 
 async def read_members(context: ApiContext) -> list[MemberStatus]:
     state = context.view.state
-    return await _describe_members(context, await context.records.get_standings(state), state)
+    report = await _find_latest_report(context, state)
+    if report is None and state.result is not None:
+        raise RefusalError(
+            Reason.NOT_FOUND,
+            f"the report of round {state.ended_round_number} is lost, so the suspensions are unknown: restore a backup",
+        )
+    return await _describe_members(context, report.standings if report else {}, state)
 
 
 async def _describe_members(
