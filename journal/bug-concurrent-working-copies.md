@@ -6,7 +6,10 @@
 
 **Cause.** The check counts one working copy, and a node cannot delete that of an unfinished upload. Once those fill its disk it takes no shard, so the other two store full copies, and run out of room as well.
 
-**Open.** No fix was built. Two were rejected on paper:
+**A fix that failed.** In [a patch](../experiments/displaced_uploads.patch), a piece that does not fit deletes unfinished uploads. No write is then degraded, and in its test every retry fits. But overlapping uploads
+are still refused, and a displaced site loses bytes that count toward its upload limit, so it was not kept.
+
+**Open.** Two more were rejected on paper:
 
 - Counting a working copy for each site triples the room that a round needs on 3 nodes. That stops pools whose uploads are fast, and so fit today.
 - Admitting only as many unfinished uploads as fit needs an account of the round's remaining shards across the API workers. One stalled site would then keep all others from that node.

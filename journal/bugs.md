@@ -62,8 +62,15 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-f lead: bundle | fixed | [bundle-blobs-not-durable](bug-bundle-blobs-not-durable.md) | `administration/test_replay.py` |
 | clients-f lead: held-out sides | fixed | [grown-episode-changes-side](bug-grown-episode-changes-side.md) | `logs/test_changed_logs.py` |
 | clients-f lead: split bags | fixed | [joined-bag-changes-side](bug-joined-bag-changes-side.md) | `logs/test_changed_logs.py` |
+| clients-g 1 | fixed | [rename-skips-other-spelling](bug-rename-skips-other-spelling.md) | `logs/test_column_identity.py` |
+| clients-g 3 | fixed | [small-data-set-replaces-inputs](bug-small-data-set-replaces-inputs.md) | `logs/test_column_identity.py` |
 | clients-g 4 | fixed | [open-report-shows-standings](bug-open-report-shows-standings.md) | `administration/test_open_reports.py` |
+| clients-g 5 | fixed | [absent-episode-causes-no-rescan](bug-absent-episode-causes-no-rescan.md) | `logs/test_changed_logs.py` |
+| clients-g 6 | fixed | [stream-timeout-changes-sides](bug-stream-timeout-changes-sides.md) | `logs/test_changed_logs.py` |
+| clients-g 7 | fixed | [unused-joint-drops-frames](bug-unused-joint-drops-frames.md) | `logs/test_optional_columns.py` |
+| clients-g 8 | fixed | [wider-unnamed-action-accepted](bug-wider-unnamed-action-accepted.md) | `logs/test_column_identity.py` |
 | clients-g 12 | fixed | [optional-reply-ends-site](bug-optional-reply-ends-site.md) | `protocol/test_tolerant_decoding.py` |
+| clients-g 13 | fixed | [unit-cache-outlives-column-names](bug-unit-cache-outlives-column-names.md) | `logs/test_column_identity.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -198,6 +205,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | H.264 in AVI | fixed | [h264-b-frames-in-avi](bug-h264-b-frames-in-avi.md) | `logs/test_lerobot_alignment.py` |
 | HDF5 attributes of linked sources | fixed | [hdf5-source-attributes](bug-hdf5-source-attributes.md) | `logs/test_hdf5_links.py` |
 | intermittent test of slow nodes | fixed | [stale-slow-node-listing](bug-stale-slow-node-listing.md) | `storage/blobs/test_peer_health.py` |
+| intermittent test of the download | fixed | [download-timeout-overflow](bug-download-timeout-overflow.md) | `logs/test_encoder_download.py` |
 | lead: `whitening` and `validation_limit` | no bug | [whitening-refuses-small-site](bug-whitening-refuses-small-site.md) | None |
 | lead: a bad read-back deletes an archive object | fixed | [archive-object-deleted](bug-archive-object-deleted.md) | `storage/blobs/test_archive_faults.py` |
 | lead: a pending revert's weights | fixed | [archive-reads-fill-disks](bug-archive-reads-fill-disks.md) | `storage/blobs/test_archive_faults.py` |
@@ -228,6 +236,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | logs review 6 | open in part | [renumbered-copy-trained-after-upgrade](bug-renumbered-copy-trained-after-upgrade.md) | `logs/test_reencoded_copies.py` |
 | logs review 7 | fixed | [fast-start-omitted-from-frame-rate](bug-fast-start-omitted-from-frame-rate.md) | `logs/test_frame_bursts.py` |
 | logs review 8 | fixed | [idle-episodes-count-as-other-unit](bug-idle-episodes-count-as-other-unit.md) | `logs/test_rescanned_logs.py` |
+| logs review 9 | fixed | [idle-episodes-confirm-unit](bug-idle-episodes-confirm-unit.md) | `logs/test_rescanned_logs.py` |
 | logs review lead: frame rate | fixed | [recorder-stalls-raise-frame-rate](bug-recorder-stalls-raise-frame-rate.md) | `logs/test_frame_bursts.py` |
 | marker review 1 | fixed | [expired-marker-stops-eviction](bug-expired-marker-stops-eviction.md) | `storage/blobs/test_archive_markers.py` |
 | marker review 2 | fixed | [hung-uploads-delay-repair](bug-hung-uploads-delay-repair.md) | `storage/blobs/test_archive_faults.py` |

@@ -12,6 +12,7 @@ from coframe.model.frame_encoder import INSTALLATION_ADVICE, EncoderError, Frame
 from coframe.protocol.encoding import hash_bytes
 from coframe.storage.output_files import check_output_file, write_output_file
 
+MAX_METADATA_TIMEOUT_S = 86_400  # The hub's client passes it to epoll, which refuses more than 24 days.
 # Variants such as resnet50d and resnext50 have other layers under the same names.
 _ARCHITECTURES = tuple(f"resnet{depth}" for depth in (18, 34, 50, 101, 152))
 
@@ -27,10 +28,11 @@ class _TimmConfig(msgspec.Struct):
 
 
 def _read_model_file(model: str, name: str) -> bytes:
-    from huggingface_hub import hf_hub_download
+    from huggingface_hub import constants, hf_hub_download
 
     if Path(model).is_dir():
         return Path(model, name).read_bytes()
+    constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, MAX_METADATA_TIMEOUT_S)
     try:
         return Path(hf_hub_download(model, name)).read_bytes()
     except Exception as error:  # The client passes on the errors of its HTTP library.
