@@ -7,3 +7,5 @@
 - **Not chosen:** one lock for all three operations, because a write to a frozen file system would then block the listings too.
 - **Test:** `tests/storage/blobs/test_peer_health.py`.
 - **Cost:** another process's verdict can be seen one listing later.
+- **A regression of that fix,** found by a model reading it and shown only in that test file: an election took the existing markers from a listing that could now be discarded.
+  The marker of an earlier core worker then kept a healthy node out of the writes until the next election. An election now lists its markers itself.

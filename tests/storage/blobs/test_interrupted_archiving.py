@@ -1,12 +1,16 @@
-"""Uploads to an archive directory that are not yet durable, fail, or are killed."""
+"""Transfers to and from an archive directory that are not yet durable, fail, or are killed."""
 
 import asyncio
 import errno
 import os
+from unittest.mock import AsyncMock, Mock
+
+import pytest
 
 from coframe.storage.blobs import archive as archive_module
-from coframe.storage.blobs.archive import DirectoryArchive, format_key
+from coframe.storage.blobs.archive import ArchiveUnavailableError, DirectoryArchive, format_key
 from coframe.storage.blobs.directory import PieceDirectory
+from tests.storage.blobs.store_cluster import create_blob, flip_byte
 from tests.storage.blobs.test_archive_faults import SIZE, root, start_pool
 
 __all__ = ["root"]
@@ -50,3 +54,46 @@ async def test_retention_deletes_the_temporary_file_of_a_killed_upload(start_clu
     for _ in range(3):
         await pool.end_round()
     assert list(path.parent.iterdir()) == []
+
+
+@pytest.mark.parametrize("name_format", ["{}", ".{}.0000000000000000.tmp"])
+async def test_retention_deletes_the_trial_object_of_a_killed_node(start_cluster, root, name_format):
+    pool = await start_pool(start_cluster, root, node_count=1, retention_round_count=2)
+    blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    (directory := root / "v1/0/submission").mkdir(parents=True)
+    (directory / name_format.format(blob.digest)).write_bytes(pool.contents[blob])
+    for _ in range(3):
+        await pool.end_round()
+    assert list(directory.iterdir()) == []
+
+
+async def test_corrupt_object_is_replaced_without_the_permission_to_delete(start_cluster, root, monkeypatch):
+    pool = await start_pool(start_cluster, root, node_count=1, local_round_count=1)
+    blob = await pool.save_blob(SIZE)
+    await pool.end_round()
+    flip_byte(root / format_key(blob), 0)
+    monkeypatch.setattr(DirectoryArchive, "delete_blob", AsyncMock(side_effect=ArchiveUnavailableError("403")))
+    await pool.save_blob(SIZE)
+    await pool.end_round()
+    assert {blob: (root / format_key(blob)).read_bytes() for blob in pool.contents} == pool.contents
+
+
+@pytest.mark.parametrize("fault", ["outage", "ended outage", "bad sector"])
+async def test_read_error_counts_as_damage_only_if_the_file_system_answers(root, monkeypatch, fault):
+    archive, (blob, data), read_vectors = DirectoryArchive(root), create_blob(SIZE), os.preadv
+    await archive.write_blob(blob, memoryview(data))
+    error = OSError(errno.EIO, os.strerror(errno.EIO))
+
+    def fail_read(*_):
+        if fault == "ended outage":
+            monkeypatch.setattr(os, "preadv", read_vectors)
+        raise error
+
+    monkeypatch.setattr(os, "preadv", fail_read)
+    if fault == "outage":
+        monkeypatch.setattr(os, "statvfs", Mock(side_effect=error))
+        with pytest.raises(ArchiveUnavailableError):
+            await archive.read_blob(blob)
+    else:
+        assert await archive.read_blob(blob) == (None if fault == "bad sector" else data)

@@ -78,3 +78,15 @@ async def test_pending_marker_does_not_undo_a_recovery(health, operations):
     await recovery
     await health.refresh_slow_nodes()
     assert health.get_slow_nodes() == {1}
+
+
+async def test_election_during_another_change_removes_the_marker_of_an_earlier_process(health, operations, tmp_path):
+    await PeerHealth(tmp_path, 0).set_elected_nodes({3})
+    operations.delay_next("result")
+    election = asyncio.create_task(health.set_elected_nodes(set()))
+    await run_ready_tasks()
+    await health.mark_recovered(1)
+    await operations.finish()
+    await election
+    await health.refresh_slow_nodes()
+    assert health.elected_nodes == set()

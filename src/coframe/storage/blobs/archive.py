@@ -1,6 +1,7 @@
 """The archive: whole blobs in an S3-compatible bucket or a shared directory, under ``v1/ROUND/KIND/DIGEST``."""
 
 import asyncio
+import os
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator
@@ -30,6 +31,7 @@ CALL_TIMEOUT_S = 10.0  # For one page of a listing. A transfer has in addition i
 MIN_BYTES_PER_S = 175_000
 DIRECTORY_THREAD_COUNT = 16
 LISTING_PAGE_SIZE = 100
+READ_ATTEMPT_COUNT = 2  # An outage can end between a failed read and the check of the file system.
 
 Result = TypeVar("Result")
 
@@ -205,11 +207,16 @@ class DirectoryArchive(Archive):
 
     def _read_file(self, key: str, size: int) -> memoryview | None:
         data = allocate_buffer(size)
-        try:
-            read_range(self._root / key, 0, data, is_direct=True)
-        except (FileNotFoundError, IntegrityError):  # The latter for a bad sector.
-            return None
-        return data
+        for _ in range(READ_ATTEMPT_COUNT):
+            try:
+                read_range(self._root / key, 0, data, is_direct=True)
+                return data
+            except FileNotFoundError:
+                break
+            except IntegrityError:
+                # EIO is a bad sector, or the timeout of a soft NFS mount. Unlike stat, statvfs always asks the server.
+                os.statvfs(self._root / VERSION_DIRECTORY_NAME)
+        return None
 
 
 def _list_paths(directory: Path) -> list[Path]:

@@ -3,7 +3,7 @@
 import re
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from coframe.protocol.blobs import BlobKind, BlobRef
 from coframe.protocol.errors import RefusalError, UnavailableError
@@ -20,6 +20,10 @@ TAKEOVER_DELAY_S = 30.0
 
 class _ReadBackError(UnavailableError):
     pass
+
+
+def _build_trial_blob(blob: BlobRef) -> BlobRef:
+    return BlobRef(blob.kind, 0, blob.digest, blob.size)
 
 
 class Archiver:
@@ -81,6 +85,10 @@ class Archiver:
         await run_disk_task(self._store.directory.delete_piece, piece)
 
     async def delete_blobs(self, round_number: int, blobs: set[BlobRef]) -> None:
+        await self._delete_objects(0, set(map(_build_trial_blob, blobs)))  # A killed node leaves its trial object.
+        await self._delete_objects(round_number, blobs)
+
+    async def _delete_objects(self, round_number: int, blobs: set[BlobRef]) -> None:
         keys = await self._archive.list_keys(round_number) if blobs else set()
         for blob in blobs:
             if format_key(blob) in keys:
@@ -107,11 +115,12 @@ class Archiver:
         async with self._throttle.yield_to_traffic():
             data = await self._store.read_blob(blob)
             if self._has_failed_read:  # Before it overwrites an object, the node proves itself on a key of round 0.
-                trial = BlobRef(blob.kind, 0, blob.digest, blob.size)
+                trial = _build_trial_blob(blob)
                 try:
                     await self._write_and_read_back(trial, data)
                 finally:
-                    await self._archive.delete_blob(trial)
+                    with suppress(RefusalError):  # Without retention, the archive's keys need no permission to delete.
+                        await self._archive.delete_blob(trial)
                 self._has_failed_read = False
             try:
                 await self._write_and_read_back(blob, data)

@@ -79,14 +79,13 @@ class PeerHealth:
 
     async def set_elected_nodes(self, node_indices: Collection[int]) -> None:
         """Only the core worker calls it. Raises ``RefusalError`` if the disk fails."""
-        await self.refresh_slow_nodes()
-        for node_index in self.elected_nodes.difference(node_indices):
+        marked_nodes = await run_compute_task(_read_markers, self._elected_directory)  # A refresh can be discarded.
+        for node_index in marked_nodes.difference(node_indices):
             await run_compute_task((self._elected_directory / str(node_index)).unlink, True)
-        for node_index in set(node_indices) - self.elected_nodes:
+        for node_index in set(node_indices) - marked_nodes:
             await run_compute_task(_create_marker, self._elected_directory, node_index)
-        if self.elected_nodes != frozenset(node_indices):
-            self.elected_nodes = frozenset(node_indices)
-            self._change_count += 1
+        self.elected_nodes = frozenset(node_indices)
+        self._change_count += 1
 
     def mark_slow(self, node_index: int) -> None:
         if node_index not in self.get_suspected_nodes():
