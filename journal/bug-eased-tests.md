@@ -77,3 +77,7 @@ A model that had written neither commit compared `7ee1b67` and `f295ed3` with th
 | `version1/test_forgers.py` | It has the 33 forgeries from before `3755887`, with the same arguments, expected checks, model, 6 steps and seeds. The honest transcript is new. |
 | The gain in two rounds | The workload and both assertions equal those before `066a940`. The expected failure would also hide a refused delta, but `test_rotated_sites_improve_the_model` requires all four in each round. |
 | `test_restarted_site_passes_the_audit_with_two_files_damaged` | Its `flip` case is the original, which must now pass. The expected failure with two deleted files is new. |
+
+`c47b852` changes the promise check's rule for the best revision after a skipped revert. A model that did not write it found it right by [format 4](../docs/formats/version-4.md#reverts-and-ages), and as strict.
+Both rules admit exactly one revision: the old one the revert's target, and the new one the previous report's best revision, which the check does not take from the pool's `before_revert`.
+On constructed reports, it refused the target and a third revision in format 4, and still required the target in format 3.

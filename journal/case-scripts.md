@@ -86,4 +86,11 @@ The campaign `fault_campaign.py` needs one change in `check_history.py`: check N
 ## Second reading
 
 A model that did not write the copies compared each with its original, and found no final check changed. Two were weaker: cluster 5 ran no round and accepted a shorter chain,
-and configurations 1 audited only the first weights. Their second versions have had no second reader. The copy of scale 4 would also pass for a wrong archive path, and that of guards 9 has longer setup timeouts, so only its original's rerun counts.
+and configurations 1 audited only the first weights. The copy of scale 4 would also pass for a wrong archive path, and that of guards 9 has longer setup timeouts, so only its original's rerun counts.
+
+Another model, which wrote neither, read the two second versions without running them, and found both as strict as their originals.
+
+- **Configurations 1:** the sites, the four rounds and the final check are unchanged, and the original already accepts a refusal by `pool init`. The quorum of 2 hides no audit: each of the three sites needs a verdict in each round,
+  and a failed audit takes precedence over `validation_limit`. It does not test an existing pool that has `motion` without `whitening`.
+- **Cluster 5:** the faults and their order are the same, and node 2 stays down. The final check is stricter, because a shorter chain fails too. The sites that hold the lost rounds start only after both `resume` and `reconcile` have failed,
+  so a pool that continued without them would fork and fail the check.
