@@ -9,7 +9,7 @@ from coframe.protocol.model_config import MODEL_PRESETS
 from coframe.site.logs import LogError, LogOptions, MismatchError, match_logs, open_logs, read_public_data
 from coframe.site.settings import SiteSettings
 from coframe.site.site_logs import open_site_logs
-from tests.logs.test_mixed_logs import match_site_logs
+from tests.logs.test_mixed_logs import match_site_logs, write_bag
 from tests.logs.test_rescanned_logs import build_export_stem
 from tests.logs.writers import write_lerobot_episodes
 
@@ -145,3 +145,30 @@ def test_kept_camera_does_not_permute_the_action_of_a_pool_without_a_specificati
     write_data_set(tmp_path / "logs/calibration", ("tilt", "pan"))
     write_data_set(tmp_path / "logs/sorting", episode_count=3, camera="wrist")
     assert build_export_stem(tmp_path, stem)[1] == ("pan", "tilt")
+
+
+def test_rename_does_not_shift_columns_that_have_the_new_names_in_another_spelling(tmp_path):
+    write_data_set(tmp_path, names := ("joint_0.pos", "joint_1.pos", "joint_2.pos"), factors=(1, 1, 1))
+    rename = {"joint3": "joint_2", "joint2": "joint_1", "joint1": "joint_0"}
+    assert open_logs(tmp_path, LogOptions(rename=rename)).actions.names == names
+
+
+@pytest.mark.parametrize("name", ["calibration", "test"])
+def test_one_bag_with_another_action_topic_does_not_replace_the_topic_of_most_bags(tmp_path, name):
+    for other_name in ("picking", "sorting"):
+        write_bag(tmp_path, other_name)
+    write_bag(tmp_path, name, topics=("/leader/commands",))
+    logs = open_logs(tmp_path)
+    assert (logs.episode_count, logs.actions.keys) == (2, ("/arm/commands",))
+
+
+def test_recordings_with_the_camera_of_the_pool_replace_that_of_a_site_only_if_they_are_not_fewer(tmp_path):
+    stem = fit_stem(tmp_path / "public")
+    for name, episode_count, camera, expected_camera in (
+        ("picking", 2, "cam_high", "cam_high"),
+        ("calibration", 1, "top", "cam_high"),
+        ("sorting", 1, "top", "top"),
+        ("stacking", 3, "cam_high", "top"),
+    ):
+        write_data_set(tmp_path / "logs" / name, episode_count=episode_count, camera=camera)
+        assert build_export_stem(tmp_path, stem)[0].inputs.cameras == (f"observation.images.{expected_camera}",)

@@ -2,7 +2,7 @@
 
 import importlib
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -25,6 +25,7 @@ from coframe.site.logs.naming import (
     format_names,
     format_rename_advice,
     has_expected_columns,
+    has_several_cameras,
     is_equivalent_camera,
     is_renamed_to,
     list_camera_words,
@@ -197,7 +198,7 @@ def _get_format_family(recording: Recording) -> str:
 
 
 def _has_several_cameras(recording: Recording) -> bool:
-    return sum("depth" not in split_words(camera) for camera in recording.available_cameras) > 1
+    return has_several_cameras(recording.available_cameras)
 
 
 def _have_equal_keys(first: Sequence[str], second: Sequence[str]) -> bool:
@@ -324,6 +325,14 @@ class _IndexBuilder:
                 frozenset(map(normalize_name, item.names)) for item in (recording.actions, recording.states)
             )
 
+        def get_action_counts(recording: Recording) -> Counter[object]:
+            return action_counts[get_inputs(recording), _get_format_family(recording), recording.has_measured_action]
+
+        def has_most_common_action(recording: Recording) -> bool:
+            """Without `action`, recordings of the reference's format family with other action keys are left out."""
+            counts = get_action_counts(recording)
+            return self._options.action is not None or counts[recording.actions.keys] == max(counts.values())
+
         def get_rank(recording: Recording, are_commands_first: bool, counts: Counter[object]) -> tuple[int, ...]:
             """Of several spellings of the same columns, prefer one that the scales' patterns match."""
             inputs, vectors = get_inputs(recording), (recording.actions, recording.states)
@@ -333,6 +342,7 @@ class _IndexBuilder:
                 known_counts[inputs],
                 counts[inputs],
                 self._describe_unmatched_scale(recording) is None,
+                has_most_common_action(recording),
                 not recording.has_measured_action,
                 frame_counts[inputs],
             )
@@ -346,7 +356,9 @@ class _IndexBuilder:
             return by_recordings if self._describe_unmatched_scale(by_episodes) else by_episodes
 
         known_counts, recording_counts, episode_counts, frame_counts = (Counter[object]() for _ in range(4))
+        action_counts = defaultdict[object, Counter[object]](Counter)
         for group in self._groups.values():
+            get_action_counts(group.example)[group.example.actions.keys] += group.episode_count
             recording_counts[inputs := get_inputs(group.example)] += group.recording_count
             episode_counts[inputs] += group.episode_count
             known_counts[inputs] += int(np.isin(np.frombuffer(group.rows, ROW_TYPE)["id"], known_ids).sum())

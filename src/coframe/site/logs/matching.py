@@ -21,6 +21,7 @@ from coframe.site.logs.naming import (
     find_counterparts,
     format_names,
     has_expected_columns,
+    has_several_cameras,
     is_alias,
     is_equivalent_camera,
     is_same_camera,
@@ -113,6 +114,18 @@ def _compute_scale_factor(logs: Logs, inputs: InputSpecification) -> float:
     return min(medians, default=1.0)
 
 
+def _replaces_larger_camera(indexed: Logs, logs: Logs, known_ids: EpisodeKeys) -> bool:
+    """Whether `indexed` has only new episodes, and fewer transitions than `logs`, whose only camera the site uses."""
+    return (
+        logs.options.camera is None
+        and not has_several_cameras(logs.alternative_cameras)
+        and logs.selected_cameras[0] not in indexed.alternative_cameras
+        and indexed.transition_count < logs.transition_count
+        and bool(np.isin(logs.episodes.ids, known_ids).any())
+        and not np.isin(indexed.episodes.ids, known_ids).any()
+    )
+
+
 class _Matcher:
     def __init__(self, logs: Logs, stem: Stem) -> None:
         self.logs, self._stem = logs, stem
@@ -121,7 +134,7 @@ class _Matcher:
         self._prefer_commands, self._known_ids = True, NO_KEYS
         self._pool_names: PoolNames | None = None
 
-    def select_pool_keys(self, inputs: InputSpecification) -> None:
+    def select_pool_keys(self, inputs: InputSpecification, known_ids: EpisodeKeys) -> None:
         """Index the logs again if the pool's cameras or state keys select other data than the options do."""
         logs, options = self.logs, self.logs.options
         candidates = logs.selected_cameras if options.camera else logs.cameras
@@ -134,9 +147,11 @@ class _Matcher:
         if options == logs.options:
             return
         try:
-            self.logs = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
+            indexed = open_logs(logs.path, options, allow_any_camera=True, index_cache=logs.index_cache)
         except LogError as error:
             raise MismatchError(f"the logs lack an input of the pool; set `camera` or `state`: {error}") from error
+        if options.state != logs.options.state or not _replaces_larger_camera(indexed, logs, known_ids):
+            self.logs = indexed
 
     def keep_known_camera(self, known_ids: EpisodeKeys) -> None:
         """If neither the options nor the pool name the camera, new recordings with another one do not replace it."""
@@ -371,7 +386,7 @@ def match_logs(logs: Logs, stem: Stem, known_ids: EpisodeKeys = NO_KEYS) -> Matc
         matcher.match_action_width()
         matcher.logs = replace(matcher.logs, states=matcher.match_columns("state", logs.states, ()))
     else:
-        matcher.select_pool_keys(inputs)
+        matcher.select_pool_keys(inputs, known_ids)
         matcher.keep_known_camera(known_ids)
         matcher.select_pool_action(inputs)
         matcher.select_pool_columns(inputs)

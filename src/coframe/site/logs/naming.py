@@ -160,6 +160,10 @@ def format_rename_advice(old: str, new: str) -> str:
     return f"if that is the same camera, set `camera_rename`, as in --camera-rename '{old}={new}'"
 
 
+def has_several_cameras(names: Iterable[str]) -> bool:
+    return sum("depth" not in split_words(name) for name in names) > 1
+
+
 def choose_default_camera(path: Path, names: Sequence[str], allow_any_camera: bool) -> str:
     """Return the only one of `names` that is not a depth map, or with `allow_any_camera` the first."""
     names = [name for name in names if "depth" not in split_words(name)] or names
@@ -249,7 +253,8 @@ def _check_distinct_names(path: Path, kind: VectorKind, names: Iterable[str]) ->
 def rename_columns(recording: Recording, kind: VectorKind, rename: Mapping[str, str]) -> Columns:
     """Apply the option `rename`. An old name that `recording` lacks matches a column with another spelling.
 
-    A column that already has one of the new names is renamed only by an exact entry.
+    Only an exact entry renames a column that already has one of the new names, or whose new name is another spelling
+    of a column that is not renamed.
     """
     columns: Columns = getattr(recording, f"{kind}s")
     absent_names = tuple(name for name in rename if name not in recording.actions.names + recording.states.names)
@@ -262,6 +267,13 @@ def rename_columns(recording: Recording, kind: VectorKind, rename: Mapping[str, 
                 f"{recording.path}: `rename` maps other spellings of the {kind} column {name} to {new_names[name]} "
                 f"and {rename[old_name]}, expected one new name; add an entry for {name}"
             )
+    while conflicting_names := {
+        name
+        for name in new_names.keys() - rename.keys()
+        for other in columns.names
+        if other not in new_names and normalize_name(other) == normalize_name(new_names[name])
+    }:
+        new_names = {old: new for old, new in new_names.items() if old not in conflicting_names}
 
     def map_names(names: Iterable[str]) -> tuple[str, ...]:
         return tuple(new_names.get(name, name) for name in names)
