@@ -1,6 +1,7 @@
 """The two executions of a computation share no physical core, if the process has two."""
 
 import os
+from collections import Counter
 
 import pytest
 
@@ -20,6 +21,19 @@ def test_hardware_threads_of_one_core_stay_together(tmp_path, monkeypatch, cpus,
     halves = split_cores()
     assert sorted(halves, key=min) == expected
     assert split_cores() == halves[::-1]
+
+
+@pytest.mark.parametrize("core_count", [2, 3, 4, 5, 8])
+def test_successive_splits_differ_and_load_all_cores_equally(tmp_path, monkeypatch, core_count):
+    monkeypatch.setattr(core_groups, "CPU_DIRECTORY", tmp_path)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(core_count)))
+    splits, loads = [split_cores() for _ in range(core_count)], Counter()
+    for first, second in splits:
+        assert sorted([*first, *second]) == list(range(core_count))
+        assert abs(len(first) - len(second)) <= 1
+        loads.update({cpu: 1 / len(cpus) for cpus in (first, second) for cpu in cpus})
+    assert list(loads.values()) == pytest.approx([2] * core_count)
+    assert len({frozenset(first) for first, _ in splits}) == core_count
 
 
 def test_affinity_is_restored_after_an_error():

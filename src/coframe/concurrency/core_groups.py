@@ -25,12 +25,14 @@ def _read_siblings(cpu_directory: Path) -> str:
 def split_cores() -> tuple[set[int], set[int]]:
     """Return two halves of this thread's CPUs that share no physical core. With one core, both have all CPUs.
 
-    Successive calls alternate the order, so that the halves get equal loads.
+    Each call rotates the halves by one core. All cores then get equal loads, also if their count is odd, and the
+    masks of concurrent threads overlap, so that the scheduler can move a thread to an idle core.
     """
     siblings = {cpu: _read_siblings(CPU_DIRECTORY / f"cpu{cpu}") for cpu in sorted(os.sched_getaffinity(0))}
-    cores = list(dict.fromkeys(siblings.values()))[next(_split_counter) % 2 :: 2]
-    first = {cpu for cpu, core in siblings.items() if core in cores}
-    return first or set(siblings), siblings.keys() - first or set(siblings)
+    cores, offset = list(dict.fromkeys(siblings.values())), next(_split_counter)
+    first_cores = {cores[(offset + index) % len(cores)] for index in range((len(cores) + 1) // 2)}
+    first = {cpu for cpu, core in siblings.items() if core in first_cores}
+    return first, siblings.keys() - first or set(siblings)
 
 
 @contextmanager
