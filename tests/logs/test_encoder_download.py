@@ -1,7 +1,7 @@
 import selectors
 import socket
 
-import huggingface_hub
+import huggingface_hub.constants
 
 from coframe.cli.encoder import _read_model_file
 
