@@ -6,8 +6,11 @@ from msgspec.structs import replace
 
 from coframe.protocol.blobs import BlobKind, describe_blob
 from coframe.protocol.encoding import encode_message
+from coframe.protocol.entry_proofs import EntryIndex
 from coframe.protocol.errors import IntegrityError, Reason
+from coframe.protocol.members import Standing
 from coframe.protocol.report_extracts import build_open_report
+from coframe.protocol.rounds import Refusal, Submission, Verdict
 from coframe.site.disclosure_policy import DisclosurePolicy
 from coframe.site.options import SiteOptions
 from coframe.site.transport import PoolClient
@@ -62,3 +65,43 @@ def test_only_the_penalties_of_the_sites_with_a_delta_stay(pool_and_report):
     review = replace(report.review, history=replace(report.review.history, penalties=penalties))
     redacted = build_open_report(replace(report, penalties=penalties, review=review))
     assert redacted.penalties == redacted.review.history.penalties == {"a": 5}
+
+
+def test_guess_of_a_standing_cannot_be_tested_against_the_signed_summary(pool_and_report):
+    report = replace(pool_and_report[1], standings={"b": Standing(abandoned_count=1, last_offense_round=1)})
+    redacted = build_open_report(report)
+    guessed = replace(
+        redacted, standings=report.standings, submissions=(report.submissions[0], redacted.submissions[1])
+    )
+    assert EntryIndex(guessed).build_summary() != EntryIndex(report).build_summary()
+
+
+def test_replay_lists_a_redacted_report_as_not_checked(pool_and_report):
+    summary = run_replay(pool_and_report[0].sites["a"].store.directory, "--first-round=2")
+    assert "1 redacted reports" in str(summary["unchecked"])
+
+
+def test_redacted_report_with_another_penalty_of_the_site_fails_the_replay(pool_and_report, monkeypatch):
+    pool, report = pool_and_report
+
+    async def get_forged_report(*_):
+        review = replace(report.review, history=replace(report.review.history, penalties={"a": 1}))
+        return replace(build_open_report(report), penalties={"a": 1}, review=review)
+
+    monkeypatch.setattr(PoolClient, "get_open_report", get_forged_report)
+    with pytest.raises(IntegrityError, match="the site's entry: penalty"):
+        run_replay(pool.sites["a"].store.directory, "--first-round=2")
+
+
+def test_replay_lists_the_deltas_of_an_open_round_that_the_nodes_failed_to_evaluate(pool_and_report, monkeypatch):
+    pool, report = pool_and_report
+    verdict = Verdict(Refusal(Reason.EVALUATION_FAILED, "the payload is unreadable"))
+    signed = report.submissions[1].commitment
+    commitment = replace(signed, message=replace(signed.message, participant="c"))
+
+    async def fetch_extended_report(*_):
+        return replace(report, submissions=(*report.submissions, Submission(commitment, (), verdict, 0))), False
+
+    monkeypatch.setattr("coframe.replay.site_replay.fetch_open_report", fetch_extended_report)
+    unchecked = run_replay(pool.sites["a"].store.directory, "--first-round=2")["unchecked"]
+    assert "1 deltas of round 2, which the nodes failed to evaluate" in unchecked

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from coframe.protocol.encoding import Digest, Message
 from coframe.protocol.entry_proofs import SiteEntry, build_site_entry
 from coframe.protocol.report_proofs import AcceptedIndex
-from coframe.protocol.rounds import RoundRecord, RoundReport
+from coframe.protocol.rounds import RoundRecord, RoundReport, Submission
 
 
 class ReportExtract(Message, frozen=True):
@@ -42,5 +42,13 @@ def build_open_report(report: RoundReport) -> RoundReport:
         if (review := report.review) is not UNSET:
             history = replace(review.history, penalties=select_penalties(review.history.penalties))
             redacted = replace(redacted, review=replace(review, history=history))
-    # With the salt, a site could test guesses of the standings against the result's summary.
-    return report if redacted == report else replace(redacted, salt=UNSET)
+    if redacted == report:
+        return report
+    # With the salt or the signatures, a site could test guesses of the standings against the result's hashes.
+    return replace(redacted, salt=UNSET, submissions=tuple(map(redact_signature, report.submissions)))
+
+
+def redact_signature(submission: Submission) -> Submission:
+    """Zero the only part of a site's entry that another site can neither recompute nor guess."""
+    commitment = submission.commitment
+    return replace(submission, commitment=replace(commitment, signature="0" * len(commitment.signature)))

@@ -1,11 +1,13 @@
 """A site's copy of the report of a round with open deltas."""
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from coframe.protocol.encoding import hash_message
+from coframe.protocol.entry_proofs import build_site_entry
 from coframe.protocol.errors import Reason, RefusalError
 from coframe.protocol.pool_config import PoolConfig
-from coframe.protocol.report_extracts import ReportExtract
+from coframe.protocol.report_extracts import ReportExtract, redact_signature
 from coframe.protocol.rounds import RoundReport, RoundResult, select_accepted
 from coframe.replay.history_checks import check_report, require_equal
 from coframe.replay.pool_history import PoolHistory
@@ -15,17 +17,17 @@ from coframe.site.transport import PoolClient
 
 async def fetch_open_report(
     client: PoolClient, recomputer: Recomputer, history: PoolHistory, result: RoundResult, extract: ReportExtract
-) -> RoundReport:
-    """Return the whole report or, if the pool withholds it, the redacted one. ``extract`` must have been checked."""
+) -> tuple[RoundReport, bool]:
+    """Return the report, and whether the pool has redacted it. ``extract`` must have been checked."""
     try:
         report = await recomputer.read_message(result.report, RoundReport)
     except RefusalError as error:
         if error.reason != Reason.FORBIDDEN:
             raise
         check_redacted_report(history, result, report := await client.get_open_report(result.round_number), extract)
-    else:
-        check_report(history, result, report, await recomputer.read_message(extract.record.config, PoolConfig))
-    return report
+        return report, True
+    check_report(history, result, report, await recomputer.read_message(extract.record.config, PoolConfig))
+    return report, False
 
 
 def check_redacted_report(
@@ -44,4 +46,7 @@ def check_redacted_report(
     if result.summary is not UNSET:
         require_equal("the report's number of deltas", len(submissions), result.summary.submission_count)
     if (entry := extract.entry) is not None:
-        require_equal("the site's entry", submissions.get(entry.submission.participant), entry.submission)
+        submission = redact_signature(entry.submission)
+        require_equal("the site's entry", submissions.get(submission.participant), submission)
+        expected = replace(entry, submission=submission, standing=None)
+        require_equal("the site's entry", build_site_entry(report, submission), expected)

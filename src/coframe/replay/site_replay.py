@@ -47,6 +47,7 @@ class SiteReplay:
         self._receipts: dict[int, Receipt] = {item.message.round_number: item.message for item in receipts if item}
         self._previous: ReportExtract | None = None
         self._submission_count = self._accepted_count = self._unread_count = self._deleted_count = 0
+        self._redacted_count = 0
 
     async def replay_history(
         self, recomputer: Recomputer, history: PoolHistory, is_complete: bool, on_progress: ProgressCallback | None
@@ -118,6 +119,11 @@ class SiteReplay:
             unchecked.append(f"{subject}; only administrators and auditors read the data for that")
         if self._deleted_count:
             unchecked.append(f"the verdicts on {self._deleted_count} of the site's deltas, which the pool has deleted")
+        if self._redacted_count:
+            unchecked.append(
+                f"that the pool signed the other sites' verdicts and penalties in {self._redacted_count} redacted "
+                "reports; only administrators and auditors read the signed ones"
+            )
         return unchecked
 
     async def _check_round(self, recomputer: Recomputer, history: PoolHistory, result: RoundResult) -> ReportExtract:
@@ -139,7 +145,12 @@ class SiteReplay:
             return extract
         await check_base_weights(recomputer, history, record, config)
         if config.has_open_deltas:
-            report = await fetch_open_report(self._client, recomputer, history, result, extract)
+            report, is_redacted = await fetch_open_report(self._client, recomputer, history, result, extract)
+            self._redacted_count += is_redacted
+            if failed_count := sum(not is_recomputable(submission) for submission in report.submissions):
+                self._omissions.append(
+                    f"{failed_count} deltas of round {result.round_number}, which the nodes failed to evaluate"
+                )
             start_useful_workers(len(history.results), recomputer, report)
             await recompute_open_round(recomputer, report)
         else:
