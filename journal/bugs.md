@@ -69,8 +69,12 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | clients-g 6 | fixed | [stream-timeout-changes-sides](bug-stream-timeout-changes-sides.md) | `logs/test_changed_logs.py` |
 | clients-g 7 | fixed | [unused-joint-drops-frames](bug-unused-joint-drops-frames.md) | `logs/test_optional_columns.py` |
 | clients-g 8 | fixed | [wider-unnamed-action-accepted](bug-wider-unnamed-action-accepted.md) | `logs/test_column_identity.py` |
+| clients-g 9 | fixed | [tuned-export-stale-after-restart](bug-tuned-export-stale-after-restart.md) | `site/test_exports.py` |
+| clients-g 10 | fixed | [disclosure-sample-of-previous-round](bug-disclosure-sample-of-previous-round.md) | `site/test_inspection.py` |
 | clients-g 12 | fixed | [optional-reply-ends-site](bug-optional-reply-ends-site.md) | `protocol/test_tolerant_decoding.py` |
 | clients-g 13 | fixed | [unit-cache-outlives-column-names](bug-unit-cache-outlives-column-names.md) | `logs/test_column_identity.py` |
+| clients-g 14 | fixed | [rare-frames-count-five-times](bug-rare-frames-count-five-times.md) | `model/test_variety.py` |
+| clients-g leads | fixed | [anchor-creation-race](bug-anchor-creation-race.md), [export-refuses-unused-nan](bug-export-refuses-unused-nan.md), [join-and-disclosure-count-copies](bug-join-and-disclosure-count-copies.md) | `site/test_exports.py`, `site/test_inspection.py` |
 | cluster 1 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 2 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
 | cluster 3 | fixed | [damaged-metadata-value](bug-damaged-metadata-value.md) | `node/test_metadata_checksums.py`, `node/cluster/test_damaged_metadata.py`, `node/cluster/test_damage_sweep.py`, `release/test_rolling_upgrade.py`, `node/cluster/test_damaged_database.py` |
@@ -323,6 +327,7 @@ The median round is 17% longer, and a delta takes a third more CPU time. Before 
 | operator-f lead: traceback at shutdown | fixed | [reset-after-cancelled-connect](bug-reset-after-cancelled-connect.md) | `storage/test_congestion.py` |
 | operator-g 1 | fixed | [repeated-installation](bug-repeated-installation.md) | `node/cluster/test_repeated_installation.py` |
 | operator-g 3 | fixed | [replacement-before-first-start](bug-replacement-before-first-start.md) | `node/cluster/test_repeated_installation.py` |
+| operator-g 5 | fixed | [lost-round-config-stops-sites](bug-lost-round-config-stops-sites.md) | `site/test_inspection.py`, `node/test_lost_round_config.py` |
 | pilot 3 | fixed | [status-races-publication](bug-status-races-publication.md) | `administration/test_dashboard_statements.py` |
 | pilot 4 | fixed | [join-advice-is-refused](bug-join-advice-is-refused.md) | `site/test_commands.py` |
 | pilot 5 | fixed | [evaluate-filters-other-data](bug-evaluate-filters-other-data.md) | `site/test_exports.py` |
