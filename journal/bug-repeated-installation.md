@@ -6,6 +6,8 @@
 - **Cause:** `first-start` and `initial-records.json` stay in the administrator's copy, and lie outside `data/`. Nothing compared them with the data.
 - **Fix:** a node that serves writes `data/served`, and a start that finds it deletes both files. It holds the hash of the peer token, so a surviving machine's marker does not end a restored pool's first start.
   On a disk that only an earlier release has served, a report of the pool has the same effect, unless the directory is a restore's, whose reports are the backup's.
+- **Second fix:** a model that tested the first fix reinstalled a restored pool whose `data/etcd` and `data/blobs` were separate volumes, and the head fell from revision 2 to the backup's 0.
+  So `data/etcd` has a copy of the marker.
 - **Not undone:** the copy overwrites a single node's `data/metadata.sqlite` itself. That node then refuses to start, because of its reports, and needs a backup.
 - **Test:** `tests/node/cluster/test_repeated_installation.py`. The tester's script passes in four variants.
-- **Cost:** one more file in `data/`.
+- **Cost:** two more files in `data/`.

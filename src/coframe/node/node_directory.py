@@ -68,17 +68,26 @@ class NodeDirectory:
     def _encode_served_marker(self) -> bytes:
         return hash_bytes(self.load_secrets().peer_token.encode()).encode()
 
+    def _list_served_marker_paths(self) -> list[Path]:
+        """``etcd_directory`` may be a separate volume, which outlives a reinstalled ``data_directory``."""
+        etcd_paths = [self.etcd_directory / self.served_marker_path.name] if self.etcd_state_directory.exists() else []
+        return [self.served_marker_path, *etcd_paths]
+
+    def _has_served_marker(self, path: Path) -> bool:
+        with suppress(OSError):
+            return path.read_bytes() == self._encode_served_marker()
+        return False
+
     def has_served_data(self) -> bool:
         """Return whether a node has served from this data since `pool init` or the last `pool restore`."""
-        with suppress(OSError):
-            return self.served_marker_path.read_bytes() == self._encode_served_marker()
-        return False
+        return any(map(self._has_served_marker, self._list_served_marker_paths()))
 
     def record_service(self) -> None:
         """End the first start. The metadata store must have the initial records."""
-        if not self.has_served_data():
-            with suppress(OSError):  # On a full disk the node still serves.
-                write_file_atomically(self.served_marker_path, self._encode_served_marker())
+        for path in self._list_served_marker_paths():
+            if not self._has_served_marker(path):
+                with suppress(OSError):  # On a full disk the node still serves.
+                    write_file_atomically(path, self._encode_served_marker())
         # In this order: a first start may be repeated with an empty store, and then needs the records again.
         for path in (self.first_start_path, self.initial_records_path):
             if path.exists():

@@ -11,7 +11,9 @@ from coframe.node.node_directory import NodeDirectory
 from coframe.node.settings import read_node_set
 from coframe.node.state.initial_records import InitialRecords
 from coframe.protocol.encoding import encode_message
+from coframe.protocol.nodes import NodeSet
 from tests.node.cluster.metadata_cluster import MetadataCluster, build_untrained_definition
+from tests.node.cluster.test_guard import ADDRESSES, build_waiting_status, list_actions
 
 
 @pytest.fixture
@@ -54,3 +56,21 @@ def test_a_replacement_before_the_first_start_is_named(directory):
     statuses = [MemberStatus("waiting", str(index), index < 2, last_epoch=0) for index in range(3)]
     action, reason = choose_action(0, read_node_set(directory.path), statuses)
     assert action is Action.WAIT and "nodes [2] need the directories that it wrote" in reason
+
+
+@pytest.mark.parametrize("target_count", [3, 5, 7])
+def test_directories_with_a_requested_node_change_found_no_empty_cluster(target_count):
+    node_set = NodeSet.build_initial(ADDRESSES[:3]).request_target(ADDRESSES[:target_count])
+    statuses = [build_waiting_status(index, None, is_first_start=True, node_set=node_set) for index in range(3)]
+    assert list_actions(statuses, node_set) == [Action.WAIT] * 3
+    assert "has not run since" not in choose_action(0, node_set, statuses).reason
+
+
+def test_a_separate_etcd_volume_ends_the_first_start_of_a_reinstalled_restore(directory, pool_path):
+    directory.initial_records_path.write_bytes(encode_message(InitialRecords({"saved": "old"}, "saved")))
+    reinstalled = NodeDirectory(shutil.copytree(directory.path, pool_path / "reinstalled"))
+    directory.etcd_state_directory.mkdir(parents=True)
+    directory.record_service()
+    shutil.copytree(directory.etcd_directory, reinstalled.etcd_directory, dirs_exist_ok=True)
+    start_checks.prepare_stored_state(reinstalled)
+    assert not reinstalled.is_first_start and not reinstalled.initial_records_path.exists()

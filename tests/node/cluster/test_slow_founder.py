@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from coframe.node.etcd import extraction, founding
 from coframe.node.etcd import member as member_module
 from coframe.node.etcd.founding import Founding, complete_founding
-from coframe.node.etcd.guard import Action, choose_action, select_founders
+from coframe.node.etcd.guard import Action, MemberStatus, choose_action, select_founders
 from coframe.node.etcd.member import EtcdMember
-from coframe.node.etcd.write_ahead_log import LogPosition
+from coframe.node.etcd.write_ahead_log import FIRST_SEGMENT_NAME, WAL_PATH, LogPosition, encode_segment
 from coframe.node.node_directory import NodeDirectory
 from coframe.protocol.errors import UnavailableError
 from coframe.protocol.nodes import NodeSet
@@ -112,6 +112,39 @@ async def test_a_node_that_cannot_replay_its_log_in_time_yields_to_an_equally_re
     for status, expected_action in ((first, Action.WAIT), (second, Action.FOUND)):
         slow_status = replace(status, log_position=others[0].log_position, log_epoch=others[0].log_epoch)
         assert choose_action(1, node_set, [slow_status, *others]).action is expected_action
+
+
+@pytest.mark.parametrize(
+    ("election_timeout_ms", "latency_s", "expected"), [(100, 0.9, True), (500, 1.1, False), (5000, 4, True)]
+)
+async def test_the_probe_timeout_grows_with_the_election_timeout(
+    tmp_path, monkeypatch, election_timeout_ms, latency_s, expected
+):
+    async def call_once(_method, _request, timeout_s):
+        if timeout_s < latency_s:
+            raise UnavailableError(f"no reply in {timeout_s} s")
+        return {"leader": "1", "header": {"member_id": "1"}}
+
+    state = SimpleNamespace(
+        directory=NodeDirectory(tmp_path),
+        settings=SimpleNamespace(node_index=0, etcd=SimpleNamespace(election_timeout_ms=election_timeout_ms)),
+        node_set=NodeSet.build_initial(ADDRESSES[:3]),
+        member=MemberStatus("running", ""),
+        poll_nodes=AsyncMock(return_value=[None] * 3),
+    )
+    monkeypatch.setattr(member_module, "asyncio", SimpleNamespace(sleep=AsyncMock(side_effect=InterruptedError)))
+    with pytest.raises(InterruptedError):  # After the first probe.
+        await EtcdMember(state, SimpleNamespace(call_once=call_once), lambda: None)._monitor_member()
+    assert (state.member.has_quorum, state.member.is_leader) == (expected, expected)
+
+
+async def test_a_waiting_member_has_released_its_preallocated_segments(tmp_path):
+    state = SimpleNamespace(directory=NodeDirectory(tmp_path), settings=None)
+    (wal_directory := state.directory.etcd_state_directory / WAL_PATH).mkdir(parents=True)
+    for name in ("0.tmp", "1.tmp", FIRST_SEGMENT_NAME):
+        (wal_directory / name).write_bytes(encode_segment([]))
+    await EtcdMember(state, None, lambda: None)._start_waiting()
+    assert [path.name for path in wal_directory.iterdir()] == [FIRST_SEGMENT_NAME]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot pass its log's records to another founder")

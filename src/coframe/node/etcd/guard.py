@@ -57,7 +57,8 @@ class Decision(NamedTuple):
 
 
 def is_first_start(statuses: Statuses) -> bool:
-    return all(status is not None and status.is_first_start for status in statuses)
+    """Only a pool that has served changes its node set, so a later generation refutes the ``first-start`` files."""
+    return all(status is not None and status.is_first_start and status.generation == 0 for status in statuses)
 
 
 def _rank_log(status: MemberStatus) -> tuple[int, LogPosition]:
@@ -125,7 +126,9 @@ def choose_action(node_index: int, node_set: NodeSet, statuses: Statuses) -> Dec
         return Decision(Action.FOUND if node_index == 0 else Action.WAIT, "no node has served this pool yet")
     if (log_count := sum(status.log_position is not None for status in serving)) < majority:
         reason = f"{log_count} nodes have a log, but {majority} are needed; restore a backup"
-        if log_count == 0 and any(status.is_first_start for status in serving):
+        if len(node_set.target) > len(node_set.nodes):
+            reason += f". If the pool has grown to {len(node_set.target)} nodes, start the added nodes instead"
+        elif log_count == node_set.generation == 0 and any(status.is_first_start for status in serving):
             replaced = [index for index, status in reachable.items() if not status.is_first_start]
             reason += (
                 f". If the pool has not run since `pool init` or `pool restore`, nodes {replaced} need the directories "

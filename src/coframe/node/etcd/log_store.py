@@ -201,6 +201,12 @@ class LogStore:
             with suppress(OSError):
                 directory.rmdir()
 
+    def release_preallocated_space(self) -> None:
+        """On a full disk, an extraction and the next member need the space that the stopped member has reserved."""
+        with suppress(OSError):
+            for preallocated_path in (self._current_path / WAL_PATH).glob("[01].tmp"):
+                preallocated_path.unlink()
+
     def start_log(self, best_log: StoredLog | None, content: EpochFile) -> None:
         """Give the next member an empty directory, and keep ``best_log``."""
         record_creator(self._directory, self._settings.node_index, self._directory.etcd_directory)

@@ -38,6 +38,7 @@ from coframe.node.etcd.process import EtcdProcess, EtcdVersionError, build_membe
 from coframe.node.etcd.quorum import (
     IDLE_POLL_INTERVAL_S,
     POLL_INTERVAL_S,
+    PROBE_TIMEOUT_S,
     fetch_revision,
     probe_member,
     wait_for_quorum,
@@ -152,6 +153,7 @@ class EtcdMember:
 
     async def _start_waiting(self) -> None:
         self._directory.etcd_socket_path.unlink(missing_ok=True)
+        self._logs.release_preallocated_space()
         best_log = self._best_log = await self._logs.find_best_log()
         log_epoch = best_log.epoch if best_log else 0
         self._state.member = MemberStatus(
@@ -375,8 +377,10 @@ class EtcdMember:
 
     async def _monitor_member(self) -> None:
         state = self._state
+        # A read waits for the fsyncs before it. If the probes of a majority time out, each leader steps down in turn.
+        timeout_s = max(PROBE_TIMEOUT_S, 2 * self._settings.etcd.election_timeout_ms / 1000)
         while True:
-            has_quorum, is_leader = await probe_member(self._gateway)
+            has_quorum, is_leader = await probe_member(self._gateway, timeout_s)
             if (has_quorum, is_leader) != (state.member.has_quorum, state.member.is_leader):
                 log.info("etcd_status", has_quorum=has_quorum, is_leader=is_leader)
             state.member = replace(state.member, has_quorum=has_quorum, is_leader=is_leader)

@@ -11,17 +11,17 @@ PROBE_TIMEOUT_S = 1.0
 PROBE_REQUEST = {"key": b"probe"}
 
 
-async def is_member_leader(gateway: EtcdGateway) -> bool:
+async def is_member_leader(gateway: EtcdGateway, timeout_s: float = PROBE_TIMEOUT_S) -> bool:
     """Ask only the member itself. Raises ``UnavailableError`` if it knows no leader."""
-    reply = await gateway.call_once("maintenance/status", {}, PROBE_TIMEOUT_S)
+    reply = await gateway.call_once("maintenance/status", {}, timeout_s)
     return bool(reply.get("leader") == reply["header"]["member_id"])
 
 
-async def probe_member(gateway: EtcdGateway) -> tuple[bool, bool]:
+async def probe_member(gateway: EtcdGateway, timeout_s: float = PROBE_TIMEOUT_S) -> tuple[bool, bool]:
     """Return whether a linearizable read succeeds, which etcd refuses on a learner, and whether the member leads."""
     try:
-        await gateway.call_once("kv/range", PROBE_REQUEST, PROBE_TIMEOUT_S)
-        return True, await is_member_leader(gateway)
+        await gateway.call_once("kv/range", PROBE_REQUEST, timeout_s)
+        return True, await is_member_leader(gateway, timeout_s)
     except UnavailableError:
         return False, False
 
