@@ -4,11 +4,11 @@ import shutil
 
 import pytest
 
-from coframe.admin.pool_directory import create_pool
+from coframe.admin.pool_directory import create_pool, read_target_settings
 from coframe.node import start_checks
 from coframe.node.etcd.guard import Action, MemberStatus, choose_action
 from coframe.node.node_directory import NodeDirectory
-from coframe.node.settings import read_node_set
+from coframe.node.settings import read_node_set, save_node_set
 from coframe.node.state.initial_records import InitialRecords
 from coframe.protocol.encoding import encode_message
 from coframe.protocol.nodes import NodeSet
@@ -74,3 +74,12 @@ def test_a_separate_etcd_volume_ends_the_first_start_of_a_reinstalled_restore(di
     shutil.copytree(directory.etcd_directory, reinstalled.etcd_directory, dirs_exist_ok=True)
     start_checks.prepare_stored_state(reinstalled)
     assert not reinstalled.is_first_start and not reinstalled.initial_records_path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored pool needs every requested node")
+def test_a_restore_during_a_growth_starts_without_an_added_node(pool_path):
+    create_pool(pool_path, build_untrained_definition(), 3)
+    addresses = read_node_set(pool_path / "node-0").nodes
+    save_node_set(pool_path / "node-0", NodeSet.build_initial(addresses[:1]).request_target(addresses))
+    statuses = [build_waiting_status(index, None, is_first_start=True, trusts_disk=True) for index in range(2)]
+    assert Action.FOUND in list_actions([*statuses, None][: len(read_target_settings(pool_path))])
