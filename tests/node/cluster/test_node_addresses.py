@@ -58,11 +58,12 @@ async def test_a_site_learns_of_a_growth_between_two_rounds_and_survives_the_los
             await node_changes.move_node(client, pool_path, 0, allocate_loopback_address(), pool_path / "new")
 
         async def has_learned_urls() -> bool:
-            return site.pool.connection.node_urls == urls
+            """The client adopts them first, and a thread saves them afterwards."""
+            return load_credentials(site.store.directory).identity.node_urls == urls
 
         pool.callback(asyncio.create_task(follow_node_urls(site.pool, site.store.directory)).cancel)
         await wait_until(has_learned_urls)
-        assert load_credentials(site.store.directory).identity.node_urls == urls
+        assert site.pool.connection.node_urls == urls
         cluster.kill_node(0)
         await resizing.run_round()
 
