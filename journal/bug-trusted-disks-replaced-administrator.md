@@ -14,4 +14,4 @@ The filter also dropped a key that the restored pool had replaced, until its own
 
 **Cost.** `reconcile` also waits for the sites that only the restored pool had enrolled.
 
-**Unexplained.** In one run of that file, at a load of about 70, `test_the_override_publishes_nothing_before_the_reconciliation[True]` failed, and its error was not kept. Its last log line was the saved delta of round 2, before any `--trust-disk`. It passed 15 repetitions.
+**An intermittent test.** In one run of that file, at a load of about 70, `test_the_override_publishes_nothing_before_the_reconciliation[True]` failed, and its error was not kept. Its last log line was the saved delta of round 2, before any `--trust-disk`. On one loaded core it fails because [a command times out during the recovery](bug-intermittent-tests.md), which the test now awaits.
